@@ -1,6 +1,5 @@
 package dev.millrace.cluster.consensus;
 
-import dev.millrace.records.wire.Bytes;
 import io.microraft.impl.state.RaftState;
 import io.microraft.statemachine.StateMachine;
 import java.util.List;
@@ -74,8 +73,8 @@ final class Applier implements StateMachine {
     public void takeSnapshot(long index, Consumer<Object> chunks) {
         bytesSinceSnapshot = 0;
         int term = raft.get().log().getLogEntry(index).getTerm();
-        Snapshot header = new Snapshot(index, term, RaftModels.roster(raft.get().committedGroupMembers()), Bytes.EMPTY);
-        executor.later(() -> storage.saveSnapshot(header, state.snapshot()));
+        Snapshot header = new Snapshot(index, term, RaftModels.roster(raft.get().committedGroupMembers()));
+        executor.later(() -> storage.saveSnapshot(new LoadedSnapshot(header, state.snapshot())));
         chunks.accept(SAVED_SNAPSHOT);
     }
 
@@ -83,7 +82,7 @@ final class Applier implements StateMachine {
     public void installSnapshot(long index, List<Object> chunks) {
         executor.later(() -> {
             appliedIndex = index;
-            state.restore(((Snapshot) chunks.get(0)).state());
+            ((LoadedSnapshot) chunks.get(0)).install();
         });
     }
 }

@@ -3,6 +3,7 @@ package dev.millrace.cluster.consensus;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.WorkQueue;
+import dev.millrace.cluster.storage.FileFetch;
 import dev.millrace.cluster.storage.SealedFile;
 import dev.millrace.records.wire.Bytes;
 import java.util.Collection;
@@ -60,6 +61,13 @@ public final class RaftConsensus implements Consensus {
         host = new Voter.Host(environment, messenger, peers, lost, blockedElection, diskQueue, state, tuning);
         messenger.on(RaftGreeting.class, this::onGreeting);
         messenger.on(RaftEnvelope.class, this::onEnvelope);
+        messenger.answer(SnapshotFetcher.SnapshotRequest.class, FileFetch.Reply.class, (from, request, reply) -> {
+            if (voter == null) {
+                reply.accept(FileFetch.Reply.NONE);
+            } else {
+                voter.serveSnapshot(request, reply);
+            }
+        });
         messenger.meetStrangers(RaftGreeting.class, this::askForStanding);
 
         SealedFile.Content stored = RaftIdentity.file(environment.disk()).read();
@@ -303,7 +311,7 @@ public final class RaftConsensus implements Consensus {
         changingSeat = stored.seated();
         if (stored.seated()) {
             diskQueue.submit(
-                    () -> new RaftFiles(environment.disk(), stored.cluster().founders()), files -> {
+                    () -> new RaftFiles(environment.disk(), stored.cluster().founders(), host.state()), files -> {
                         changingSeat = false;
                         voter = new Voter(host, stored, files, this::contacts);
                         voter.start();

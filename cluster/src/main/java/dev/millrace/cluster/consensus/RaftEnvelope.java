@@ -22,8 +22,8 @@ record RaftEnvelope(
     /** The follower's log does not match just before {@code refusedIndex}, but may at {@code tryIndex}. */
     record Mismatch(long refusedIndex, long tryIndex) implements Body {}
 
-    /** The state comes only when the follower has asked for it. */
-    record SnapshotOffer(Snapshot snapshot, boolean hasState, long flow) implements Body {}
+    /** Once the follower has said that it wants the state, it is told to fetch it. */
+    record SnapshotOffer(Snapshot snapshot, boolean toFetch, long flow) implements Body {}
 
     record SnapshotWanted(long index) implements Body {}
 

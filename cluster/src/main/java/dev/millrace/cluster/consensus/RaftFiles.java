@@ -4,7 +4,10 @@ import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.storage.MirroredFile;
 import dev.millrace.cluster.storage.MirroredLog;
 import dev.millrace.cluster.storage.SealedFile;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
@@ -21,7 +24,6 @@ final class RaftFiles {
     private static final int VERSION = 3;
     private static final String LOG_FOLDER = RaftIdentity.FOLDER + "/log";
     private static final Codec<Writes> WRITES = Codec.of(Writes.class);
-    private static final Codec<Snapshot> SNAPSHOTS = Codec.of(Snapshot.class);
 
     sealed interface Write permits Ballot, Put, Clear, Completeness {}
 
@@ -39,7 +41,7 @@ final class RaftFiles {
     record Writes(List<Write> writes) {}
 
     /** If the files are damaged, the entries are left out. */
-    record Contents(Ballot ballot, Snapshot snapshot, List<Entry> entries, boolean damaged, boolean complete) {}
+    record Contents(Ballot ballot, LoadedSnapshot snapshot, List<Entry> entries, boolean damaged, boolean complete) {}
 
     private final MirroredFile snapshotFile;
     private final MirroredLog log;
@@ -56,13 +58,15 @@ final class RaftFiles {
 
     private boolean closed;
 
-    RaftFiles(Disk disk, List<String> founders) {
+    RaftFiles(Disk disk, List<String> founders, ReplicatedState state) {
         snapshotFile = snapshotFile(disk);
 
-        SealedFile.Content stored = snapshotFile.read();
-        Snapshot snapshot = stored instanceof SealedFile.Content.Intact intact
-                ? SNAPSHOTS.decode(intact.bytes())
-                : Snapshot.founding(founders);
+        snapshotFile.first().spool().delete();
+        MirroredFile.Copy stored = snapshotFile.best();
+        LoadedSnapshot loaded = stored.check().isIntact()
+                ? stored.file().readWith(in -> LoadedSnapshot.read(in, state))
+                : new LoadedSnapshot(Snapshot.founding(founders), state.read(new ByteReader(Bytes.EMPTY)));
+        Snapshot snapshot = loaded.head();
         snapshotIndex = snapshot.index();
 
         ArrayDeque<Entry> entries = new ArrayDeque<>();
@@ -72,16 +76,20 @@ final class RaftFiles {
                 replay(write, entries);
             }
         });
-        boolean intact = log.wasIntact() && !(stored instanceof SealedFile.Content.Corrupt);
+        boolean intact = log.wasIntact() && stored.check().health() != SealedFile.Health.CORRUPT;
         List<Entry> tail = tailAfter(snapshot, entries);
         boolean damaged = !intact || (!tail.isEmpty() && tail.get(0).index() != snapshot.index() + 1);
         needsRepair = damaged || (tail.isEmpty() && !entries.isEmpty());
         complete &= !damaged;
-        contents = new Contents(ballot, snapshot, damaged ? List.of() : tail, damaged, complete);
+        contents = new Contents(ballot, loaded, damaged ? List.of() : tail, damaged, complete);
     }
 
     static boolean exist(Disk disk) {
         return !disk.list(LOG_FOLDER).isEmpty();
+    }
+
+    static SealedFile spool(Disk disk) {
+        return snapshotFile(disk).first().spool();
     }
 
     static void erase(Disk disk) {
@@ -103,21 +111,28 @@ final class RaftFiles {
     }
 
     /** Does nothing if a later snapshot was saved meanwhile. */
-    synchronized void saveSnapshot(Snapshot snapshot) {
-        if (!closed && snapshot.index() > snapshotIndex) {
-            snapshotFile.write(SNAPSHOTS.encode(snapshot));
-            snapshotIndex = snapshot.index();
+    synchronized void saveSnapshot(LoadedSnapshot snapshot) {
+        if (!closed && snapshot.head().index() > snapshotIndex) {
+            snapshotFile.writeFrom(snapshot::writeTo);
+            snapshotIndex = snapshot.head().index();
         }
     }
 
-    synchronized @Nullable Snapshot readSnapshot() {
-        return snapshotFile.read() instanceof SealedFile.Content.Intact intact
-                ? SNAPSHOTS.decode(intact.bytes())
-                : null;
+    /** Null unless the saved snapshot is the one that is asked for. */
+    synchronized SealedFile.@Nullable Piece snapshotPiece(SnapshotFetcher.SnapshotRequest request) {
+        if (closed || request.index() != snapshotIndex) {
+            return null;
+        }
+        try {
+            return snapshotFile.first().pieceAt(request.offset());
+        } catch (UncheckedIOException unreadable) {
+            snapshotFile.scrub();
+            return null;
+        }
     }
 
-    synchronized SealedFile.Content scrubSnapshot() {
-        return closed ? new SealedFile.Content.Missing() : snapshotFile.scrub();
+    synchronized SealedFile.Check scrubSnapshot() {
+        return closed ? SealedFile.Check.MISSING : snapshotFile.scrub();
     }
 
     /** Deletes the oldest segments, as far as a saved snapshot at this index covers them. */
@@ -184,7 +199,7 @@ final class RaftFiles {
     }
 
     private synchronized void deleteCorruptSnapshot() {
-        if (snapshotFile.read() instanceof SealedFile.Content.Corrupt) {
+        if (snapshotFile.best().check().health() == SealedFile.Health.CORRUPT) {
             snapshotFile.delete();
         }
     }

@@ -12,6 +12,7 @@ import io.microraft.persistence.RestoredRaftState;
 import io.microraft.report.RaftGroupMembers;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Translates between our records and the library's models. */
 final class RaftModels {
@@ -39,7 +40,7 @@ final class RaftModels {
     }
 
     static RestoredRaftState restoredState(Seat seat, RaftFiles.Contents stored) {
-        Snapshot snapshot = stored.snapshot();
+        Snapshot snapshot = stored.snapshot().head();
         Roster roster = snapshot.roster();
         return new RestoredRaftState(
                 MODELS.createRaftEndpointPersistentStateBuilder()
@@ -55,7 +56,7 @@ final class RaftModels {
                         .setIndex(snapshot.index())
                         .setTerm(snapshot.term())
                         .setGroupMembersView(view(roster))
-                        .setSnapshotChunks(List.of(onlyChunk(snapshot)))
+                        .setSnapshotChunks(List.of(onlyChunk(stored.snapshot())))
                         .build(),
                 logEntries(stored.entries()));
     }
@@ -83,7 +84,8 @@ final class RaftModels {
                 .build();
     }
 
-    static RaftMessage snapshotOffer(Seat from, int term, RaftEnvelope.SnapshotOffer offer) {
+    static RaftMessage snapshotOffer(
+            Seat from, int term, RaftEnvelope.SnapshotOffer offer, @Nullable LoadedSnapshot fetched) {
         Snapshot snapshot = offer.snapshot();
         return MODELS.createInstallSnapshotRequestBuilder()
                 .setGroupId(GROUP)
@@ -95,7 +97,7 @@ final class RaftModels {
                 .setGroupMembersView(view(snapshot.roster()))
                 .setSnapshottedMembers(List.of(from))
                 .setTotalSnapshotChunkCount(1)
-                .setSnapshotChunk(offer.hasState() ? onlyChunk(snapshot) : null)
+                .setSnapshotChunk(fetched == null ? null : onlyChunk(fetched))
                 .setFlowControlSequenceNumber(offer.flow())
                 .build();
     }
@@ -157,13 +159,14 @@ final class RaftModels {
                 .build();
     }
 
-    private static SnapshotChunk onlyChunk(Snapshot snapshot) {
+    private static SnapshotChunk onlyChunk(LoadedSnapshot loaded) {
+        Snapshot snapshot = loaded.head();
         return MODELS.createSnapshotChunkBuilder()
                 .setIndex(snapshot.index())
                 .setTerm(snapshot.term())
                 .setGroupMembersView(view(snapshot.roster()))
                 .setSnapshotChunkCount(1)
-                .setOperation(snapshot)
+                .setOperation(loaded)
                 .build();
     }
 

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.consensus;
 
-import dev.millrace.records.wire.Bytes;
 import io.microraft.RaftEndpoint;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.LogEntry;
@@ -17,17 +16,15 @@ import io.microraft.model.message.VoteResponse;
 import io.microraft.transport.Transport;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 
 /**
  * Sends the library's messages. A leader's go at once, so that its own sync overlaps its followers'. All others speak
  * for what is on this voter's disk, and wait until it is.
  *
- * <p>The library resends whatever is unanswered after 25 ms, however large. So entries and snapshots are left out of a
+ * <p>The library resends whatever is unanswered after 25 ms, however large. So entries are left out of a
  * message while an earlier copy may still be on its way, or while the follower is silent.
  */
 final class RaftOutbox implements Transport {
@@ -38,7 +35,7 @@ final class RaftOutbox implements Transport {
     /** The library announces every commit. Followers get their ticks through the tree, so that can wait for the next append. */
     private static final long LEAST_EMPTY_GAP_MS = 15;
 
-    /** The last entries or snapshot sent to a follower. */
+    /** The last entries sent to a follower. */
     private record Shipment(long toStart, long firstIndex, long lastIndex, long dueAtMs) {}
 
     private final Voter.Host host;
@@ -49,7 +46,6 @@ final class RaftOutbox implements Transport {
     private final long start;
     private final Map<String, Shipment> shipments = new HashMap<>();
     private final Map<String, Long> appendedAtMs = new HashMap<>();
-    private final Set<String> awaitingSnapshotRead = new HashSet<>();
 
     RaftOutbox(Voter.Host host, long clusterId, VoteGate gate, RaftStorage storage, Supplier<RaftState> raft) {
         this.host = host;
@@ -131,21 +127,15 @@ final class RaftOutbox implements Transport {
     }
 
     private void offerSnapshot(Seat to, InstallSnapshotRequest request) {
-        long index = request.getSnapshotIndex();
-        long flow = request.getFlowControlSequenceNumber();
-        if (request.getSnapshotChunk() == null) {
-            Snapshot header = new Snapshot(
-                    index, request.getSnapshotTerm(), RaftModels.roster(request.getGroupMembersView()), Bytes.EMPTY);
-            sendNow(to, request.getTerm(), new RaftEnvelope.SnapshotOffer(header, false, flow));
-        } else if (!isOnItsWay(to, index) && awaitingSnapshotRead.add(to.address())) {
-            storage.readSnapshot(saved -> {
-                awaitingSnapshotRead.remove(to.address());
-                if (saved != null && saved.index() == index) {
-                    noteShipment(to, index, index, saved.state().length());
-                    sendNow(to, request.getTerm(), new RaftEnvelope.SnapshotOffer(saved, true, flow));
-                }
-            });
-        }
+        Snapshot head = new Snapshot(
+                request.getSnapshotIndex(),
+                request.getSnapshotTerm(),
+                RaftModels.roster(request.getGroupMembersView()));
+        sendNow(
+                to,
+                request.getTerm(),
+                new RaftEnvelope.SnapshotOffer(
+                        head, request.getSnapshotChunk() != null, request.getFlowControlSequenceNumber()));
     }
 
     private boolean isOnItsWay(Seat to, long index) {

@@ -37,15 +37,12 @@ final class RaftScrubber {
     /** Goes on until the voter is closed. */
     void start() {
         scrubCharter();
-        storage.scrubSnapshot(content -> executor.execute(() -> {
-            if (content instanceof SealedFile.Content.Corrupt) {
+        storage.scrubSnapshot(check -> executor.execute(() -> {
+            if (check.health() == SealedFile.Health.CORRUPT) {
                 LOG.warn("Both copies of raft/snapshot are damaged, so a new one is taken");
                 takeSnapshot.run();
             }
-            long bytes = content instanceof SealedFile.Content.Intact intact
-                    ? intact.bytes().length()
-                    : 0;
-            executor.after(LEAST_GAP_MS + bytes / BYTES_PER_MS, this::start);
+            executor.after(LEAST_GAP_MS + check.fileBytes() / BYTES_PER_MS, this::start);
         }));
     }
 
@@ -58,7 +55,7 @@ final class RaftScrubber {
         }
         MirroredFile file = RaftIdentity.file(host.environment().disk());
         host.diskQueue().post(() -> {
-            if (isDue || !(file.scrub() instanceof SealedFile.Content.Intact)) {
+            if (isDue || !file.scrub().isIntact()) {
                 file.write(RaftIdentity.CODEC.encode(identity));
             }
         });

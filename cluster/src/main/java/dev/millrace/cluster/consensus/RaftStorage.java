@@ -4,6 +4,7 @@ import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.WorkQueue;
+import dev.millrace.cluster.storage.FileFetch;
 import dev.millrace.cluster.storage.SealedFile;
 import dev.millrace.records.wire.Bytes;
 import io.microraft.model.log.LogEntry;
@@ -15,8 +16,8 @@ import io.microraft.persistence.RaftStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,14 +30,16 @@ final class RaftStorage implements RaftStore {
 
     private static final long MAX_ALLOWED_SYNC_MS = 2_000;
 
+    private static final int MOST_WAITING_FOR_SNAPSHOT = 16;
+
     private final Loop loop;
     private final Clock clock;
     private final RaftFiles files;
     private final WorkQueue logQueue;
     private final WorkQueue snapshotQueue;
-    private final WorkQueue encodingQueue;
     private final Consumer<Entry> onAppend;
     private final ArrayDeque<Batch> unsynced = new ArrayDeque<>();
+    private final AtomicReference<@Nullable LoadedSnapshot> unsaved = new AtomicReference<>();
     private long lastSyncMs;
     private boolean complete;
     private boolean completeOnDisk;
@@ -44,12 +47,12 @@ final class RaftStorage implements RaftStore {
 
     /** A snapshot from the leader, if any, is saved before the writes. */
     private static final class Batch {
-        final @Nullable Snapshot installed;
+        final @Nullable LoadedSnapshot installed;
         final List<RaftFiles.Write> writes = new ArrayList<>();
         final List<Runnable> waiting = new ArrayList<>();
         boolean sealed;
 
-        Batch(@Nullable Snapshot installed) {
+        Batch(@Nullable LoadedSnapshot installed) {
             this.installed = installed;
         }
     }
@@ -60,7 +63,6 @@ final class RaftStorage implements RaftStore {
         loop = environment.loop();
         clock = environment.clock();
         snapshotQueue = environment.newIoQueue();
-        encodingQueue = environment.newCpuQueue();
         this.logQueue = logQueue;
         this.files = files;
         this.onAppend = onAppend;
@@ -98,19 +100,35 @@ final class RaftStorage implements RaftStore {
         return SYNCS_PER_ROUND_TRIP * lastSyncMs;
     }
 
-    /** Encodes and saves this voter's own snapshot beside the log's writes, and then trims the log. */
-    void saveSnapshot(Snapshot header, Supplier<Bytes> state) {
-        encodingQueue.submit(
-                () -> header.withState(state.get()),
-                snapshot -> snapshotQueue.run(() -> files.saveSnapshot(snapshot), () -> trim(header.index())));
+    /** Saves this voter's own snapshot beside the log's writes, and then trims the log. One that has been overtaken is skipped. */
+    void saveSnapshot(LoadedSnapshot snapshot) {
+        long index = snapshot.head().index();
+        unsaved.set(snapshot);
+        snapshotQueue.submit(
+                () -> {
+                    LoadedSnapshot newest = unsaved.getAndSet(null);
+                    if (newest != null) {
+                        files.saveSnapshot(newest);
+                    }
+                    return index;
+                },
+                this::trim);
     }
 
-    /** Gives the last snapshot that was saved, or null if it cannot be read. */
-    void readSnapshot(Consumer<@Nullable Snapshot> then) {
-        snapshotQueue.<@Nullable Snapshot>submit(files::readSnapshot, then);
+    /** The pieces go unchecked, so the files are scrubbed after the last, in case the asker has to try again. */
+    void serveSnapshot(SnapshotFetcher.SnapshotRequest request, Consumer<FileFetch.Reply> then) {
+        if (snapshotQueue.size() > MOST_WAITING_FOR_SNAPSHOT) {
+            return;
+        }
+        snapshotQueue.<SealedFile.@Nullable Piece>submit(() -> files.snapshotPiece(request), piece -> {
+            then.accept(new FileFetch.Reply(piece, Bytes.EMPTY));
+            if (piece == null || request.offset() + piece.bytes().length() == piece.fileBytes()) {
+                scrubSnapshot(check -> {});
+            }
+        });
     }
 
-    void scrubSnapshot(Consumer<SealedFile.Content> then) {
+    void scrubSnapshot(Consumer<SealedFile.Check> then) {
         snapshotQueue.submit(files::scrubSnapshot, then);
     }
 
@@ -134,11 +152,11 @@ final class RaftStorage implements RaftStore {
         }
     }
 
-    /** A chunk from the leader holds a {@link Snapshot}. This voter's own go through {@link #saveSnapshot}. */
+    /** A chunk from the leader holds a {@link LoadedSnapshot}. This voter's own go through {@link #saveSnapshot}. */
     @Override
     public void persistSnapshotChunk(SnapshotChunk chunk) {
-        if (chunk.getOperation() instanceof Snapshot installed) {
-            begin(new Batch(installed));
+        if (chunk.getOperation() instanceof LoadedSnapshot installed) {
+            begin(new Batch(installed.copy()));
             write(new RaftFiles.Clear());
         }
     }

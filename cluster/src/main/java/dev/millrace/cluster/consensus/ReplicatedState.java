@@ -1,7 +1,8 @@
 package dev.millrace.cluster.consensus;
 
+import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 
 /** The deterministic state that every voter keeps. */
 public interface ReplicatedState {
@@ -11,9 +12,18 @@ public interface ReplicatedState {
     /** {@link Consensus#leader} or {@link Consensus#isLeader} may have changed. */
     default void onLeaderChanged() {}
 
-    /** Captures the state cheaply. The supplier encodes it, and may be called later on another thread. */
-    Supplier<Bytes> snapshot();
+    /** Captures the state cheaply. */
+    Image snapshot();
 
-    /** Replaces the state. No bytes mean the state of a new cluster. */
-    void restore(Bytes snapshot);
+    /** Reads what an image wrote. No bytes mean the state of a new cluster. Safe on any thread. */
+    Image read(ByteReader in);
+
+    /** The state as it was at one point. Its bytes are never all in memory, since they may take as much room as the state. */
+    interface Image {
+        /** Gives the same bytes each time, in pieces that each last only until the next. Safe on any thread. */
+        void writeTo(Consumer<Bytes> sink);
+
+        /** Replaces the state with this. */
+        void install();
+    }
 }

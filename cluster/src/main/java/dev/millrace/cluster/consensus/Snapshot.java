@@ -1,15 +1,10 @@
 package dev.millrace.cluster.consensus;
 
-import dev.millrace.records.wire.Bytes;
 import java.util.List;
 
-/** The replicated state and the roster after the entry at {@code index}. */
-record Snapshot(long index, int term, Roster roster, Bytes state) {
+/** What heads the replicated state as it was after the entry at {@code index}. */
+record Snapshot(long index, int term, Roster roster) {
     static Snapshot founding(List<String> founders) {
-        return new Snapshot(Roster.FOUNDING_INDEX, 0, Roster.founding(founders), Bytes.EMPTY);
-    }
-
-    Snapshot withState(Bytes newState) {
-        return new Snapshot(index, term, roster, newState);
+        return new Snapshot(Roster.FOUNDING_INDEX, 0, Roster.founding(founders));
     }
 }

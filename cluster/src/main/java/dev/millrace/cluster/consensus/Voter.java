@@ -3,7 +3,9 @@ package dev.millrace.cluster.consensus;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.WorkQueue;
+import dev.millrace.cluster.storage.FileFetch;
 import dev.millrace.records.Invariants;
+import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import io.microraft.RaftConfig;
 import io.microraft.RaftNode;
@@ -59,6 +61,7 @@ final class Voter {
     private final RaftNodeImpl node;
     private final Elections elections;
     private final RaftScrubber scrubber;
+    private final SnapshotFetcher fetcher;
     private @Nullable Leadership leadership;
     private @Nullable String announcedLeader;
     private long beats;
@@ -91,6 +94,7 @@ final class Voter {
                 .build();
         elections = new Elections(host, node, gate, clock, storage, this::lead);
         scrubber = new RaftScrubber(host, identity, storage, executor, this::takeSnapshot);
+        fetcher = new SnapshotFetcher(host, this::onSnapshotOffer);
     }
 
     void start() {
@@ -108,7 +112,8 @@ final class Voter {
     void close() {
         executor.close();
         storage.close();
-        host.state().restore(Bytes.EMPTY);
+        fetcher.close();
+        host.state().read(new ByteReader(Bytes.EMPTY)).install();
         host.state().onLeaderChanged();
     }
 
@@ -195,7 +200,7 @@ final class Voter {
             }
             node.handle(RaftModels.append(from, term, append));
         } else if (body instanceof RaftEnvelope.SnapshotOffer offer) {
-            onSnapshotOffer(from, term, offer);
+            onSnapshotOffer(new SnapshotFetcher.Offer(from, term, offer), null);
         } else if (body instanceof RaftEnvelope.VoteWanted wanted) {
             elections.onRival(from, wanted);
             node.handle(RaftModels.voteWanted(from, term, wanted));
@@ -221,16 +226,30 @@ final class Voter {
     }
 
     /** The library would not answer an offer that this voter is already past. It does answer an append from there. */
-    private void onSnapshotOffer(Seat from, int term, RaftEnvelope.SnapshotOffer offer) {
-        Snapshot snapshot = offer.snapshot();
+    private void onSnapshotOffer(SnapshotFetcher.Offer offer, @Nullable LoadedSnapshot fetched) {
+        Snapshot snapshot = offer.body().snapshot();
         if (snapshot.index() < raft().commitIndex()) {
             node.handle(RaftModels.append(
-                    from,
-                    term,
-                    new RaftEnvelope.Append(snapshot.index(), snapshot.term(), 0, List.of(), offer.flow())));
+                    offer.from(),
+                    offer.term(),
+                    new RaftEnvelope.Append(
+                            snapshot.index(),
+                            snapshot.term(),
+                            0,
+                            List.of(),
+                            offer.body().flow())));
+        } else if (fetched == null
+                && offer.body().toFetch()
+                && snapshot.index() > raft().commitIndex()
+                && offer.term() >= raft().term()) {
+            fetcher.take(offer);
         } else {
-            node.handle(RaftModels.snapshotOffer(from, term, offer));
+            node.handle(RaftModels.snapshotOffer(offer.from(), offer.term(), offer.body(), fetched));
         }
+    }
+
+    void serveSnapshot(SnapshotFetcher.SnapshotRequest request, Consumer<FileFetch.Reply> reply) {
+        storage.serveSnapshot(request, reply);
     }
 
     private void beat() {

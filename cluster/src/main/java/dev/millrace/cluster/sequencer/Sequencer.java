@@ -13,6 +13,7 @@ import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.Topology;
 import dev.millrace.engine.time.Edition;
+import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -23,8 +24,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** This node's sequencer. As a voter it applies proposals, and as the leader it makes one for each tick. */
@@ -275,17 +276,32 @@ public final class Sequencer implements Root {
         }
 
         @Override
-        public Supplier<Bytes> snapshot() {
-            SequencerState.Saved saved = state.snapshot();
-            return () -> SequencerState.Saved.CODEC.encode(saved);
+        public Image snapshot() {
+            return new Captured(state.snapshot());
         }
 
         @Override
-        public void restore(Bytes snapshot) {
-            state.restore(
-                    snapshot.length() == 0
-                            ? new SequencerState().snapshot()
-                            : SequencerState.Saved.CODEC.decode(snapshot));
+        public Image read(ByteReader in) {
+            return new Captured(
+                    in.remaining() == 0 ? new SequencerState().snapshot() : SequencerState.Saved.CODEC.decodeRest(in));
+        }
+    }
+
+    private final class Captured implements ReplicatedState.Image {
+        private final SequencerState.Saved saved;
+
+        Captured(SequencerState.Saved saved) {
+            this.saved = saved;
+        }
+
+        @Override
+        public void writeTo(Consumer<Bytes> sink) {
+            SequencerState.Saved.CODEC.encode(saved, sink);
+        }
+
+        @Override
+        public void install() {
+            state.restore(saved);
         }
     }
 }

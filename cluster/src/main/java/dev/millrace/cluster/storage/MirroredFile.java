@@ -3,6 +3,7 @@ package dev.millrace.cluster.storage;
 import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.records.wire.Bytes;
 import java.io.UncheckedIOException;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -12,6 +13,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class MirroredFile {
     private static final Logger LOG = LoggerFactory.getLogger(MirroredFile.class);
+
+    public record Copy(SealedFile file, SealedFile.Check check) {
+        static Copy of(SealedFile file) {
+            return new Copy(file, file.check());
+        }
+    }
 
     private final SealedFile first;
     private final SealedFile twin;
@@ -27,32 +34,49 @@ public final class MirroredFile {
         twin.write(content);
     }
 
-    /** An I/O error is thrown only if the other file cannot stand in. It may pass, so it never counts as corruption. */
+    /** As {@link SealedFile#writeFrom}. */
+    public void writeFrom(Consumer<Consumer<Bytes>> source) {
+        first.writeFrom(source);
+        first.copyTo(twin);
+    }
+
     public SealedFile.Content read() {
-        SealedFile.Content content;
+        return best().file().read();
+    }
+
+    /** The one to read. An I/O error is thrown only if the other cannot stand in. It may pass, so it never counts as corruption. */
+    public Copy best() {
+        Copy copy;
         try {
-            content = first.read();
+            copy = Copy.of(first);
         } catch (UncheckedIOException unreadable) {
-            if (twin.read() instanceof SealedFile.Content.Intact spare) {
+            Copy spare = Copy.of(twin);
+            if (spare.check().isIntact()) {
                 LOG.warn("Using the twin of a file: {}", unreadable.getMessage());
                 return spare;
             }
             throw unreadable;
         }
-        if (content instanceof SealedFile.Content.Intact) {
-            return content;
+        if (copy.check().isIntact()) {
+            return copy;
         }
-        SealedFile.Content spare = twin.read();
-        return spare instanceof SealedFile.Content.Missing ? content : spare;
+        Copy spare = Copy.of(twin);
+        return spare.check().health() == SealedFile.Health.MISSING ? copy : spare;
     }
 
-    /** Reads both, and writes them again unless they agree. Gives what {@link #read} would. */
-    public SealedFile.Content scrub() {
-        SealedFile.Content content = read();
-        if (content instanceof SealedFile.Content.Intact intact && !(holds(first, intact) && holds(twin, intact))) {
-            write(intact.bytes());
+    /** Reads both, and copies the best over the other unless they agree. Gives what it found of the best. */
+    public SealedFile.Check scrub() {
+        Copy best = best();
+        SealedFile other = best.file().equals(first) ? twin : first;
+        if (best.check().isIntact() && !agrees(other, best.check())) {
+            best.file().copyTo(other);
         }
-        return content;
+        return best.check();
+    }
+
+    /** The one that is written first. After a {@link #scrub} it is as good as its twin. */
+    public SealedFile first() {
+        return first;
     }
 
     /** The twin goes first, so that a crash cannot bring back older content. */
@@ -61,9 +85,9 @@ public final class MirroredFile {
         first.delete();
     }
 
-    private static boolean holds(SealedFile file, SealedFile.Content.Intact content) {
+    private static boolean agrees(SealedFile file, SealedFile.Check best) {
         try {
-            return file.holds(content.bytes());
+            return file.check().equals(best);
         } catch (UncheckedIOException unreadable) {
             return false;
         }

@@ -6,6 +6,7 @@ import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ public record SealedFile(Disk disk, String path, int version) {
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
     private static final int PIECE_BYTES = 1 << 20;
     private static final String DRAFT = ".draft";
+    private static final String SPOOL = ".fetched" + DRAFT;
 
     public sealed interface Content permits Content.Intact, Content.Missing, Content.Corrupt {
         record Intact(Bytes bytes) implements Content {}
@@ -28,6 +30,25 @@ public record SealedFile(Disk disk, String path, int version) {
 
         record Corrupt() implements Content {}
     }
+
+    public enum Health {
+        INTACT,
+        MISSING,
+        CORRUPT
+    }
+
+    /** What a reading found. Two intact files with the same content give equal ones. */
+    public record Check(Health health, long fileBytes, int checksum) {
+        public static final Check MISSING = new Check(Health.MISSING, 0, 0);
+        static final Check CORRUPT = new Check(Health.CORRUPT, 0, 0);
+
+        public boolean isIntact() {
+            return health == Health.INTACT;
+        }
+    }
+
+    /** Some of the file as it is on disk, unchecked. The checksum tells whether it has been rewritten since another piece was read. */
+    public record Piece(long fileBytes, int checksum, Bytes bytes) {}
 
     /** The content is the parts laid end to end. It is durable when this returns. */
     public void write(Bytes... parts) {
@@ -77,31 +98,74 @@ public record SealedFile(Disk disk, String path, int version) {
         if (in.getInt() != whole.slice(Integer.BYTES, in.remaining()).checksum()) {
             return new Content.Corrupt();
         }
-        int found = in.getInt();
-        if (found > version) {
-            throw new NewerFormatException(path, found, version);
-        }
+        requireKnown(in.getInt());
         return new Content.Intact(in.getRaw(in.remaining()));
     }
 
-    /** Whether it is as {@link #write} would leave it. It is compared a piece at a time, so that no second copy is needed. */
-    public boolean holds(Bytes content) {
+    /** As {@link #read}, a piece at a time and without keeping any. */
+    public Check check() {
         if (!exists()) {
-            return false;
+            return Check.MISSING;
         }
-        Bytes header = new ByteWriter(HEADER_BYTES)
-                .putInt(pass(sink -> sink.accept(content), piece -> {}))
-                .putInt(version)
-                .view();
         try (Disk.File file = disk.open(path)) {
-            boolean same = file.size() == (long) HEADER_BYTES + content.length()
-                    && Bytes.of(file.read(0, HEADER_BYTES)).equals(header);
-            for (int at = 0; same && at < content.length(); at += PIECE_BYTES) {
-                int length = Math.min(PIECE_BYTES, content.length() - at);
-                same = Bytes.of(file.read((long) HEADER_BYTES + at, length)).equals(content.slice(at, length));
+            long size = file.size();
+            if (size < HEADER_BYTES) {
+                return Check.CORRUPT;
             }
-            return same;
+            ByteReader header = new ByteReader(Bytes.of(file.read(0, HEADER_BYTES)));
+            int checksum = header.getInt();
+            CRC32C crc = new CRC32C();
+            forEachPiece(file, Integer.BYTES, piece -> crc.update(piece.array()));
+            if ((int) crc.getValue() != checksum) {
+                return Check.CORRUPT;
+            }
+            requireKnown(header.getInt());
+            return new Check(Health.INTACT, size, checksum);
         }
+    }
+
+    /** Lets the reader go through content that is too large to keep. {@link #check} the file first. */
+    public <T> T readWith(Function<ByteReader, T> reader) {
+        try (Disk.File file = disk.open(path)) {
+            long[] at = {HEADER_BYTES};
+            return reader.apply(new ByteReader(Math.max(0, file.size() - HEADER_BYTES), most -> {
+                byte[] piece = file.read(at[0], most);
+                at[0] += piece.length;
+                return Bytes.of(piece);
+            }));
+        }
+    }
+
+    /** Null if the file has nothing there. */
+    public @Nullable Piece pieceAt(long offset) {
+        if (!exists()) {
+            return null;
+        }
+        try (Disk.File file = disk.open(path)) {
+            long size = file.size();
+            return size < HEADER_BYTES || offset < 0 || offset >= size
+                    ? null
+                    : new Piece(
+                            size,
+                            new ByteReader(Bytes.of(file.read(0, Integer.BYTES))).getInt(),
+                            Bytes.of(file.read(offset, (int) Math.min(PIECE_BYTES, size - offset))));
+        }
+    }
+
+    /** Makes the other file the same as this one. It is durable when this returns. */
+    void copyTo(SealedFile other) {
+        try (Disk.File file = disk.open(path);
+                Disk.File draft = disk.open(other.draftPath())) {
+            draft.truncate(0);
+            forEachPiece(file, 0, draft::append);
+            draft.sync();
+        }
+        disk.rename(other.draftPath(), other.path);
+    }
+
+    /** A file beside this one for a copy on its way from elsewhere. It counts as a draft. */
+    public SealedFile spool() {
+        return new SealedFile(disk, path + SPOOL, version);
     }
 
     /** For an owner that can do without the file, whether it is missing or corrupt. */
@@ -128,6 +192,19 @@ public record SealedFile(Disk disk, String path, int version) {
         checked.accept(new ByteWriter(Integer.BYTES).putInt(version).view());
         source.accept(checked);
         return (int) crc.getValue();
+    }
+
+    private void requireKnown(int found) {
+        if (found > version) {
+            throw new NewerFormatException(path, found, version);
+        }
+    }
+
+    private static void forEachPiece(Disk.File file, long from, Consumer<Bytes> sink) {
+        long size = file.size();
+        for (long at = from; at < size; at += PIECE_BYTES) {
+            sink.accept(Bytes.of(file.read(at, (int) Math.min(PIECE_BYTES, size - at))));
+        }
     }
 
     private boolean exists() {

@@ -6,6 +6,8 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A growing buffer. Fixed-width numbers are little-endian, and the others are LEB128. */
 public final class ByteWriter {
@@ -15,6 +17,10 @@ public final class ByteWriter {
     /** The longest array that every JVM makes. */
     private static final int MOST_BYTES = Integer.MAX_VALUE - 8;
 
+    /** Too small for the collector to need a free stretch of the heap. */
+    static final int PIECE_BYTES = 256 << 10;
+
+    private final @Nullable Consumer<Bytes> sink;
     private byte[] array;
     private int size;
 
@@ -23,6 +29,12 @@ public final class ByteWriter {
     }
 
     public ByteWriter(int capacity) {
+        this(capacity, null);
+    }
+
+    /** With a sink, it gives that what it holds instead of growing past a piece. */
+    ByteWriter(int capacity, @Nullable Consumer<Bytes> sink) {
+        this.sink = sink;
         array = new byte[capacity];
     }
 
@@ -105,6 +117,16 @@ public final class ByteWriter {
     }
 
     private void makeRoom(int count) {
+        if (count > array.length - size) {
+            grow(count);
+        }
+    }
+
+    private void grow(int count) {
+        if (sink != null && (long) size + count > PIECE_BYTES) {
+            sink.accept(view());
+            size = 0;
+        }
         if (count > array.length - size) {
             // The slack keeps the few fields that follow a large payload from copying it again.
             long needed = (long) size + count;

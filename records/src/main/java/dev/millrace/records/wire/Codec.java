@@ -1,5 +1,7 @@
 package dev.millrace.records.wire;
 
+import java.util.function.Consumer;
+
 /**
  * The binary form of a message, plan or stored value, derived from its type.
  *
@@ -20,8 +22,25 @@ public interface Codec<T> {
         return out.view();
     }
 
+    /** Gives the same bytes in pieces, each of which lasts only until the next. */
+    default void encode(T value, Consumer<Bytes> sink) {
+        ByteWriter out = new ByteWriter(64, sink);
+        write(value, out);
+        sink.accept(out.view());
+    }
+
+    /** The length of its bytes, which are not kept. */
+    default long sizeOf(T value) {
+        long[] size = {0};
+        encode(value, piece -> size[0] += piece.length());
+        return size[0];
+    }
+
     default T decode(Bytes bytes) {
-        ByteReader in = new ByteReader(bytes);
+        return decodeRest(new ByteReader(bytes));
+    }
+
+    default T decodeRest(ByteReader in) {
         T value = read(in);
         if (in.remaining() != 0) {
             throw new MalformedBytesException(in.remaining() + " bytes are left over");

@@ -5,7 +5,7 @@ import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 
 /**
  * The one sequence of commands that every replica must apply. Whoever first applies a position fixes it for ever. So a
@@ -43,19 +43,33 @@ final class History {
         }
 
         @Override
-        public Supplier<Bytes> snapshot() {
-            Bytes state =
-                    new ByteWriter().putInt(applied).putLong(lastApplied()).view();
-            return () -> state;
+        public Image snapshot() {
+            return new Point(applied, lastApplied());
         }
 
         @Override
-        public void restore(Bytes snapshot) {
-            applied = 0;
-            if (snapshot.length() > 0) {
-                ByteReader in = new ByteReader(snapshot);
-                applied = in.getInt();
-                check(in.getLong() == lastApplied(), FORK);
+        public Image read(ByteReader in) {
+            return in.remaining() == 0 ? new Point(0, 0) : new Point(in.getInt(), in.getLong());
+        }
+
+        private final class Point implements Image {
+            private final int count;
+            private final long last;
+
+            Point(int count, long last) {
+                this.count = count;
+                this.last = last;
+            }
+
+            @Override
+            public void writeTo(Consumer<Bytes> sink) {
+                sink.accept(new ByteWriter().putInt(count).putLong(last).view());
+            }
+
+            @Override
+            public void install() {
+                applied = count;
+                check(last == lastApplied(), FORK);
             }
         }
 

@@ -24,7 +24,7 @@ class MirroredFileTest {
         file.write(CONTENT.bytes());
         machine.disk().makeUnreadable(failsFirst);
         assertThat(file.read()).isEqualTo(CONTENT);
-        assertThat(file.scrub()).isEqualTo(CONTENT);
+        assertThat(file.scrub().isIntact()).isTrue();
 
         machine.disk().makeUnreadable(failsLater);
         assertThat(file.read()).isEqualTo(CONTENT);
