@@ -6,15 +6,20 @@ import dev.millrace.engine.table.TableChange;
 import dev.millrace.engine.table.Tables;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.window.WindowLimits;
+import dev.millrace.records.ColumnType;
 import dev.millrace.records.Schema;
 import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.SqlCompiler;
 import dev.millrace.sql.Statement;
+import dev.millrace.sql.plan.AlarmAction;
+import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.KeyCondition;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,13 +36,14 @@ final class AlarmRig {
             .schema();
 
     private final TestStream stream;
-    private final RegisteredQuery alarm;
+    private RegisteredQuery alarm;
     private final WindowLimits limits;
     private final MegaGraph graph = Engine.newGraph(1);
     private final Map<Long, List<Window>> windows = new HashMap<>();
     private final List<Long> marked = new ArrayList<>();
     private Table meters = Table.empty(METERS);
-    private long rulesChangeAt = Long.MIN_VALUE;
+    private final Map<Edition, Long> editions = new EnumMap<>(Edition.class);
+    private final Holds holds = new Holds();
     private WindowShard shard;
     private long offset;
     private long watermark;
@@ -58,8 +64,33 @@ final class AlarmRig {
 
     /** Until then, the rules are those of release 0.1.0. */
     AlarmRig rulesChangeAt(long time) {
-        rulesChangeAt = START + time;
-        shard.changeRulesAt(Edition.SECOND, rulesChangeAt);
+        return begin(Edition.SECOND, time);
+    }
+
+    AlarmRig begin(Edition edition, long time) {
+        editions.put(edition, START + time);
+        shard.changeRulesAt(edition, START + time);
+        return this;
+    }
+
+    /** Gives the alarm another rule. */
+    AlarmRig replace(long time, String definition) {
+        alarm = stream.query(0, alarm.startsAt(), 1, definition, name -> stream.schema());
+        shard.changeRule(0, START + time, alarm.encodedPlan());
+        return this;
+    }
+
+    AlarmRig clearAll(long time) {
+        shard.handle(
+                0,
+                START + time,
+                new AlarmAction(AlarmAction.Kind.CLEAR, new Expr.LongLiteral(1, ColumnType.BOOLEAN), 0));
+        return this;
+    }
+
+    AlarmRig hold(long from, long until) {
+        holds.add(new Holds.Hold(START + from, START + until));
+        holds.all().forEach(hold -> shard.hold(0, hold));
         return this;
     }
 
@@ -81,7 +112,7 @@ final class AlarmRig {
         advanceTo(alarm.lane().epochStart(START + time) - START);
         MegaGraph.Fold fold = graph.open(alarm.lane(), epochEnd);
         Watermark rule = stream.schema().watermark();
-        long judgedBy = rule == null || rule.followsData() ? watermark : rule.behind(START + time);
+        long judgedBy = rule == null || rule.followsData() ? watermark : rule.behind(holds.clockAt(START + time));
         graph.fold(
                 new LoggedRows(
                         0, stream.schema(), START + time, offset, stream.encode(List.of(rows)), new int[0], judgedBy),
@@ -162,9 +193,8 @@ final class AlarmRig {
 
     private WindowShard newShard() {
         WindowShard fresh = new TwoClockShard(alarm.lane(), KeyRange.ALL, limits);
-        if (rulesChangeAt != Long.MIN_VALUE) {
-            fresh.changeRulesAt(Edition.SECOND, rulesChangeAt);
-        }
+        editions.forEach(fresh::changeRulesAt);
+        holds.all().forEach(hold -> fresh.hold(0, hold));
         fresh.add(alarm);
         return fresh;
     }

@@ -3,11 +3,14 @@ package dev.millrace.engine;
 import static dev.millrace.engine.AlarmRig.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.engine.time.Edition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Alarms whose timers follow a stream's stamps. Those count from {@link AlarmRig#START}, as all times here do. */
 class MeasuredAlarmTest {
@@ -83,8 +86,101 @@ class MeasuredAlarmTest {
     }
 
     @Test
-    void aWatermarkThatFollowsTheClockSkipsItsGaps() {
-        AlarmRig rig = new AlarmRig(LIVE, SILENT).send(100, reading(0, 1, 230)).gap(1000, 60_000);
+    void aStallTakesNothingOffAHoldOrASilenceBetweenStamps() {
+        for (String rule : List.of(SAG, SILENT)) {
+            Object[][] heldUp = {reading(1500, 1, 200), reading(5000, 1, 230), reading(6500, 1, 230)};
+            AlarmRig stalled = new AlarmRig(LIVE, rule)
+                    .send(100, reading(0, 1, 230))
+                    .gap(1000, 7000)
+                    .hold(1000, 10_000)
+                    .send(7000, heldUp);
+            AlarmRig healthy = new AlarmRig(LIVE, rule).send(100, reading(0, 1, 230));
+            for (Object[] reading : heldUp) {
+                healthy.send((Long) reading[0] - AlarmRig.START, reading);
+            }
+
+            assertThat(stalled.changesBy(20_000))
+                    .anyMatch(change -> change.startsWith("1 raised 4500 1500"))
+                    .isEqualTo(healthy.changesBy(20_000));
+        }
+    }
+
+    @Test
+    void aRestartDoesNotForgetWhereTheWatermarkStands() {
+        AlarmRig cleared = new AlarmRig(REPLAYED, BAND)
+                .send(90_000, reading(0, 1, 200))
+                .moveWatermark(90_001, 59_000)
+                .restartAt(91_000)
+                .clearAll(92_000);
+        AlarmRig shortened = new AlarmRig(REPLAYED, SILENT)
+                .send(90_000, reading(0, 1, 230))
+                .moveWatermark(90_001, 2000)
+                .restartAt(91_000)
+                .replace(92_000, SILENT.replace("3", "1"));
+
+        assertThat(cleared.changesBy(93_000)).endsWith("1 cleared 58999 58999 null");
+        assertThat(shortened.changesBy(92_001)).containsExactly("1 raised 1000 0");
+    }
+
+    @Test
+    void aReplicaThatHearsOfTheNextMoveEarlyClearsAtTheSameTime() {
+        AlarmRig rig = new AlarmRig(REPLAYED, BAND)
+                .send(90_000, reading(0, 1, 200))
+                .moveWatermark(90_001, 59_000)
+                .advanceTo(91_000);
+
+        assertThat(rig.clearAll(92_000).moveWatermark(92_500, 70_000).changesBy(93_000))
+                .endsWith("1 cleared 58999 58999 null");
+    }
+
+    @Test
+    void aKeyThatIsClearedBeforeTheWatermarkHasMovedIsClearedAtItsRaise() {
+        AlarmRig rig = new AlarmRig(REPLAYED, BAND)
+                .send(90_000, reading(0, 1, 200))
+                .advanceTo(91_000)
+                .clearAll(92_000);
+
+        assertThat(rig.changesBy(93_000)).endsWith("1 cleared 0 0 null");
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {150, 230})
+    void aStampFarAheadDoesNotHideItsKeysNextReadings(double voltage) {
+        for (String columns : List.of(LIVE, REPLAYED)) {
+            AlarmRig rig = new AlarmRig(columns, SAG)
+                    .send(100, reading(100, 1, 230), reading(50_000, 1, voltage))
+                    .moveWatermark(101, -900)
+                    .restartAt(200);
+            rig.send(1000, reading(1000, 1, 200))
+                    .send(5000, reading(5000, 1, 230))
+                    .send(6000, reading(6000, 1, 230));
+
+            assertThat(rig.changesBy(7000)).containsExactly("1 raised 4000 1000 200.0", "1 cleared 6000 5000 230.0");
+        }
+    }
+
+    @Test
+    void aKeyThatAStampFarAheadRaisedStillClears() {
+        AlarmRig rig =
+                new AlarmRig(LIVE, BAND).send(100, reading(50_000, 1, 150)).send(1000, reading(1000, 1, 230));
+
+        assertThat(rig.changesBy(2000)).containsExactly("1 raised 50000 50000 150.0", "1 cleared 1000 1000 230.0");
+    }
+
+    @Test
+    void aStampFarAheadDoesNotPutOffItsKeysSilence() {
+        AlarmRig rig =
+                new AlarmRig(LIVE, SILENT).send(100, reading(50_000, 1, 230)).send(1000, reading(1000, 1, 230));
+
+        assertThat(rig.changesBy(70_000)).containsExactly("1 raised 4000 1000");
+    }
+
+    @Test
+    void theLogOfAnEarlierReleaseStillSkipsItsGaps() {
+        AlarmRig rig = new AlarmRig(LIVE, SILENT)
+                .begin(Edition.THIRD, 60_001)
+                .send(100, reading(0, 1, 230))
+                .gap(1000, 60_000);
         assertThat(rig.changesBy(63_000)).isEmpty();
         assertThat(rig.changesBy(63_001)).containsExactly("1 raised 62000 0");
     }

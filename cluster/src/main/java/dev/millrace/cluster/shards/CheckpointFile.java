@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class CheckpointFile {
     private static final String FOLDER = "checkpoints";
     private static final Pattern SHARD_NAME = Pattern.compile("[a-z_]+-\\d+");
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
 
     private final SealedFile file;
     private final WorkQueue io;

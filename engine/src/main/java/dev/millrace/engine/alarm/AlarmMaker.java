@@ -60,7 +60,7 @@ public final class AlarmMaker {
         }
         KeyFormat keys = readingsFor(plan).keys;
         Changes changes = new Changes(keys, plan.givesReasons());
-        HoldClock clock = HoldClock.of(plan.rule().measured(), log.outages(), moves);
+        HoldClock clock = HoldClock.of(plan.rule().measured(), log, moves);
         KeyReviews reviews = filter == null ? null : new KeyReviews(filter, log.rules(), query.startsAt());
         return plan.rule() instanceof AlarmRule.OnSilence silence
                 ? new SilenceAlarm(silence, keys, changes, judge, clock, reviews, query.startsAt())

@@ -1,6 +1,9 @@
 package dev.millrace.engine.alarm;
 
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Holds;
+import dev.millrace.engine.time.StampSummary;
+import dev.millrace.records.Watermark;
 import dev.millrace.sql.plan.AlarmRule;
 import org.jspecify.annotations.Nullable;
 
@@ -9,13 +12,13 @@ sealed interface HoldClock permits HoldClock.OfLog, HoldClock.OfData {
     /** Stands for a column, where a reading's time is when it was accepted. */
     int ACCEPTED_AT = -1;
 
-    static HoldClock of(AlarmRule.@Nullable Measured measured, Outages outages, WatermarkMoves moves) {
+    static HoldClock of(AlarmRule.@Nullable Measured measured, Surroundings log, WatermarkMoves moves) {
         if (measured == null) {
-            return new OfLog(ACCEPTED_AT, 0, outages, new Holds());
+            return new OfLog(ACCEPTED_AT, 0, log, new Holds());
         }
         return measured.watermark().followsData()
-                ? new OfData(measured.column(), moves)
-                : new OfLog(measured.column(), measured.watermark().delayMs(), outages, moves.holds);
+                ? new OfData(measured.column(), measured.watermark(), log, moves)
+                : new OfLog(measured.column(), measured.watermark().delayMs(), log, moves.holds);
     }
 
     int column();
@@ -30,14 +33,42 @@ sealed interface HoldClock permits HoldClock.OfLog, HoldClock.OfData {
     /** With the result that ends here, every reading before the returned time has come. */
     long reached(long end);
 
+    /** The last instant that has been reached. A watermark that has yet to move is at 0. */
+    default long lastPassed(long end) {
+        return (log().rules().appliesToClose(Edition.THIRD, end) ? Math.max(0, reached(end)) : reached(end)) - 1;
+    }
+
     /** The end of the first result that is known to reach past this instant. */
     long endThatPasses(long time);
 
-    /** Runs a fixed delay behind the log's clock, stops in its gaps, and waits while its stream's watermark is held. */
-    record OfLog(int column, long delayMs, Outages outages, Holds pauses) implements HoldClock {
+    /** In the result that ends here, a later stamp than this is not believed. */
+    long horizon(long end);
+
+    Surroundings log();
+
+    /** Whether a key's newest stamp must have come from a wrong clock, so that it gives way to a believable one. */
+    default boolean yieldsTo(long newest, long stamp, long end) {
+        long horizon = horizon(end);
+        return stamp <= horizon && horizon < newest && log().rules().appliesToClose(Edition.THIRD, end);
+    }
+
+    /**
+     * Runs a fixed delay behind the log's clock, and waits while its stream's watermark is held. The log's gaps count for no time
+     * between two arrivals. Between two stamps they do, since the readings of a gap are held up and not lost.
+     */
+    record OfLog(int column, long delayMs, Surroundings log, Holds pauses) implements HoldClock {
         @Override
         public long dueAt(long since, long holdMs) {
-            return outages.after(since, holdMs);
+            return log.outages()
+                    .after(
+                            since,
+                            holdMs,
+                            column == ACCEPTED_AT ? Long.MAX_VALUE : log.rules().time(Edition.THIRD));
+        }
+
+        @Override
+        public long horizon(long end) {
+            return end + delayMs;
         }
 
         @Override
@@ -52,7 +83,14 @@ sealed interface HoldClock permits HoldClock.OfLog, HoldClock.OfData {
     }
 
     /** Moves only with the stream's stamps, so the log's gaps are nothing to it. */
-    record OfData(int column, WatermarkMoves moves) implements HoldClock {
+    record OfData(int column, Watermark rule, Surroundings log, WatermarkMoves moves) implements HoldClock {
+        @Override
+        public long horizon(long end) {
+            long believed =
+                    Math.max(0, reached(end)) + rule.delayMs() + Math.min(StampSummary.NEAR_MS, rule.maxJumpMs());
+            return Math.min(believed, end + rule.delayMs());
+        }
+
         @Override
         public long dueAt(long since, long holdMs) {
             return since + holdMs;

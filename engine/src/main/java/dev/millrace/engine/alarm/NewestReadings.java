@@ -38,7 +38,8 @@ final class NewestReadings {
         for (int row = 0; row < readings.count(); row++) {
             long stamp = clock.timeOf(readings, row);
             sweepThrough = size() == 0 ? stamp : sweepThrough;
-            long newest = Math.max(stamp, stamps.get(scratch[row]));
+            long known = stamps.get(scratch[row]);
+            long newest = stamp >= known || clock.yieldsTo(known, stamp, readings.end()) ? stamp : known;
             stamps.put(scratch[row], newest);
             scratch[row] = newest;
         }

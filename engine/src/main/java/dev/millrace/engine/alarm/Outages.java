@@ -55,13 +55,14 @@ public final class Outages {
         return gap < 0 ? time : Math.max(time, tos.getLong(gap));
     }
 
-    /** The first instant outside every gap by which this much running time has passed. */
-    long after(long since, long runningMs) {
-        if (tos.isEmpty() || since >= tos.topLong()) {
+    /** The first instant outside every gap by which this much running time has passed. Only the gaps that end before a time count. */
+    long after(long since, long runningMs, long endedBefore) {
+        int last = tos.isEmpty() || since >= tos.topLong() ? -1 : lastAtOrBefore(tos, Math.max(0, endedBefore) - 1);
+        if (last < 0 || since >= tos.getLong(last)) {
             return since + runningMs;
         }
         long due = runningTime(since) + runningMs;
-        int gap = lastAtOrBefore(stoppedAts, due);
+        int gap = Math.min(last, lastAtOrBefore(stoppedAts, due));
         return gap < 0 ? since + runningMs : tos.getLong(gap) + due - stoppedAts.getLong(gap);
     }
 

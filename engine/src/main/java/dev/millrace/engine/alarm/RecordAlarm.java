@@ -53,9 +53,14 @@ final class RecordAlarm extends ConditionAlarm {
         Key key = readings.key(row);
         KeyState state = stateOf(key);
         long time = timeOf(readings, row);
-        // A state from before the rules changed has no stamp among the newest.
-        if (goesByNewest(readings) && (newest.isOutdated(readings, row) || (state != null && time < timeOf(state)))) {
+        if (goesByNewest(readings)
+                && (newest.isOutdated(readings, row) || (state != null && isBehind(state, time, readings.end())))) {
             return;
+        }
+        if (state != null && state.onHold && time < state.since && goesByNewest(readings)) {
+            // A stamp from a wrong clock began the hold.
+            breakHold(state);
+            state = stateOf(key);
         }
         if (state != null && state.onHold && dueAt(state) < time) {
             change(state, dueAt(state));
@@ -94,7 +99,7 @@ final class RecordAlarm extends ConditionAlarm {
 
     @Override
     public void clearByHand(Bytes key, long end) {
-        leave(new Key(key.toArray()), clock.reached(end) - 1, Changes.BY_HAND);
+        leave(new Key(key.toArray()), clock.lastPassed(end), Changes.BY_HAND);
     }
 
     @Override
@@ -129,6 +134,11 @@ final class RecordAlarm extends ConditionAlarm {
     @Override
     void readOwn(ByteReader in) {
         newest.read(in);
+    }
+
+    /** A state from before {@link Edition#SECOND} has no stamp among the newest. */
+    private boolean isBehind(KeyState state, long time, long end) {
+        return time < timeOf(state) && !clock.yieldsTo(timeOf(state), time, end);
     }
 
     private boolean goesByNewest(Readings readings) {

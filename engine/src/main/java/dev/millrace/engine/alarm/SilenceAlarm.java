@@ -11,10 +11,10 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongPriorityQueue;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -33,7 +33,7 @@ public final class SilenceAlarm implements Alarm {
     private static final int BYTES_OF_A_TIMED_KEY = 10;
 
     private static final int BYTES_OF_A_MAPPED_KEY = 24;
-    private static final int BYTES_OF_A_TIMER = 72;
+    private static final int BYTES_OF_A_TIMER = 96;
 
     private final long holdMs;
     private final KeyFormat keys;
@@ -48,7 +48,7 @@ public final class SilenceAlarm implements Alarm {
     /** The keys that are not raised, each under a time at or before the one at which it was last heard. */
     private final Long2ObjectMap<LongArrayList> timers = new Long2ObjectOpenHashMap<>(0);
 
-    private final LongPriorityQueue timerTimes = new LongHeapPriorityQueue();
+    private final LongSortedSet timerTimes = new LongRBTreeSet();
 
     /** The keys that left the table, and whose timers have yet to run out. */
     private final LongSet departed = new LongOpenHashSet(0);
@@ -78,7 +78,7 @@ public final class SilenceAlarm implements Alarm {
         this.reviews = reviews;
 
         if (rule.keyCount() == 0) {
-            hear(codes.codeOf(Bytes.EMPTY), startsAt);
+            expect(codes.codeOf(Bytes.EMPTY), startsAt);
         }
     }
 
@@ -93,7 +93,7 @@ public final class SilenceAlarm implements Alarm {
         boolean touched = false;
         for (int row = 0; row < readings.count(); row++) {
             if (roster == null || heardAt.get(rowCodes[row]) != UNKNOWN) {
-                touched |= hear(rowCodes[row], clock.timeOf(readings, row));
+                touched |= hear(rowCodes[row], clock.timeOf(readings, row), readings.end());
             }
         }
         return touched;
@@ -148,7 +148,7 @@ public final class SilenceAlarm implements Alarm {
     /** A key that is watched only because it was heard is forgotten. Any other's silence begins again. */
     @Override
     public void clearByHand(Bytes key, long end) {
-        long now = clock.reached(end) - 1;
+        long now = clock.lastPassed(end);
         leave(codes.find(key), now, Changes.BY_HAND);
         if (roster != null || key.length() == 0) {
             expect(codes.codeOf(key), now);
@@ -222,12 +222,14 @@ public final class SilenceAlarm implements Alarm {
     }
 
     /** Returns false if it only noted the time. */
-    private boolean hear(long code, long time) {
+    private boolean hear(long code, long time, long end) {
         long before = heardAt.put(code, time);
         if (before == UNKNOWN) {
             if (!departed.remove(code)) {
                 setTimer(code, time);
             }
+        } else if (time < before && clock.yieldsTo(before, time, end)) {
+            moveTimerBack(code, time);
         } else if (time < before) {
             heardAt.put(code, before);
         } else if (time - before >= shortestSilenceMs) {
@@ -297,9 +299,24 @@ public final class SilenceAlarm implements Alarm {
         if (together == null) {
             together = new LongArrayList(1);
             timers.put(since, together);
-            timerTimes.enqueue(since);
+            timerTimes.add(since);
         }
         together.add(code);
+    }
+
+    /** Does nothing if the key's timer is not after this time. */
+    private void moveTimerBack(long code, long time) {
+        for (long since : timerTimes.tailSet(time + 1).toLongArray()) {
+            LongArrayList together = timers.get(since);
+            if (together.rem(code)) {
+                if (together.isEmpty()) {
+                    timers.remove(since);
+                    timerTimes.remove(since);
+                }
+                setTimer(code, time);
+                return;
+            }
+        }
     }
 
     private long firstDueAt() {
@@ -311,7 +328,8 @@ public final class SilenceAlarm implements Alarm {
         for (long dueAt = firstDueAt(); dueAt < reached; dueAt = firstDueAt()) {
             LongArrayList silent = new LongArrayList();
             while (firstDueAt() == dueAt) {
-                long since = timerTimes.dequeueLong();
+                long since = timerTimes.firstLong();
+                timerTimes.remove(since);
                 runOut(timers.remove(since), since, silent);
             }
             codes.sort(silent);

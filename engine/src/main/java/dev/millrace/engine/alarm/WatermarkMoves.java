@@ -3,13 +3,17 @@ package dev.millrace.engine.alarm;
 import dev.millrace.engine.time.Holds;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Where a watermark that follows the data moves next. Past moves need no checkpoint: the timers that they passed have run, and a
- * record that is on time starts none behind them.
+ * Where a watermark that follows the data stands, and where it moves next. Earlier moves do not matter: the timers that they passed have
+ * run, and a record that is on time starts none behind them.
  */
 public final class WatermarkMoves {
+    public record Move(long time, long watermark) {}
+
     private final NavigableMap<Long, Long> byTime = new TreeMap<>();
     private final NavigableMap<Long, Long> byWatermark = new TreeMap<>();
 
@@ -21,15 +25,26 @@ public final class WatermarkMoves {
         holds.add(hold);
     }
 
-    /** The tick with this time moved it there. */
+    /** The tick with this time moved it there, or said again that it is there. A restored move may come after later ones. */
     public void add(long time, long watermark) {
-        byTime.put(time, watermark);
-        byWatermark.putIfAbsent(watermark, time);
+        if (watermark > watermarkAt(time)) {
+            Optional.ofNullable(byTime.put(time, watermark)).ifPresent(byWatermark::remove);
+            byWatermark.merge(watermark, time, Math::min);
+        }
     }
 
-    public void forgetThrough(long time) {
-        while (!byTime.isEmpty() && byTime.firstKey() <= time) {
-            byWatermark.remove(byTime.pollFirstEntry().getValue());
+    /** The last one by this time, for a checkpoint. */
+    public @Nullable Move lastBy(long time) {
+        Map.Entry<Long, Long> move = byTime.floorEntry(time);
+        return move == null ? null : new Move(move.getKey(), move.getValue());
+    }
+
+    /** No later question is about an earlier time than this. */
+    public void passTime(long time) {
+        Move last = lastBy(time);
+        if (last != null) {
+            byTime.headMap(last.time).clear();
+            byWatermark.headMap(last.watermark).clear();
         }
     }
 

@@ -170,7 +170,9 @@ public final class TwoClockShard implements WindowShard {
 
     @Override
     public void moveWatermark(int streamId, long time, long watermark) {
-        onArrival.moveWatermark(streamId, time, watermark);
+        if (!lane.hasWindows()) {
+            onArrival.moveWatermark(streamId, time, watermark);
+        }
         MeasuredStream stream = streams.get(streamId);
         if (stream != null) {
             stream.moveWatermark(time, watermark);

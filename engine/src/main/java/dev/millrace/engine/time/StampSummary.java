@@ -15,6 +15,9 @@ import java.util.PriorityQueue;
  * @param tailMedian over half of the tail's stamps are at least this
  */
 public record StampSummary(List<Run> runs, int tailRows, long tailMedian) {
+    /** A stamp that is no further ahead than this is never taken for a wrong clock's, unless {@code max_jump} is less. */
+    public static final long NEAR_MS = 60_000;
+
     private static final int MOST_RUNS = 16;
 
     /** Stamps that, once sorted, are each within the longest jump of the one before. */

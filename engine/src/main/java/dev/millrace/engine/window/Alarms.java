@@ -13,7 +13,6 @@ import dev.millrace.engine.alarm.LatestRows;
 import dev.millrace.engine.alarm.Outages;
 import dev.millrace.engine.alarm.Readings;
 import dev.millrace.engine.alarm.Surroundings;
-import dev.millrace.engine.alarm.WatermarkMoves;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
@@ -25,7 +24,6 @@ import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -40,11 +38,11 @@ final class Alarms {
     /** The states are, for each alarm that has keys: its id, then the length and bytes of its state. Its {@link Handling} is a further entry */
     record Saved(List<Gap> outages, Bytes states) {}
 
-    /** A stream's watermark, the alarms whose timers wait for it to move, and the spells that no timer waited for. */
-    private record Measured(WatermarkMoves moves, Set<StandingAlarm> alarms, Holds unawaited) {}
-
     /** Set in the id of a saved {@link Handling}. */
     private static final long HANDLING = 1L << 60;
+
+    /** The id under which the {@link StreamClocks} are saved. */
+    private static final long CLOCKS = 1L << 57;
 
     /** A unit of work is a group read. Readings are judged as vectors, and most of them change nothing. */
     private static final int READINGS_IN_A_UNIT = 4;
@@ -57,7 +55,7 @@ final class Alarms {
     final Outages outages = new Outages();
     final Rosters rosters = new Rosters(this::attempt);
     private final Results results;
-    private final Map<Integer, Measured> byStream = new TreeMap<>();
+    private final StreamClocks clocks = new StreamClocks();
     private final Map<Long, StandingAlarm> byId = new TreeMap<>();
     private final TreeSet<StandingAlarm> byTimer =
             new TreeSet<>(Comparator.<StandingAlarm>comparingLong(alarm -> alarm.timerEnd)
@@ -74,11 +72,11 @@ final class Alarms {
     }
 
     void add(StandingQuery query, RegisteredQuery registered, QueryPlan.Alarm plan) {
-        Measured stream = measuredOf(registered.streamId());
+        StreamClocks.Clock stream = clocks.of(registered.streamId());
         KeyFilter filter = maker().filterFor(plan);
         StandingAlarm alarm = new StandingAlarm(
                 query,
-                maker().make(plan, registered, filter, stream.moves),
+                maker().make(plan, registered, filter, stream.moves()),
                 maker().readingsFor(plan),
                 filter,
                 plan,
@@ -86,7 +84,7 @@ final class Alarms {
         query.alarm = alarm;
         byId.put(query.id, alarm);
         if (plan.rule().measured() != null) {
-            stream.alarms.add(alarm);
+            stream.alarms().add(alarm);
         }
         if (AlarmRule.Roster.of(plan) != null) {
             rosters.add(alarm);
@@ -104,7 +102,11 @@ final class Alarms {
 
     private void changeRule(StandingAlarm alarm, QueryPlan.Alarm plan, long closedThrough) {
         spend(HANDLED_KEY_WORK * alarm.keys.keyCount());
-        Alarm keys = maker().make(plan, alarm.registered, alarm.filter, measuredOf(alarm.streamId).moves);
+        Alarm keys = maker().make(
+                        plan,
+                        alarm.registered,
+                        alarm.filter,
+                        clocks.of(alarm.streamId).moves());
         if (alarm.keys.keyCount() > 0) {
             ByteWriter state = new ByteWriter();
             alarm.keys.write(state);
@@ -161,7 +163,7 @@ final class Alarms {
             byTimer.remove(alarm);
             byId.remove(query.id);
             holdingBack.remove(query.id);
-            byStream.values().forEach(stream -> stream.alarms.remove(alarm));
+            clocks.remove(alarm);
             rosters.remove(query.id);
             query.alarm = null;
             charge(alarm, 0);
@@ -170,26 +172,21 @@ final class Alarms {
 
     /** A timer that this puts off finds so when it runs out, and is set again. */
     void hold(int streamId, Holds.Hold hold, long closedThrough) {
-        measuredOf(streamId).moves.hold(hold, closedThrough);
+        clocks.of(streamId).moves().hold(hold, closedThrough);
     }
 
     void markTimers(int streamId, Holds.Hold spell, long closedThrough) {
-        Holds unawaited = measuredOf(streamId).unawaited;
+        Holds unawaited = clocks.of(streamId).unawaited();
         unawaited.forgetBefore(closedThrough);
         unawaited.add(spell);
     }
 
     /** Whether a timer may have run out only because the cluster held up the record that would have stopped it. */
     private boolean isInDoubt(StandingAlarm alarm, long end) {
-        Measured stream = measuredOf(alarm.streamId);
+        StreamClocks.Clock stream = clocks.of(alarm.streamId);
         return alarm.timesRecords
-                && (stream.unawaited.isHeldAt(end)
-                        || (alarm.stampColumn.isEmpty() && stream.moves.holds.isHeldAt(end)));
-    }
-
-    private Measured measuredOf(int streamId) {
-        return byStream.computeIfAbsent(
-                streamId, id -> new Measured(new WatermarkMoves(), new LinkedHashSet<>(), new Holds()));
+                && (stream.unawaited().isHeldAt(end)
+                        || (alarm.stampColumn.isEmpty() && stream.moves().holds.isHeldAt(end)));
     }
 
     /** It passes over the ids that are not this shard's. */
@@ -212,12 +209,13 @@ final class Alarms {
         return List.copyOf(holdingBack);
     }
 
+    /** It is noted even with no alarm to wait for it, since one may be created before the next move. */
     void moveWatermark(int streamId, long time, long watermark, long closedThrough) {
-        Measured stream = byStream.get(streamId);
-        if (stream != null && !stream.alarms.isEmpty()) {
-            stream.moves.forgetThrough(closedThrough);
-            stream.moves.add(time, watermark);
-            stream.alarms.forEach(this::resetTimer);
+        StreamClocks.Clock stream = clocks.of(streamId);
+        if (!stream.alarms().isEmpty() || results.rules.appliesToClose(Edition.THIRD, time)) {
+            stream.moves().passTime(closedThrough);
+            stream.moves().add(time, watermark);
+            stream.alarms().forEach(this::resetTimer);
         }
     }
 
@@ -348,6 +346,9 @@ final class Alarms {
                 Sections.write(out.putUnsigned(alarm.query.id | HANDLING), alarm.handling::write);
             }
         }
+        if (clocks.hasMovedBy(time)) {
+            Sections.write(out.putUnsigned(CLOCKS), section -> clocks.write(time, section));
+        }
         return new Saved(outages.begun(), out.view());
     }
 
@@ -360,7 +361,9 @@ final class Alarms {
             long id = in.getUnsigned();
             StandingAlarm alarm = byId.get(id & ~HANDLING);
             ByteReader state = new ByteReader(in.getBytes());
-            if (alarm != null && (id & HANDLING) != 0) {
+            if (id == CLOCKS) {
+                clocks.read(state);
+            } else if (alarm != null && (id & HANDLING) != 0) {
                 handlingOf(alarm).read(state);
                 alarm.handledAt = time;
             } else if (alarm != null) {
