@@ -33,6 +33,7 @@
         <include>examples/**</include>
         <!-- The manual links to these. -->
         <include>journal/**</include>
+        <include>promises/PROMISES.md</include>
         <include>promises/README.md</include>
       </includes>
     </fileSet>
