@@ -1,11 +1,21 @@
 package dev.millrace.cli;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.millrace.cli.CommandsTest.assertFails;
 import static dev.millrace.cli.CommandsTest.freePorts;
 import static dev.millrace.cli.CommandsTest.run;
 import static dev.millrace.cli.CommandsTest.succeed;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.charset.StandardCharsets;
+import java.io.PrintStream;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.records.Condition;
+import dev.millrace.records.EncodedRows;
+import dev.millrace.client.Producer;
 import dev.millrace.client.MillraceClient;
 import java.io.IOException;
 import java.net.URI;
@@ -53,16 +63,7 @@ class ResumingTest {
                 url,
                 "CREATE STREAM killed (n INT) WITH (unknown_fields = 'ignore'); CREATE QUERY begun AS SELECT n FROM killed WHERE n = 0");
         String file = write("killed.csv", 100_000, -1);
-        Process ingest = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        Millrace.class.getName(),
-                        "ingest",
-                        url,
-                        "killed",
-                        file)
-                .start();
+        Process ingest = start("ingest", url, "killed", file);
         succeed("tail", url, "begun", "--from-start", "-n1");
         ingest.toHandle().destroyForcibly();
         ingest.onExit().join();
@@ -89,6 +90,94 @@ class ResumingTest {
                 .isEqualTo(IntStream.range(0, 12_000).boxed().toList());
         assertThat(succeed("ingest", url, "mended", file)).doesNotContain("before");
         assertThat(numbersIn("mended")).hasSize(24_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 2000, 5000})
+    void aFileGoesOnOnceAStrayQuoteIsMendedAndItIsMoved(int badRow) throws IOException {
+        String stream = "quoted" + badRow;
+        succeed("sql", url, "CREATE STREAM " + stream + " (n INT, note VARCHAR)");
+        Path good = Path.of(write(stream + ".csv", 10_000, -1));
+        Path bad = Files.writeString(dir.resolve("stray.csv"), Files.readString(good).replace("\n" + badRow + ",", "\n" + badRow + ",\""));
+        assertFails(run("ingest", url, stream, bad.toString()), 1, "line " + (badRow + 2));
+
+        succeed("ingest", url, stream, good.toString());
+        assertThat(numbersIn(stream)).isEqualTo(IntStream.range(0, 10_000).boxed().toList());
+    }
+
+    @Test
+    void aFileGoesOnAfterItIsSavedAnotherWayAndAColumnIsAdded() throws IOException {
+        succeed("sql", url, "CREATE STREAM resaved (n INT, note VARCHAR)");
+        assertFails(run("ingest", url, "resaved", write("resaved.csv", 12_000, 11_000)), 1, "line 11002");
+        succeed("sql", url, "ALTER STREAM resaved ADD COLUMN hz DOUBLE");
+        Path file = Path.of(write("resaved.csv", 12_000, -1));
+        Files.writeString(file, Files.readString(file).replace("\n", "\r\n"));
+
+        assertThat(succeed("ingest", url, "resaved", file.toString())).contains("had been sent before");
+        assertThat(numbersIn("resaved")).isEqualTo(IntStream.range(0, 12_000).boxed().toList());
+    }
+
+    @Test
+    void aFileStopsIfItsAcceptedRowsNowReadOtherwise() throws IOException {
+        succeed("sql", url, "CREATE STREAM reread (n INT, note VARCHAR)");
+        assertFails(run("ingest", url, "reread", write("reread.csv", 12_000, 11_000)), 1, "line 11002");
+        int before = numbersIn("reread").size();
+        Path file = Path.of(write("reread.csv", 12_000, -1));
+        assertFails(run("ingest", url, "reread", file.toString(), "--null=7"), 1, "is now different");
+        Files.writeString(file, Files.readString(file).replace("\n0,", "\n-1,"));
+        assertFails(run("ingest", url, "reread", file.toString()), 1, "is now different");
+        assertThat(numbersIn("reread")).hasSize(before);
+    }
+
+    /** The source, and its position after one part, are those that release 0.2.0 stored for this file. */
+    @Test
+    void aPositionOfTheReleaseBeforeStillResumes() throws IOException {
+        succeed("sql", url, "CREATE STREAM older (n INT, note VARCHAR)");
+        try (MillraceClient client = MillraceClient.connect(List.of(URI.create(address)));
+                Producer producer = client.producer("older")) {
+            var unused = producer.send(new EncodedRows(Bytes.EMPTY, 0), new Condition.Move("file-1_a5de38c2-4170", "", "1_a5de38c2"));
+        }
+        succeed("ingest", url, "older", write("older.csv", 6000, -1));
+        assertThat(numbersIn("older")).isEqualTo(IntStream.range(4170, 6000).boxed().toList());
+    }
+
+    @Test
+    void aProducersValuesNeverLandInOtherColumns() {
+        try (MillraceClient client = MillraceClient.connect(List.of(URI.create(address)))) {
+            client.sql("CREATE STREAM swapped (n INT, kw INT)");
+            Producer producer = client.producer("swapped");
+            producer.append(1, 100).join();
+            client.sql("ALTER STREAM swapped ADD COLUMN hz INT");
+            producer.append(2, 100).join();
+            client.sql("DROP STREAM swapped; CREATE STREAM swapped (n INT, kw INT)");
+            producer.append(3, 100).join();
+            client.sql("DROP STREAM swapped; CREATE STREAM swapped (kw INT, n INT)");
+            var unused = producer.append(4, 100);
+            assertThatThrownBy(producer::close).hasMessageContaining("columns have changed");
+        }
+        assertThat(numbersIn("swapped")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "recreated | (n INT, kw INT, volts INT) | DROP STREAM recreated; CREATE STREAM recreated (n INT, volts INT, kw INT)",
+                "widened | (n INT, kw INT) WITH (unknown_fields = 'ignore') | ALTER STREAM widened ADD COLUMN volts INT"
+            })
+    void aPipeFollowsItsStreamsColumnsByName(String stream, String columns, String change) throws Exception {
+        succeed("sql", url, "CREATE STREAM " + stream + " " + columns);
+        Process ingest = start("ingest", url, stream);
+        try (PrintStream pipe = new PrintStream(ingest.getOutputStream(), true, StandardCharsets.UTF_8)) {
+            pipe.println("{\"n\": 1, \"kw\": 2, \"volts\": 230}");
+            while (numbersIn(stream).isEmpty() && ingest.isAlive()) {
+                Thread.sleep(20);
+            }
+            succeed("sql", url, change);
+            pipe.println("{\"n\": 2, \"kw\": 2, \"volts\": 230}");
+        }
+        assertThat(ingest.waitFor()).isZero();
+        assertThat(recordsIn(stream)).last().asString().contains("\"n\":2", "\"kw\":2,", "\"volts\":230");
     }
 
     @Test
@@ -143,14 +232,27 @@ class ResumingTest {
                 .toString();
     }
 
+    private static Process start(String... arguments) throws IOException {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Millrace.class.getName()));
+        command.addAll(List.of(arguments));
+        return new ProcessBuilder(command).start();
+    }
+
     private static List<Integer> numbersIn(String stream) {
-        List<Integer> numbers = new ArrayList<>();
+        return recordsIn(stream).stream()
+                .map(record -> Integer.valueOf(record.substring("{\"n\":".length(), record.indexOf(','))))
+                .toList();
+    }
+
+    private static List<String> recordsIn(String stream) {
+        List<String> records = new ArrayList<>();
         try (MillraceClient client = MillraceClient.connect(List.of(URI.create(address)))) {
-            client.readLog(
-                    stream,
-                    0,
-                    record -> numbers.add(Integer.valueOf(record.substring("{\"n\":".length(), record.indexOf(',')))));
+            client.readLog(stream, 0, records::add);
         }
-        return numbers;
+        return records;
     }
 }

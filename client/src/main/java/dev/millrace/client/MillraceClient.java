@@ -34,7 +34,6 @@ public final class MillraceClient implements AutoCloseable {
     private final ClientOptions options;
     private final Route route;
     private final CallPolicy policy;
-    private final Map<String, Schema> schemas = new ConcurrentHashMap<>();
     private @Nullable NumberedSender statements;
 
     private MillraceClient(List<URI> nodes, ClientOptions options) {
@@ -57,7 +56,6 @@ public final class MillraceClient implements AutoCloseable {
     public List<StatementResult> sql(String text) {
         Bytes reply = write(Request.post("/v1/sql", "text/plain", Bytes.of(text.getBytes(StandardCharsets.UTF_8))));
         // The statements may have changed a stream.
-        schemas.clear();
         return Json.objects(Json.parseObject(reply), "results", StatementResult::of);
     }
 
@@ -100,17 +98,24 @@ public final class MillraceClient implements AutoCloseable {
         return new Producer(
                 stream,
                 producerOptions,
-                () -> schemas.computeIfAbsent(stream, this::schema),
+                () -> Transport.read(route, Request.get(Request.streamPath(stream)), policy)
+                        .thenApply(reply -> StreamDescription.parse(reply).schema()),
                 transport.requestRoute(producerOptions.entryNodes));
     }
 
     /** Waits for the table's columns, so an unknown table is reported here. */
     public TableWriter tableWriter(String table) {
-        Schema schema = schemas.computeIfAbsent(table, this::schema);
+        Schema schema = schema(table);
         if (!schema.isTable()) {
             throw new MillraceException(ErrorCode.UNKNOWN_STREAM, table + " is a stream, and not a table");
         }
-        return new TableWriter(schema, producer(table, ProducerOptions.DEFAULTS.withMaxInFlight(1)));
+        return new TableWriter(
+                schema,
+                new Producer(
+                        table,
+                        ProducerOptions.DEFAULTS,
+                        () -> CompletableFuture.completedFuture(schema),
+                        transport.requestRoute(List.of())));
     }
 
     /** Reads a table as it is now, and waits until that is done. The consumer gets each row as a JSON object, on one of the client's threads. */

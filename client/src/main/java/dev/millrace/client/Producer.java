@@ -1,5 +1,8 @@
 package dev.millrace.client;
 
+import dev.millrace.records.encoding.ColumnClaim;
+import dev.millrace.records.Watermark;
+import java.util.Objects;
 import dev.millrace.client.transport.CallPolicy;
 import dev.millrace.client.transport.Dispatcher;
 import dev.millrace.client.transport.Json;
@@ -29,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Futures fail with a {@link MillraceException}, whose code is {@code OUTCOME_UNKNOWN} if the records may have been
  * accepted all the same. They complete on one of the client's threads, so what is chained to them must not block.
  * Sending waits while the producer's buffer is full.
+ *
+ * <p>Values go by place, so a producer keeps to the columns that the stream had when it first sent. If the stream is created again
+ * with others, its rows fail with {@code COLUMNS_CHANGED}, and a new producer is needed.
  */
 public final class Producer implements AutoCloseable {
     private static final int BATCH_BYTES = 1 << 20;
@@ -39,26 +45,32 @@ public final class Producer implements AutoCloseable {
 
     private final String path;
     private final ProducerOptions options;
-    private final Supplier<Schema> schema;
+    private final Supplier<CompletableFuture<Schema>> describe;
     private final Dispatcher dispatcher;
     private final NumberedSender sender;
 
     // Guarded by this.
+    private @Nullable CompletableFuture<Schema> schema;
+    private @Nullable ColumnClaim claim;
+    private boolean oneAtATime;
+    private boolean batchIsDue;
     private @Nullable RowBatcher batcher;
     private CompletableFuture<Ack> batchAck = new CompletableFuture<>();
     private @Nullable Throwable unreportedFailure;
     private long bufferedBytes;
     private boolean closed;
 
-    Producer(String stream, ProducerOptions options, Supplier<Schema> schema, Route route) {
+    Producer(String stream, ProducerOptions options, Supplier<CompletableFuture<Schema>> describe, Route route) {
         this.options = options;
-        this.schema = schema;
+        this.describe = describe;
         path = Request.streamPath(stream) + "/records";
         dispatcher = route.dispatcher();
         CallPolicy policy = new CallPolicy(
                 options.timeout.toMillis(), PARSED_BYTES_PER_MS, options.retriesRefusals, options.spreads);
         String id = options.id != null ? options.id : UUID.randomUUID().toString();
-        sender = new NumberedSender(route, policy, id, options.maxInFlight);
+        int inFlight = Objects.requireNonNullElse(options.maxInFlight, 1);
+        oneAtATime = inFlight == 1;
+        sender = new NumberedSender(route, policy, id, inFlight);
     }
 
     /**
@@ -69,7 +81,11 @@ public final class Producer implements AutoCloseable {
      * @throws MillraceException if a value does not fit its column. The rest of the batch is unharmed
      */
     public CompletableFuture<Ack> append(@Nullable Object... values) {
-        Schema columns = schema.get();
+        CompletableFuture<Schema> described = askForSchema();
+        if (!described.isDone()) {
+            dispatcher.checkMayBlock();
+        }
+        Schema columns = Transport.await(described);
         synchronized (this) {
             awaitRoom();
             if (batcher == null) {
@@ -110,16 +126,19 @@ public final class Producer implements AutoCloseable {
 
     private synchronized CompletableFuture<Ack> send(String url, Bytes body, RecordFormat format) {
         awaitRoom();
+        if (format == RecordFormat.BINARY || (options.maxInFlight == null && bufferedBytes > 0)) {
+            var unused = askForSchema();
+        }
         sendBatch();
         CompletableFuture<Ack> ack = new CompletableFuture<>();
-        submit(url, body, format, ack, false);
+        submit(url, body, format, ack);
         return ack;
     }
 
     /**
      * Sends the current batch, and waits until nothing is unanswered.
      *
-     * @throws MillraceException if a batch of appended rows has failed since the last flush
+     * @throws MillraceException if any request has failed since the last flush
      */
     public synchronized void flush() {
         sendBatch();
@@ -138,28 +157,53 @@ public final class Producer implements AutoCloseable {
         flush();
     }
 
+    /** It asks again after a failure, since the stream may have been created meanwhile. */
+    private synchronized CompletableFuture<Schema> askForSchema() {
+        if (schema == null || schema.isCompletedExceptionally()) {
+            schema = describe.get().thenApply(this::onSchema);
+        }
+        return schema;
+    }
+
+    /** Until this is known, requests keep their order. */
+    private synchronized Schema onSchema(Schema described) {
+        claim = ColumnClaim.ofFirstColumns(described);
+        Watermark watermark = described.watermark();
+        boolean needsOrder = described.isTable() || (watermark != null && watermark.followsData());
+        if (options.maxInFlight == null && !needsOrder) {
+            oneAtATime = false;
+            sender.widenSpan(Limits.REMEMBERED_SEQUENCES);
+        }
+        return described;
+    }
+
+    /** A batch that would only wait behind another request goes on filling. */
     private synchronized void onLingerOver(CompletableFuture<Ack> lingering) {
         if (lingering == batchAck) {
-            sendBatch();
+            batchIsDue = true;
+            if (!oneAtATime || bufferedBytes == 0) {
+                sendBatch();
+            }
         }
     }
 
     private void sendBatch() {
+        batchIsDue = false;
         if (batcher != null && batcher.rowCount() > 0) {
             CompletableFuture<Ack> ack = batchAck;
             batchAck = new CompletableFuture<>();
-            submit(path, batcher.finish().bytes(), RecordFormat.BINARY, ack, true);
+            submit(path, batcher.finish().bytes(), RecordFormat.BINARY, ack);
         }
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The outcome goes to the ack.
-    private void submit(String url, Bytes body, RecordFormat format, CompletableFuture<Ack> ack, boolean appended) {
+    private void submit(String url, Bytes body, RecordFormat format, CompletableFuture<Ack> ack) {
         long size = (long) body.length() + REQUEST_OVERHEAD_BYTES;
         bufferedBytes += size;
         CompletableFuture<Bytes> reply = body.length() > Limits.INGEST_BODY_BYTES
                 ? CompletableFuture.failedFuture(new MillraceException(
                         ErrorCode.LIMIT_EXCEEDED, "a request may hold at most " + Limits.INGEST_BODY_BYTES + " bytes"))
-                : sender.send(Request.post(url, format.mediaType(), body));
+                : sender.send(Request.post(url, format.mediaType(), withClaim(body, format)));
         reply.thenApply(Producer::parseAck).whenComplete((accepted, wrapped) -> {
             Throwable failure = wrapped == null ? null : wrapped.getCause();
             if (failure == null) {
@@ -167,14 +211,22 @@ public final class Producer implements AutoCloseable {
             } else {
                 ack.completeExceptionally(failure);
             }
-            onAnswered(size, appended ? failure : null);
+            onAnswered(size, failure);
         });
+    }
+
+    private Bytes withClaim(Bytes body, RecordFormat format) {
+        Bytes claimed = format == RecordFormat.BINARY && claim != null ? claim.on(body) : body;
+        return claimed.length() > Limits.INGEST_BODY_BYTES ? body : claimed;
     }
 
     private synchronized void onAnswered(long size, @Nullable Throwable failure) {
         bufferedBytes -= size;
         if (unreportedFailure == null) {
             unreportedFailure = failure;
+        }
+        if (batchIsDue && bufferedBytes == 0) {
+            sendBatch();
         }
         notifyAll();
     }

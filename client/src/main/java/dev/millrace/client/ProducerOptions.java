@@ -20,7 +20,11 @@ public final class ProducerOptions {
     boolean retriesRefusals = true;
     Duration linger = Duration.ofMillis(5);
     int batchRows = 4 * ColumnBatch.MAX_ROWS;
-    int maxInFlight = Limits.REMEMBERED_SEQUENCES;
+
+    /** Null leaves it to the stream. */
+    @Nullable
+    Integer maxInFlight;
+
     long maxBufferedBytes = 32 << 20;
     Duration timeout = Duration.ofMinutes(2);
 
@@ -64,7 +68,10 @@ public final class ProducerOptions {
         return with(copy -> copy.batchRows = rows);
     }
 
-    /** How many requests may be out at once, 64 at most and by default. Only 1 keeps requests in order in the log. */
+    /**
+     * How many requests may be out at once, up to 64. Only 1 keeps requests in order in the log. By default it is 1 for a table, and
+     * for a stream whose watermark follows its data, and otherwise 64.
+     */
     public ProducerOptions withMaxInFlight(int requests) {
         require(requests >= 1 && requests <= Limits.REMEMBERED_SEQUENCES, "1 to 64 requests may be in flight");
         return with(copy -> copy.maxInFlight = requests);

@@ -12,7 +12,7 @@ import java.net.URISyntaxException;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.BlockingQueue;
 
-/** A node on loopback that a test answers by hand, one request at a time. Only its readiness is automatic. */
+/** A node on loopback that a test answers by hand, one request at a time. Only its readiness and its stream's columns are automatic. */
 final class FakeNode implements AutoCloseable {
     /** No test depends on this. It only turns a hang into a failure. */
     static final long PATIENCE_S = 30;
@@ -20,6 +20,7 @@ final class FakeNode implements AutoCloseable {
     private final HttpServer server;
     private final BlockingQueue<Received> requests;
     private volatile boolean answersProbes = true;
+    private volatile String stream = "{'name':'s','columns':[{'name':'id','type':'INT'},{'name':'site','type':'VARCHAR'}]}";
 
     /** Nodes that share a queue let a test take the next request wherever it arrives. */
     FakeNode(BlockingQueue<Received> requests) {
@@ -36,10 +37,11 @@ final class FakeNode implements AutoCloseable {
     private void receive(HttpExchange exchange) throws IOException {
         Received request =
                 new Received(this, exchange, exchange.getRequestBody().readAllBytes());
-        if (!request.path().equals("/v1/ready")) {
+        boolean describes = request.path().matches("/v1/streams/[^/]+");
+        if (!describes && !request.path().equals("/v1/ready")) {
             requests.add(request);
         } else if (answersProbes) {
-            request.reply(200, "{}");
+            request.reply(200, describes ? stream : "{}");
         }
     }
 
@@ -50,6 +52,10 @@ final class FakeNode implements AutoCloseable {
         } catch (URISyntaxException e) {
             throw new IllegalStateException(e);
         }
+    }
+
+    void describeStreamAs(String json) {
+        stream = json;
     }
 
     void answerProbes(boolean answer) {

@@ -3,6 +3,7 @@ package dev.millrace.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Instant;
 import dev.millrace.client.FakeNode.Received;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ColumnBatch;
@@ -256,19 +257,15 @@ class ProducerTest {
         try (FakeCluster cluster = new FakeCluster(1)) {
             Producer producer =
                     cluster.client.producer("s", STICKY.withBatchRows(2).withLinger(Duration.ofHours(1)));
-            AtomicReference<CompletableFuture<Ack>> first = new AtomicReference<>();
-            CompletableFuture<Void> appended = CompletableFuture.runAsync(() -> first.set(producer.append(1, "a")));
-            cluster.next()
-                    .reply(200, "{'name':'s','columns':[{'name':'id','type':'INT'},{'name':'site','type':'VARCHAR'}]}");
-            appended.get();
+            CompletableFuture<Ack> first = producer.append(1, "a");
             assertThatThrownBy(() -> producer.append(2, 2.5).get()).hasMessageStartingWith("column site");
-            assertThat(producer.append(3, null)).isSameAs(first.get());
+            assertThat(producer.append(3, null)).isSameAs(first);
 
             Received request = cluster.next();
             List<ColumnType> types = List.of(ColumnType.INT, ColumnType.VARCHAR);
             ColumnBatch batch = new ColumnBatch(types);
             RowsReader reader = new RowsReader(types);
-            reader.reset(Bytes.of(request.body()));
+            reader.reset(RecordFormat.BINARY.parse(cluster.client.schema("s"), Bytes.of(request.body())).bytes());
             reader.next(batch, new boolean[] {true, true});
             assertThat(request.header("Content-Type")).isEqualTo(RecordFormat.BINARY.mediaType());
             assertThat(Arrays.copyOf(batch.column(0).longs, batch.rowCount())).containsExactly(1, 3);
@@ -282,6 +279,40 @@ class ProducerTest {
             CompletableFuture<Ack> lingering = cluster.client.producer("s").append(4, "alone");
             cluster.ack(0);
             assertThat(lingering.get().accepted()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void closingReportsARefusedSend() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(1)) {
+            Producer producer = cluster.client.producer("s");
+            CompletableFuture<Ack> ack = send(producer);
+            cluster.next().refuse(ErrorCode.BAD_RECORD);
+            assertFails(ack, ErrorCode.BAD_RECORD);
+            assertThatThrownBy(producer::close).hasMessage("as told");
+        }
+    }
+
+    @Test
+    void byDefaultNoRequestOvertakesAnotherWhereTheWatermarkFollowsTheData() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(1)) {
+            cluster.nodes.get(0).describeStreamAs("""
+                    {'name':'s','columns':[{'name':'ts','type':'TIMESTAMP'}],
+                     'watermark':{'column':'ts','follows_data':true,'delay_ms':0,'max_ahead_ms':1,'max_jump_ms':1}}""");
+            Producer producer = cluster.client.producer("s", ProducerOptions.DEFAULTS.withBatchRows(1));
+            List<CompletableFuture<Ack>> acks = Stream.generate(() -> producer.append(Instant.parse("2020-01-01T00:00:00Z")))
+                    .limit(10)
+                    .toList();
+            for (int sequence = 0; sequence < acks.size(); sequence++) {
+                Received refused = cluster.next();
+                while (refused.sequence() < sequence) {
+                    refused = cluster.next();
+                }
+                assertThat(refused.sequence()).isEqualTo(sequence);
+                refused.refuse(ErrorCode.OVERLOADED);
+                assertThat(cluster.ack(sequence).sequence()).isEqualTo(sequence);
+                acks.get(sequence).get();
+            }
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.millrace.kafka;
 
+import dev.millrace.records.encoding.ColumnClaim;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
@@ -85,7 +86,7 @@ final class Slice {
 
     /** Call it once. */
     EncodedRows rows() {
-        return rows == null ? Source.NO_ROWS : rows.finish();
+        return rows == null ? Source.NO_ROWS : ColumnClaim.ofText(stream).on(rows.finish());
     }
 
     /** By partition. */

@@ -70,7 +70,7 @@ final class TopicReader {
                 announce();
                 followUntilPartitionsAreAdded(showsProgress);
             } catch (MillraceException failure) {
-                if (failure.code() != ErrorCode.POSITION_MOVED) {
+                if (failure.code() != ErrorCode.POSITION_MOVED && failure.code() != ErrorCode.COLUMNS_CHANGED) {
                     throw failure;
                 }
                 announce();

@@ -29,7 +29,9 @@ public enum ErrorCode {
     UNAUTHENTICATED(401, false),
     UNKNOWN_TOKEN(404, false),
     /** See {@link Condition.Move}. */
-    POSITION_MOVED(409, false);
+    POSITION_MOVED(409, false),
+    /** A binary body was encoded for other columns than the stream now has. */
+    COLUMNS_CHANGED(409, false);
 
     private final int httpStatus;
     private final boolean retryable;

@@ -2,6 +2,7 @@ package dev.millrace.cli.client;
 
 import dev.millrace.cli.CommandFailure;
 import dev.millrace.cli.input.RecordFile;
+import dev.millrace.records.encoding.RowsDigest;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -9,30 +10,47 @@ import java.util.regex.Pattern;
  * How much of a file a stream has taken. The cluster keeps it, and moves it in the same step as it takes each part, so it is
  * right however the command ends.
  *
- * @param checksum of the text of those parts, to tell that the file is still the same
+ * @param checksum of what was taken, to tell that the file still reads the same
  */
-record FilePosition(long parts, long checksum) {
-    static final FilePosition START = new FilePosition(0, 0);
+record FilePosition(Unit unit, long count, long checksum) {
+    enum Unit {
+        /** The checksum is a {@link RowsDigest}. */
+        ROWS,
+        /** As releases before 0.3.0 stored it. The checksum is of the parts' own. */
+        PARTS
+    }
 
-    private static final Pattern TEXT = Pattern.compile("(\\d{1,18})_(\\p{XDigit}{1,16})");
+    static final FilePosition START = new FilePosition(Unit.ROWS, 0, 0);
+    static final FilePosition NO_PARTS = new FilePosition(Unit.PARTS, 0, 0);
+
+    private static final String ROWS_MARK = "r";
+    private static final Pattern TEXT = Pattern.compile("(" + ROWS_MARK + ")?(\\d{1,18})_(\\p{XDigit}{1,16})");
     private static final long ODD_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     static FilePosition parse(String text) {
         Matcher fields = TEXT.matcher(text);
         if (fields.matches()) {
-            return new FilePosition(Long.parseLong(fields.group(1)), Long.parseUnsignedLong(fields.group(2), 16));
+            return new FilePosition(
+                    fields.group(1) == null ? Unit.PARTS : Unit.ROWS,
+                    Long.parseLong(fields.group(2)),
+                    Long.parseUnsignedLong(fields.group(3), 16));
         } else if (!text.isEmpty()) {
             throw new CommandFailure("the stream has a source of this name that is not a file, at '" + text + "'");
         }
         return START;
     }
 
+    static FilePosition of(RowsDigest rows) {
+        return new FilePosition(Unit.ROWS, rows.rowCount(), rows.value());
+    }
+
     FilePosition after(RecordFile.Part<?> part) {
-        return new FilePosition(parts + 1, checksum * ODD_MULTIPLIER + Integer.toUnsignedLong(part.checksum()));
+        return new FilePosition(
+                Unit.PARTS, count + 1, checksum * ODD_MULTIPLIER + Integer.toUnsignedLong(part.checksum()));
     }
 
     /** The cluster forgets a position that is empty. */
     String text() {
-        return parts == 0 ? "" : parts + "_" + Long.toHexString(checksum);
+        return count == 0 ? "" : (unit == Unit.ROWS ? ROWS_MARK : "") + count + "_" + Long.toHexString(checksum);
     }
 }

@@ -1,5 +1,7 @@
 package dev.millrace.cli.client;
 
+import java.util.function.Consumer;
+import java.util.Objects;
 import dev.millrace.cli.input.InputFlags;
 import dev.millrace.cli.input.Parts;
 import dev.millrace.cli.input.Progress;
@@ -63,112 +65,117 @@ public final class IngestCommand extends ClientCommand {
     @Option(names = "--json", description = "Print the counts as one JSON object.")
     private boolean json;
 
+    /** The records of the parts so far, including those that were sent before. */
+    private long accepted;
+
     @Override
     int run(MillraceClient client) throws IOException {
-        Upload.Resumption resumption = resumption();
-        StreamDescription target = client.describe(stream);
-        Schema schema = target.schema();
-        input.checkColumns(List.of(schema));
-        if (schema.watermark() == null || file == null || !RecordFile.isRegular(file)) {
-            try (Parts<EncodedRows> records = new RecordFile<>(file, schema, input, rows -> rows)) {
-                upload(client, records, resumption, lateRowsOf(target));
-            }
-            return CommandLine.ExitCode.OK;
+        Path regular = RecordFile.isRegular(file) ? file : null;
+        if (regular == null && producerId != null) {
+            throw misuse("--producer-id needs a file, since a pipe is not cut into the same requests each time");
         }
-        try (SortedFile records = new SortedFile()) {
-            try (Progress progress = new Progress(err())) {
-                records.read(file, schema, input, progress);
-            } catch (MillraceException error) {
-                throw new MillraceException(error.code(), error.getMessage() + " (nothing was accepted)");
+        StreamDescription target = client.describe(stream);
+        input.checkColumns(List.of(target.schema()));
+        try (Producer producer = client.producer(stream, ProducerOptions.DEFAULTS.withTimeout(timeout()))) {
+            Delivery delivery = new Delivery(
+                    client, stream, producer, target, input.readAs(target.schema()), allowsLate, regular != null);
+            if (regular == null) {
+                sendPipe(client, target.schema(), delivery);
+            } else if (target.schema().watermark() == null) {
+                try (Parts<EncodedRows> records = new RecordFile<>(regular, target.schema(), input, rows -> rows)) {
+                    sendFile(regular, records, target.schema(), delivery);
+                }
+            } else {
+                sendSorted(client, regular, target.schema(), delivery);
             }
-            // Sorting takes time, in which the watermark moves on.
-            LateRows lateRows = lateRowsOf(client.describe(stream));
-            if (lateRows != null) {
-                lateRows.checkLastStamp(records.lastStamp());
-            }
-            upload(client, records, resumption, lateRows);
+            delivery.checkNoneWasLate();
         }
         return CommandLine.ExitCode.OK;
     }
 
-    private @Nullable LateRows lateRowsOf(StreamDescription target) {
-        OnTime onTime = target.onTime();
-        return allowsLate || onTime == null ? null : new LateRows(stream, target.schema(), onTime);
-    }
-
-    /** A pipe may be live, so it goes on past a late record, and fails only at its end. */
-    private void upload(
-            MillraceClient client,
-            Parts<EncodedRows> records,
-            Upload.Resumption resumption,
-            @Nullable LateRows lateRows)
-            throws IOException {
-        boolean isFile = RecordFile.isRegular(file);
-        try (Producer producer = client.producer(stream, ProducerOptions.DEFAULTS.withTimeout(timeout()))) {
-            Upload upload = new Upload(client, stream, producer, resumption, restarts, rows -> {
-                if (lateRows != null) {
-                    lateRows.expect(rows, isFile);
+    /** Fields go to columns by name, so a pipe that outlives a change of the stream is read by the new columns. */
+    private void sendPipe(MillraceClient client, Schema schema, Delivery delivery) throws IOException {
+        try (RecordFile<EncodedRows> records = new RecordFile<>(file, schema, input, rows -> rows)) {
+            sendAll(records, part -> {
+                try {
+                    delivery.send(part.content(), null);
+                } catch (MillraceException error) {
+                    if (error.code() != ErrorCode.COLUMNS_CHANGED) {
+                        throw error;
+                    }
+                    StreamDescription changed = client.describe(stream);
+                    input.checkColumns(List.of(changed.schema()));
+                    RecordFile.Part<EncodedRows> again = records.readAgain(input.readAs(changed.schema()));
+                    if (again == null) {
+                        throw error;
+                    }
+                    delivery.follow(changed, input.readAs(changed.schema()));
+                    delivery.send(again.content(), null);
                 }
             });
-            sendAll(records, upload);
-            upload.checkComplete();
-            report(upload);
-            upload.forget();
-            if (lateRows != null) {
-                lateRows.checkNoneWas(upload.late(), isFile);
+        }
+        report(0, delivery.late());
+    }
+
+    private void sendSorted(MillraceClient client, Path path, Schema schema, Delivery delivery) throws IOException {
+        try (SortedFile records = new SortedFile()) {
+            try (Progress progress = new Progress(err())) {
+                records.read(path, schema, input, progress);
+            } catch (MillraceException error) {
+                throw new MillraceException(error.code(), error.getMessage() + " (nothing was accepted)");
             }
+            // Sorting takes time, in which the watermark moves on.
+            StreamDescription now = client.describe(stream);
+            if (Objects.equals(now.schema().watermark(), schema.watermark())) {
+                delivery.follow(new StreamDescription(now.name(), schema, now.createdAt(), now.onTime()), input.readAs(schema));
+            }
+            delivery.checkLastStamp(records.lastStamp());
+            sendFile(path, records, schema, delivery);
         }
     }
 
-    private void sendAll(Parts<EncodedRows> records, Upload upload) throws IOException {
+    private void sendFile(Path path, Parts<EncodedRows> records, Schema schema, Delivery delivery) throws IOException {
+        FileSource source = producerId == null ? new FileSource.Unnamed(path) : new FileSource.Named(producerId);
+        Upload upload = new Upload(delivery, source, schema, restarts);
+        sendAll(records, upload::send);
+        upload.checkComplete();
+        report(upload.sentBefore(), delivery.late());
+        upload.forget();
+    }
+
+    private void sendAll(Parts<EncodedRows> records, Consumer<RecordFile.Part<EncodedRows>> send) throws IOException {
         try (Progress progress = new Progress(err())) {
             progress.begin("Sending to " + stream);
             for (RecordFile.Part<EncodedRows> part = records.next(); part != null; part = records.next()) {
-                upload.send(part);
-                progress.show(upload.accepted(), records.shareRead());
+                send.accept(part);
+                accepted += part.rowCount();
+                progress.show(accepted, records.shareRead());
             }
         } catch (MillraceException error) {
-            throw new MillraceException(
-                    error.code(), error.getMessage() + " (" + howFar(error, upload, records.place()) + ")");
+            throw new MillraceException(error.code(), error.getMessage() + " (" + howFar(error, records.place()) + ")");
         }
     }
 
-    private String howFar(MillraceException error, Upload upload, String place) {
+    private String howFar(MillraceException error, String place) {
         boolean inDoubt = error.code() == ErrorCode.OUTCOME_UNKNOWN;
-        if (upload.accepted() == 0 && !inDoubt) {
+        if (accepted == 0 && !inDoubt) {
             return "nothing was accepted";
         }
-        return (upload.accepted() == 0
-                        ? ""
-                        : "the " + upload.accepted() + " records before " + place + " were accepted, and ")
+        return (accepted == 0 ? "" : "the " + accepted + " records before " + place + " were accepted, and ")
                 + (inDoubt ? "some from " + place + " on may have been accepted" : "no others")
                 + (RecordFile.isRegular(file) ? "; the same command will go on from there" : "");
     }
 
-    private void report(Upload upload) {
+    private void report(long sentBefore, long late) {
         if (json) {
             out().println(String.format(
-                    Locale.ROOT,
-                    "{\"accepted\":%d,\"sent_before\":%d,\"late\":%d}",
-                    upload.accepted(),
-                    upload.sentBefore(),
-                    upload.late()));
+                    Locale.ROOT, "{\"accepted\":%d,\"sent_before\":%d,\"late\":%d}", accepted, sentBefore, late));
             return;
         }
-        out().println("Accepted " + upload.accepted() + (upload.accepted() == 1 ? " record" : " records")
-                + (upload.sentBefore() > 0 ? ", of which " + upload.sentBefore() + " had been sent before" : ""));
-        if (upload.late() > 0) {
-            out().println(upload.late() + " came too late for windows on measured time, and can be read from " + stream
-                    + "_late");
+        out().println("Accepted " + accepted + (accepted == 1 ? " record" : " records")
+                + (sentBefore > 0 ? ", of which " + sentBefore + " had been sent before" : ""));
+        if (late > 0) {
+            out().println(late + " came too late for windows on measured time, and can be read from " + stream + "_late");
         }
-    }
-
-    private Upload.Resumption resumption() {
-        if (RecordFile.isRegular(file)) {
-            return producerId == null ? new Upload.Resumption.ByContent() : new Upload.Resumption.ByName(producerId);
-        } else if (producerId != null) {
-            throw misuse("--producer-id needs a file, since a pipe is not cut into the same requests each time");
-        }
-        return new Upload.Resumption.None();
     }
 }

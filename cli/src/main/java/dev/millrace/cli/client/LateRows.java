@@ -20,7 +20,6 @@ final class LateRows {
     private final Schema schema;
     private final String fitStream;
     private final OnTime onTime;
-    private long unstamped;
 
     LateRows(String stream, Schema schema, OnTime onTime) {
         this.stream = stream;
@@ -40,8 +39,11 @@ final class LateRows {
         }
     }
 
-    /** Notes rows that are about to be sent. If they can still be held back, it refuses any that are behind the watermark. */
-    void expect(EncodedRows rows, boolean mayHoldBack) {
+    /**
+     * Counts the rows that are late in any order, for want of a usable stamp. If the rows can still be held back, it refuses any that
+     * are behind the watermark.
+     */
+    int expect(EncodedRows rows, boolean mayHoldBack) {
         Stamps stamps = Objects.requireNonNull(Stamps.of(schema, rows));
         int lateAnyway = stamps.countLate(FAR_FUTURE, 0);
         if (mayHoldBack && stamps.countLate(FAR_FUTURE, onTime.from()) > lateAnyway) {
@@ -49,13 +51,13 @@ final class LateRows {
                     + ", where the watermark of " + stream + " stands, so they would be late. They were not sent. Send"
                     + " history oldest first, and one period in one file, to " + fitStream + OR_ALLOW);
         }
-        unstamped += lateAnyway;
+        return lateAnyway;
     }
 
     /** The cluster's own count is the last word, since the watermark may have moved meanwhile. */
     void checkNoneWas(long late, boolean wasSorted) {
-        if (late > unstamped) {
-            throw new CommandFailure("windows on measured time lack " + (late - unstamped)
+        if (late > 0) {
+            throw new CommandFailure("windows on measured time lack " + late
                     + " of the records, which were late. "
                     + (wasSorted
                             ? "The watermark passed them while they were being sent: send the file"

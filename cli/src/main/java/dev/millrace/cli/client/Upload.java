@@ -2,152 +2,113 @@ package dev.millrace.cli.client;
 
 import dev.millrace.cli.CommandFailure;
 import dev.millrace.cli.input.RecordFile;
-import dev.millrace.client.MillraceClient;
-import dev.millrace.client.Producer;
-import dev.millrace.records.Ack;
 import dev.millrace.records.Condition;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.ErrorCode;
-import dev.millrace.records.Futures;
 import dev.millrace.records.MillraceException;
-import dev.millrace.records.wire.Bytes;
-import java.util.Objects;
-import java.util.function.Consumer;
+import dev.millrace.records.Schema;
+import dev.millrace.records.encoding.RowsDigest;
 
-/** Sends one file's parts to a stream. One request at a time keeps their order, and leaves only the last in doubt. */
+/**
+ * Sends a file's parts to a stream, less the rows that it took before. Those must read as they did then, value for value, so a
+ * file may be mended below them, but not changed among them or read in another way.
+ */
 final class Upload {
-    /** How a part is kept from counting twice when the command is run again. */
-    sealed interface Resumption {
-        /** A pipe cannot be read again. */
-        record None() implements Resumption {}
-
-        /** The file is known by its first part, until it has all been sent. */
-        record ByContent() implements Resumption {}
-
-        /** The file is known by this name for as long as the stream lasts. */
-        record ByName(String name) implements Resumption {}
-    }
-
-    private final MillraceClient client;
-    private final String stream;
-    private final Producer producer;
-    private final Resumption resumption;
-    private final boolean restarts;
-    private final Consumer<EncodedRows> beforeSending;
+    private final Delivery delivery;
+    private final FileSource file;
+    private boolean restarts;
     private String source = "";
-    private FilePosition read = FilePosition.START;
+    private RowsDigest rowsRead;
+    private FilePosition partsRead = FilePosition.NO_PARTS;
     private FilePosition stored = FilePosition.START;
-    private long accepted;
     private long sentBefore;
-    private long late;
 
-    /** @param beforeSending gets each part that has not been sent before, and may refuse it */
-    Upload(
-            MillraceClient client,
-            String stream,
-            Producer producer,
-            Resumption resumption,
-            boolean restarts,
-            Consumer<EncodedRows> beforeSending) {
-        this.beforeSending = beforeSending;
-        this.client = client;
-        this.stream = stream;
-        this.producer = producer;
-        this.resumption = resumption;
+    Upload(Delivery delivery, FileSource file, Schema schema, boolean restarts) {
+        this.delivery = delivery;
+        this.file = file;
         this.restarts = restarts;
+        rowsRead = new RowsDigest(schema.types());
     }
 
     void send(RecordFile.Part<EncodedRows> part) {
-        if (resumption instanceof Resumption.None) {
-            beforeSending.accept(part.content());
-            count(Futures.join(producer.send(part.content())));
-        } else {
-            sendUnlessTaken(part);
+        partsRead = partsRead.after(part);
+        if (source.isEmpty()) {
+            source = file.find(delivery, part, restarts);
+            stored = FilePosition.parse(delivery.position(source));
         }
-        accepted += part.rowCount();
+        EncodedRows rest = passOverTaken(part.content());
+        while (rest.rowCount() > 0 && !tryToSend(rest)) {
+            int before = rest.rowCount();
+            rest = passOverTaken(rest);
+            if (rest.rowCount() == before && !restarts) {
+                throw new CommandFailure("another command is sending this file to " + delivery.stream());
+            }
+        }
     }
 
     /** To be called at the file's end. */
     void checkComplete() {
-        if (read.parts() < stored.parts()) {
+        if (!restarts && read().count() < stored.count()) {
             throw changed();
         }
     }
 
-    /** To be called once the user has been told that all is sent. From then on, the same file is new again. */
+    /** To be called once the user has been told that all is sent. From then on, a file with no name is new again. */
     void forget() {
-        if (resumption instanceof Resumption.ByContent && stored.parts() > 0) {
-            move(new EncodedRows(Bytes.EMPTY, 0), FilePosition.START);
+        if (file.isForgotten() && stored.count() > 0) {
+            delivery.move(new Condition.Move(source, stored.text(), ""));
         }
-    }
-
-    /** The records of the parts so far, including those that were sent before. */
-    long accepted() {
-        return accepted;
+        file.forget(delivery);
     }
 
     long sentBefore() {
         return sentBefore;
     }
 
-    long late() {
-        return late;
-    }
-
-    private void sendUnlessTaken(RecordFile.Part<EncodedRows> part) {
-        read = read.after(part);
-        if (read.parts() == 1) {
-            source = resumption instanceof Resumption.ByName named
-                    ? "file-named-" + named.name()
-                    : "file-" + read.text() + "-" + part.rowCount();
-            readPosition();
+    private EncodedRows passOverTaken(EncodedRows rows) {
+        if (restarts || stored.count() == 0) {
+            return rows;
         }
-        if ((read.parts() > stored.parts() || (restarts && read.parts() == 1)) && tryToMove(part.content())) {
-            return;
-        }
-        if (read.parts() >= stored.parts() && !read.equals(stored)) {
+        long ahead = stored.count() - read().count();
+        int taken = stored.unit() == FilePosition.Unit.PARTS
+                ? (ahead >= 0 ? rows.rowCount() : 0)
+                : (int) Math.max(0, Math.min(ahead, rows.rowCount()));
+        EncodedRows rest = rowsRead.add(rows, taken);
+        if (read().count() == stored.count() && !read().equals(stored)) {
             throw changed();
         }
-        sentBefore += part.rowCount();
+        sentBefore += taken;
+        return rest;
+    }
+
+    /** How far the file has been read, in the unit of the stored position. */
+    private FilePosition read() {
+        return stored.unit() == FilePosition.Unit.PARTS ? partsRead : FilePosition.of(rowsRead);
     }
 
     /** The last request of a command that was killed may have moved the position since it was read. */
-    private boolean tryToMove(EncodedRows rows) {
-        beforeSending.accept(rows);
+    private boolean tryToSend(EncodedRows rows) {
+        RowsDigest through = rowsRead.copy();
+        through.add(rows, rows.rowCount());
+        FilePosition to = FilePosition.of(through);
         try {
-            move(rows, read);
-            return true;
+            delivery.send(rows, new Condition.Move(source, stored.text(), to.text()));
         } catch (MillraceException error) {
             if (error.code() != ErrorCode.POSITION_MOVED) {
                 throw error;
             }
-            readPosition();
-            if (restarts && read.parts() == 1) {
-                move(rows, read);
-                return true;
-            } else if (stored.parts() < read.parts()) {
-                throw new CommandFailure("another command is sending this file to " + stream);
-            }
+            stored = FilePosition.parse(delivery.position(source));
             return false;
         }
-    }
-
-    private void readPosition() {
-        stored = FilePosition.parse(Futures.join(client.position(stream, source)));
-    }
-
-    private void move(EncodedRows rows, FilePosition to) {
-        count(Futures.join(producer.send(rows, new Condition.Move(source, stored.text(), to.text()))));
+        rowsRead = through;
         stored = to;
-    }
-
-    private void count(Ack ack) {
-        late += Objects.requireNonNullElse(ack.late(), 0);
+        restarts = false;
+        return true;
     }
 
     private CommandFailure changed() {
-        return new CommandFailure(
-                "this file has been sent before, in whole or part, and that part is now different. Nothing more was sent."
-                        + " Give --restart to send it all");
+        return new CommandFailure("this file, or one at its path, has been sent before, in whole or part, and that part is now"
+                + " different: its text, an option that says how to read it, or the stream's columns have changed."
+                + " Nothing more was sent. Give --restart to send it all, beside the records that were accepted");
     }
 }

@@ -140,4 +140,9 @@ public final class InputFlags {
         return schema.columns().stream()
                 .anyMatch(column -> column.name().written().equalsIgnoreCase(source.column()));
     }
+
+    /** The schema by which records for this stream are parsed. */
+    public Schema readAs(Schema stream) {
+        return skipsUnknown ? new Schema(stream.columns(), true, stream.version(), stream.key(), stream.watermark()) : stream;
+    }
 }

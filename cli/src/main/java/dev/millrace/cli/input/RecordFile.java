@@ -46,12 +46,13 @@ public final class RecordFile<T> implements Parts<T> {
     private final @Nullable Path path;
     private final InputStream in;
     private final @Nullable FileChannel regularFile;
-    private final Schema schema;
-    private final RecordFormat format;
+        private final RecordFormat format;
     private final RecordSplitter splitter;
     private final Function<EncodedRows, T> prepare;
     private final Deque<Pending<T>> ahead = new ArrayDeque<>();
+    private Schema schema;
     private Dialect dialect;
+    private RecordSplitter.@Nullable Piece newest;
     private long line = 1;
     private boolean begun;
     private boolean ended;
@@ -71,9 +72,7 @@ public final class RecordFile<T> implements Parts<T> {
             throw damage;
         }
         in = new BufferedInputStream(unpacked(path, raw));
-        schema = flags.skipsUnknown
-                ? new Schema(stream.columns(), true, stream.version(), stream.key(), stream.watermark())
-                : stream;
+        schema = flags.readAs(stream);
         dialect = flags.dialectFor(schema);
         format = isCsv(flags, name) ? RecordFormat.CSV : RecordFormat.NDJSON;
         splitter = new RecordSplitter(in, schema, format, dialect, regularFile == null, PART_BYTES);
@@ -114,6 +113,26 @@ public final class RecordFile<T> implements Parts<T> {
                 }
             }
         }
+    }
+
+    /** The first of a regular file's text. */
+    public static byte[] openingOf(Path path) throws IOException {
+        try (InputStream raw = open(path);
+                InputStream text = unpacked(path, raw)) {
+            return text.readNBytes(PART_BYTES / RecordSplitter.OPENINGS_IN_A_PIECE);
+        }
+    }
+
+    /**
+     * Reads a pipe's last part again, and those after it, into other columns. Null if it cannot: a file is read ahead, and times that
+     * are settled by their order can be read only once.
+     */
+    public @Nullable Part<T> readAgain(Schema readAs) {
+        if (regularFile != null || newest == null || times().needsFileOrder()) {
+            return null;
+        }
+        schema = readAs;
+        return parse(newest);
     }
 
     /** Whether it is cut into the same parts each time, as a pipe is not. */
@@ -228,6 +247,7 @@ public final class RecordFile<T> implements Parts<T> {
             RecordSplitter.Piece piece = splitter.next();
             ended = piece == null;
             if (piece != null) {
+                newest = piece;
                 if (!begun) {
                     begun = true;
                     settleDateOrder(piece);

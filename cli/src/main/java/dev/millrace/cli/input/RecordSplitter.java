@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * Cuts NDJSON or CSV of any length into bodies, at the ends of records. Each CSV body gets the header. It reads no values.
  */
 final class RecordSplitter {
+    /** A file is known by its opening, which is this share of a piece. The first body holds it all, or is bad, so it is never mended. */
+    static final int OPENINGS_IN_A_PIECE = 64;
+
     private static final long LINGER_NANOS = 50_000_000;
     private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
     private static final Pattern LINE_NUMBER = Pattern.compile("^line (\\d+)");
@@ -51,6 +54,7 @@ final class RecordSplitter {
 
     private boolean inQuotes;
     private boolean quoteMayOpen = true;
+    private boolean begun;
     private boolean ended;
     private CsvLayout layout = CsvLayout.HEADLESS;
     private byte[] header = {};
@@ -91,7 +95,9 @@ final class RecordSplitter {
     @Nullable
     Piece next() throws IOException {
         long sendAtNanos = System.nanoTime() + LINGER_NANOS;
-        while (!ended && (cut == 0 || (filled < pieceBytes && moreComesBefore(sendAtNanos)))) {
+        int least = live || begun ? 1 : Math.max(1, pieceBytes / OPENINGS_IN_A_PIECE);
+        begun = true;
+        while (!ended && (cut < least || (filled < pieceBytes && moreComesBefore(sendAtNanos)))) {
             readMore();
         }
         int length = ended ? filled : cut;
@@ -119,7 +125,7 @@ final class RecordSplitter {
         if (filled > Limits.INGEST_BODY_BYTES) {
             throw new MillraceException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "line " + nextLine + ": a record is over the limit of " + (Limits.INGEST_BODY_BYTES >> 20)
+                    "line " + (nextLine + countLines(buffer, cut)) + ": a record is over the limit of " + (Limits.INGEST_BODY_BYTES >> 20)
                             + " MiB");
         }
         if (filled == buffer.length) {

@@ -18,7 +18,6 @@ public final class NumberedSender {
     private final Route route;
     private final CallPolicy policy;
     private final String producerId;
-    private final int span;
 
     // These belong to the route's thread.
     private final Deque<Numbered> waiting = new ArrayDeque<>();
@@ -26,6 +25,7 @@ public final class NumberedSender {
     /** The replies to the numbers from the lowest unanswered one up to the highest sent. */
     private final Deque<CompletableFuture<Bytes>> sent = new ArrayDeque<>();
 
+    private int span;
     private long nextSequence;
 
     /** @param span how many consecutive numbers may be out at once */
@@ -46,6 +46,13 @@ public final class NumberedSender {
             advance();
         });
         return reply;
+    }
+
+    public void widenSpan(int wider) {
+        route.dispatcher().execute(() -> {
+            span = wider;
+            advance();
+        });
     }
 
     /** Whether the cluster refused a request only because it has no room to remember this producer. */

@@ -138,8 +138,9 @@ final class Intake {
             long now) {
         try {
             EncodedRows rows = format.parse(stream.schema(), body);
-            long digest =
-                    number == null ? 0 : (long) body.length() << Integer.SIZE | Integer.toUnsignedLong(body.checksum());
+            // A repeat is the same request with or without a claim of its columns.
+            Bytes content = format == RecordFormat.BINARY ? rows.bytes() : body;
+            long digest = number == null ? 0 : (long) content.length() << Integer.SIZE | Integer.toUnsignedLong(content.checksum());
             Stamps stamps = Stamps.of(stream.schema(), rows);
             StampSummary summary = stamps == null ? null : stamps.summarize(now);
             ParsedRequest parcel = new ParsedRequest(

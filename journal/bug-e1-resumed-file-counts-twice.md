@@ -1,0 +1,39 @@
+# E1: a resumed file counted rows twice, or read them in two ways
+
+## How it showed
+
+Each of these ended with exit 0.
+
+- A stray quote stopped `ingest` after 50,000 of 250,000 rows. With the quote removed, the same command left 300,000 records.
+- A sorted file was interrupted, a column was added, and the rerun sent everything again.
+- A file stopped at the spring hour and advised another `--zone`. The rerun went on, and left 168,600 earlier rows an hour out.
+
+## Cause
+
+Both the file's name and its position were checksums of *parts*. Where a part ends depends on the lines after it, and a sorted part's bytes depend on the
+stream's columns, so a mended file looked new. And a checksum of text says nothing about how the text was read.
+
+## Fix
+
+- The position is a count of rows and a `RowsDigest` of their values. It depends on no cut, no spelling and no added column that is NULL. A rerun passes over that many rows,
+  even in the middle of a part, and stops if their digest differs.
+- The file is found by its first 64 KiB, or else by its path, whose source points at the other. The first request always holds that whole opening, so an opening that needs
+  mending was never sent.
+- A position of 0.2.0 is found under its old name and checked by parts as before. The next request replaces it with a count of rows.
+
+## Tried and left
+
+- **Parsing the whole file before sending any** also cures the first and third case. But it reads every file twice, changes the documented "says how far it got", and does
+  nothing for a file that is killed and then changed.
+- **Knowing a file by its first record** survives every mend, but two different files that begin alike would stop each other.
+- The first version waited for half a piece, and not for a 64th. That broke `RecordSplitterTest`, whose pieces are a few bytes.
+
+## Tests
+
+`ResumingTest`: `aFileGoesOnOnceAStrayQuoteIsMendedAndItIsMoved`, `aFileGoesOnAfterItIsSavedAnotherWayAndAColumnIsAdded`, `aFileStopsIfItsAcceptedRowsNowReadOtherwise` and
+`aPositionOfTheReleaseBeforeStillResumes`.
+
+## Cost
+
+Every row is decoded once more for the digest, and a file takes five more small requests. A new file at the path of an unfinished one needs `--restart`.
+A file that is both moved and changed in its first 64 KiB is another file. A position of 0.2.0 has only its old checksums, so it does not notice a changed option.
