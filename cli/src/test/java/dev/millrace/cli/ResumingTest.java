@@ -1,24 +1,21 @@
 package dev.millrace.cli;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.millrace.cli.CommandsTest.assertFails;
 import static dev.millrace.cli.CommandsTest.freePorts;
 import static dev.millrace.cli.CommandsTest.run;
 import static dev.millrace.cli.CommandsTest.succeed;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.charset.StandardCharsets;
-import java.io.PrintStream;
-import dev.millrace.records.wire.Bytes;
+import dev.millrace.client.MillraceClient;
+import dev.millrace.client.Producer;
 import dev.millrace.records.Condition;
 import dev.millrace.records.EncodedRows;
-import dev.millrace.client.Producer;
-import dev.millrace.client.MillraceClient;
+import dev.millrace.records.wire.Bytes;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -30,6 +27,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands that go on from where they stopped, against a real node. */
 @Timeout(300)
@@ -98,11 +98,13 @@ class ResumingTest {
         String stream = "quoted" + badRow;
         succeed("sql", url, "CREATE STREAM " + stream + " (n INT, note VARCHAR)");
         Path good = Path.of(write(stream + ".csv", 10_000, -1));
-        Path bad = Files.writeString(dir.resolve("stray.csv"), Files.readString(good).replace("\n" + badRow + ",", "\n" + badRow + ",\""));
+        Path bad = Files.writeString(
+                dir.resolve("stray.csv"), Files.readString(good).replace("\n" + badRow + ",", "\n" + badRow + ",\""));
         assertFails(run("ingest", url, stream, bad.toString()), 1, "line " + (badRow + 2));
 
         succeed("ingest", url, stream, good.toString());
-        assertThat(numbersIn(stream)).isEqualTo(IntStream.range(0, 10_000).boxed().toList());
+        assertThat(numbersIn(stream))
+                .isEqualTo(IntStream.range(0, 10_000).boxed().toList());
     }
 
     @Test
@@ -114,7 +116,8 @@ class ResumingTest {
         Files.writeString(file, Files.readString(file).replace("\n", "\r\n"));
 
         assertThat(succeed("ingest", url, "resaved", file.toString())).contains("had been sent before");
-        assertThat(numbersIn("resaved")).isEqualTo(IntStream.range(0, 12_000).boxed().toList());
+        assertThat(numbersIn("resaved"))
+                .isEqualTo(IntStream.range(0, 12_000).boxed().toList());
     }
 
     @Test
@@ -135,10 +138,12 @@ class ResumingTest {
         succeed("sql", url, "CREATE STREAM older (n INT, note VARCHAR)");
         try (MillraceClient client = MillraceClient.connect(List.of(URI.create(address)));
                 Producer producer = client.producer("older")) {
-            var unused = producer.send(new EncodedRows(Bytes.EMPTY, 0), new Condition.Move("file-1_a5de38c2-4170", "", "1_a5de38c2"));
+            var unused = producer.send(
+                    new EncodedRows(Bytes.EMPTY, 0), new Condition.Move("file-1_a5de38c2-4170", "", "1_a5de38c2"));
         }
         succeed("ingest", url, "older", write("older.csv", 6000, -1));
-        assertThat(numbersIn("older")).isEqualTo(IntStream.range(4170, 6000).boxed().toList());
+        assertThat(numbersIn("older"))
+                .isEqualTo(IntStream.range(4170, 6000).boxed().toList());
     }
 
     @Test

@@ -1,8 +1,5 @@
 package dev.millrace.client;
 
-import dev.millrace.records.encoding.ColumnClaim;
-import dev.millrace.records.Watermark;
-import java.util.Objects;
 import dev.millrace.client.transport.CallPolicy;
 import dev.millrace.client.transport.Dispatcher;
 import dev.millrace.client.transport.Json;
@@ -17,10 +14,13 @@ import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
+import dev.millrace.records.Watermark;
+import dev.millrace.records.encoding.ColumnClaim;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import io.netty.handler.codec.http.QueryStringEncoder;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;

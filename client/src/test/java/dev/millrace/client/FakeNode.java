@@ -20,7 +20,8 @@ final class FakeNode implements AutoCloseable {
     private final HttpServer server;
     private final BlockingQueue<Received> requests;
     private volatile boolean answersProbes = true;
-    private volatile String stream = "{'name':'s','columns':[{'name':'id','type':'INT'},{'name':'site','type':'VARCHAR'}]}";
+    private volatile String stream =
+            "{'name':'s','columns':[{'name':'id','type':'INT'},{'name':'site','type':'VARCHAR'}]}";
 
     /** Nodes that share a queue let a test take the next request wherever it arrives. */
     FakeNode(BlockingQueue<Received> requests) {

@@ -3,7 +3,6 @@ package dev.millrace.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.time.Instant;
 import dev.millrace.client.FakeNode.Received;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ColumnBatch;
@@ -16,13 +15,13 @@ import dev.millrace.records.wire.Bytes;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -265,7 +264,9 @@ class ProducerTest {
             List<ColumnType> types = List.of(ColumnType.INT, ColumnType.VARCHAR);
             ColumnBatch batch = new ColumnBatch(types);
             RowsReader reader = new RowsReader(types);
-            reader.reset(RecordFormat.BINARY.parse(cluster.client.schema("s"), Bytes.of(request.body())).bytes());
+            reader.reset(RecordFormat.BINARY
+                    .parse(cluster.client.schema("s"), Bytes.of(request.body()))
+                    .bytes());
             reader.next(batch, new boolean[] {true, true});
             assertThat(request.header("Content-Type")).isEqualTo(RecordFormat.BINARY.mediaType());
             assertThat(Arrays.copyOf(batch.column(0).longs, batch.rowCount())).containsExactly(1, 3);
@@ -300,7 +301,8 @@ class ProducerTest {
                     {'name':'s','columns':[{'name':'ts','type':'TIMESTAMP'}],
                      'watermark':{'column':'ts','follows_data':true,'delay_ms':0,'max_ahead_ms':1,'max_jump_ms':1}}""");
             Producer producer = cluster.client.producer("s", ProducerOptions.DEFAULTS.withBatchRows(1));
-            List<CompletableFuture<Ack>> acks = Stream.generate(() -> producer.append(Instant.parse("2020-01-01T00:00:00Z")))
+            List<CompletableFuture<Ack>> acks = Stream.generate(
+                            () -> producer.append(Instant.parse("2020-01-01T00:00:00Z")))
                     .limit(10)
                     .toList();
             for (int sequence = 0; sequence < acks.size(); sequence++) {

@@ -1,10 +1,10 @@
 package dev.millrace.kafka;
 
-import dev.millrace.records.encoding.ColumnClaim;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
+import dev.millrace.records.encoding.ColumnClaim;
 import dev.millrace.records.text.JsonMessages;
 import dev.millrace.records.text.RejectedRows;
 import dev.millrace.records.wire.Bytes;

@@ -1,7 +1,5 @@
 package dev.millrace.cli.client;
 
-import java.util.function.Consumer;
-import java.util.Objects;
 import dev.millrace.cli.input.InputFlags;
 import dev.millrace.cli.input.Parts;
 import dev.millrace.cli.input.Progress;
@@ -14,12 +12,13 @@ import dev.millrace.client.StreamDescription;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
-import dev.millrace.records.OnTime;
 import dev.millrace.records.Schema;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -127,7 +126,8 @@ public final class IngestCommand extends ClientCommand {
             // Sorting takes time, in which the watermark moves on.
             StreamDescription now = client.describe(stream);
             if (Objects.equals(now.schema().watermark(), schema.watermark())) {
-                delivery.follow(new StreamDescription(now.name(), schema, now.createdAt(), now.onTime()), input.readAs(schema));
+                delivery.follow(
+                        new StreamDescription(now.name(), schema, now.createdAt(), now.onTime()), input.readAs(schema));
             }
             delivery.checkLastStamp(records.lastStamp());
             sendFile(path, records, schema, delivery);
@@ -175,7 +175,8 @@ public final class IngestCommand extends ClientCommand {
         out().println("Accepted " + accepted + (accepted == 1 ? " record" : " records")
                 + (sentBefore > 0 ? ", of which " + sentBefore + " had been sent before" : ""));
         if (late > 0) {
-            out().println(late + " came too late for windows on measured time, and can be read from " + stream + "_late");
+            out().println(late + " came too late for windows on measured time, and can be read from " + stream
+                    + "_late");
         }
     }
 }

@@ -107,8 +107,9 @@ final class Upload {
     }
 
     private CommandFailure changed() {
-        return new CommandFailure("this file, or one at its path, has been sent before, in whole or part, and that part is now"
-                + " different: its text, an option that says how to read it, or the stream's columns have changed."
-                + " Nothing more was sent. Give --restart to send it all, beside the records that were accepted");
+        return new CommandFailure(
+                "this file, or one at its path, has been sent before, in whole or part, and that part is now"
+                        + " different: its text, an option that says how to read it, or the stream's columns have changed."
+                        + " Nothing more was sent. Give --restart to send it all, beside the records that were accepted");
     }
 }

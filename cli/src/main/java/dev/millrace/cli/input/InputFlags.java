@@ -143,6 +143,8 @@ public final class InputFlags {
 
     /** The schema by which records for this stream are parsed. */
     public Schema readAs(Schema stream) {
-        return skipsUnknown ? new Schema(stream.columns(), true, stream.version(), stream.key(), stream.watermark()) : stream;
+        return skipsUnknown
+                ? new Schema(stream.columns(), true, stream.version(), stream.key(), stream.watermark())
+                : stream;
     }
 }

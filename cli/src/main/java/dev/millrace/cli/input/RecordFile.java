@@ -46,7 +46,7 @@ public final class RecordFile<T> implements Parts<T> {
     private final @Nullable Path path;
     private final InputStream in;
     private final @Nullable FileChannel regularFile;
-        private final RecordFormat format;
+    private final RecordFormat format;
     private final RecordSplitter splitter;
     private final Function<EncodedRows, T> prepare;
     private final Deque<Pending<T>> ahead = new ArrayDeque<>();

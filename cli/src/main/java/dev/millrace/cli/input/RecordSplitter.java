@@ -125,8 +125,8 @@ final class RecordSplitter {
         if (filled > Limits.INGEST_BODY_BYTES) {
             throw new MillraceException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "line " + (nextLine + countLines(buffer, cut)) + ": a record is over the limit of " + (Limits.INGEST_BODY_BYTES >> 20)
-                            + " MiB");
+                    "line " + (nextLine + countLines(buffer, cut)) + ": a record is over the limit of "
+                            + (Limits.INGEST_BODY_BYTES >> 20) + " MiB");
         }
         if (filled == buffer.length) {
             buffer = Arrays.copyOf(buffer, 2 * filled);

@@ -140,7 +140,9 @@ final class Intake {
             EncodedRows rows = format.parse(stream.schema(), body);
             // A repeat is the same request with or without a claim of its columns.
             Bytes content = format == RecordFormat.BINARY ? rows.bytes() : body;
-            long digest = number == null ? 0 : (long) content.length() << Integer.SIZE | Integer.toUnsignedLong(content.checksum());
+            long digest = number == null
+                    ? 0
+                    : (long) content.length() << Integer.SIZE | Integer.toUnsignedLong(content.checksum());
             Stamps stamps = Stamps.of(stream.schema(), rows);
             StampSummary summary = stamps == null ? null : stamps.summarize(now);
             ParsedRequest parcel = new ParsedRequest(

@@ -1,9 +1,9 @@
 package dev.millrace.records.text;
 
-import dev.millrace.records.encoding.ColumnClaim;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
+import dev.millrace.records.encoding.ColumnClaim;
 import dev.millrace.records.encoding.KeyChecker;
 import dev.millrace.records.encoding.RowsChecker;
 import dev.millrace.records.wire.Bytes;
