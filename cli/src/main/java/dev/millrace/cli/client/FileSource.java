@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the source under which the cluster keeps a file's position. */
 sealed interface FileSource permits FileSource.Named, FileSource.Unnamed {
-    /** @param restarts whether the user says that this is not the file that was last at its path */
+    /** With {@code restarts}, the user says that this is not the file that was last at its path. */
     String find(Delivery delivery, RecordFile.Part<?> first, boolean restarts);
 
     /** Whether the file is new again once it has all been sent. */
