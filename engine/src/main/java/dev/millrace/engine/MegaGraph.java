@@ -1,5 +1,6 @@
 package dev.millrace.engine;
 
+import java.util.function.LongConsumer;
 import dev.millrace.engine.table.Tables;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
@@ -30,6 +31,9 @@ public interface MegaGraph {
 
     /** Holds for everything from now on. There are none at first. */
     void limitTo(FoldLimits limits);
+
+/** The action is run often during long work, with the bytes that this holds. It may make the thread wait. */
+void pauseWith(LongConsumer action);
 
     /** Starts a partial. Several may be open at once, for one epoch too. */
     default Fold open(Lane lane, long epochEnd) {

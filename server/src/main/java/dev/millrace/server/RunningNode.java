@@ -76,10 +76,11 @@ public final class RunningNode implements AutoCloseable {
                 Pools.newComputePool("cpu", 2 * cores - 1, onFailure),
                 cores,
                 new FairScheduler(
-                        Pools.newLowPriorityPool("background", backgroundThreads, onFailure),
+                        Pools.newLowPriorityPool("background", onFailure),
                         backgroundThreads,
                         clock,
-                        new GivingWay(new ThreadUse(loop, clock, cores), LockSupport::parkNanos)),
+                        new GivingWay(new ThreadUse(loop, clock, cores), LockSupport::parkNanos),
+2 * memory.indivisiblePieceBytes()),
                 Pools.newPool("disk", cores == 1 ? 2 : 8, onFailure));
         loop.execute(() -> {
             Node made = new Node(environment, config.toOptions(means.shardBudget()));

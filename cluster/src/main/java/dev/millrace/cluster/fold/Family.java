@@ -1,5 +1,7 @@
 package dev.millrace.cluster.fold;
 
+import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.view.ClusterView;
@@ -31,6 +33,9 @@ final class Family {
     private static final long LONGEST_BEHIND_MEMORY_MS = 10_000;
     private static final long KEEP_IDLE_GRAPH_MS = 2000;
 
+    /** By then a step has run many times as long as it should, on one block. */
+    private static final int PAUSES_OF_A_LONG_STEP = 32;
+
     /** A query, and {@link ShardMap#foldsUntil} for it. */
     record Tenure(long queryId, long until) {}
 
@@ -43,6 +48,11 @@ final class Family {
     private final long foldsUntil;
     private final WorkQueue queue;
     private final Budget budget;
+
+    /** Set aside for the step under way. It and the next are the queue's until that ends. */
+    private final MemoryAccount.Share.Holding reserved;
+
+    private int pauses;
 
     /** Written on the loop, and read on the queue. */
     private volatile boolean cancelled;
@@ -63,6 +73,7 @@ final class Family {
         this.tenures = tenures;
         view = node.ticks().view();
         queue = node.environment().newBackgroundQueue();
+reserved = node.environment().memory().share(MemoryUse.FOLDS).newHolding();
         foldsUntil = tenures.stream().mapToLong(Tenure::until).max().orElse(Long.MIN_VALUE);
         int lasting = (int)
                 tenures.stream().filter(tenure -> tenure.until() == foldsUntil).count();
@@ -120,13 +131,15 @@ final class Family {
     }
 
     /** What its next step may add to what it holds: a whole limit at first, and then going by its steps so far. */
-    long stepBytes() {
+    private long stepBytes() {
         return mostStepBytes < 0 ? budget.nextLimitBytes() : 2 * mostStepBytes;
     }
 
     /** Only when it {@link #isReady}. */
     void step(boolean memoryIsShort, Runnable then) {
-        FoldWorker chosen = worker == null ? newWorker() : worker;
+        reserved.resize(stepBytes());
+pauses = 0;
+FoldWorker chosen = worker == null ? newWorker() : worker;
         if (task == null) {
             job = hasPartialsToSend() ? null : line.queue.takeNext(true);
             // Hundreds of families must not each keep an open partial, and the graph that goes with it.
@@ -136,7 +149,8 @@ final class Family {
         worker = chosen;
         stepping = true;
         chosen.step(task, STEP_WORK, step -> {
-            stepping = false;
+reserved.resize(0);
+stepping = false;
             workedAtMs = nowMs();
             mostStepBytes = Math.max(mostStepBytes, step.addedBytes());
             if (step.done() || cancelled) {
@@ -188,11 +202,20 @@ final class Family {
         Map<Edition, Long> editions = view.editions();
         FoldWorker made = new FoldWorker(queue, 1, () -> 0, node.environment().memory());
         made.change(graph -> {
-            editions.forEach(graph::changeRulesAt);
+            graph.pauseWith(this::pause);
+editions.forEach(graph::changeRulesAt);
             queries.forEach(graph::add);
             tenures.forEach(tenure -> graph.end(tenure.queryId(), tenure.until()));
         });
         return made;
+    }
+
+    /** On the queue. One block can take minutes, and must keep neither a thread nor unused memory from the other families for so long. */
+    private void pause(long heldBytes) {
+        if (++pauses >= PAUSES_OF_A_LONG_STEP) {
+            reserved.resize(heldBytes);
+        }
+        node.environment().background().giveWay(heldBytes);
     }
 
     private long nowMs() {

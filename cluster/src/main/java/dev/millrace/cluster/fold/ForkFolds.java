@@ -156,11 +156,10 @@ final class ForkFolds {
     }
 
     private void step(Family family) {
-        long reserved = family.stepBytes();
-        memory.take(reserved);
+        
         underWay.add(family);
         family.step(!hasRoom(), () -> {
-            memory.giveBack(reserved);
+            
             if (!family.isUnderWay()) {
                 underWay.remove(family);
                 family.tidy(!hasRoom());

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.runtime;
 
+import java.util.concurrent.Semaphore;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.Executor;
@@ -10,7 +11,25 @@ import org.jspecify.annotations.Nullable;
  * next, so one with short tasks does not wait for the turns of many with long ones. Safe from any thread.
  */
 public final class FairScheduler {
-    private record Waiting(Party party, Runnable task, long dueNanos, long serial) {}
+    /** A task that has had a thread for so long lets another party go first. */
+    private static final long TURN_NANOS = 50_000_000;
+
+    /** Each keeps a thread of the pool. */
+    private static final int MOST_PAUSED = 256;
+
+    /** @param resumes whether the task only wakes one that has given way */
+    private record Waiting(Party party, Runnable task, boolean resumes, long dueNanos, long serial) {}
+
+    /** A task's time on its thread since it began, or last gave way. */
+    private static final class Turn {
+        final Party party;
+        long beganNanos;
+
+        Turn(Party party, long beganNanos) {
+            this.party = party;
+            this.beganNanos = beganNanos;
+        }
+    }
 
     public interface Pace {
         /** Runs one task on the calling thread, and returns for how many nanoseconds it then kept the thread from the next. */
@@ -20,12 +39,16 @@ public final class FairScheduler {
     private final Executor pool;
     private final Pace pace;
     private final Clock clock;
+private final long mostPausedBytes;
+private final ThreadLocal<Turn> turns = new ThreadLocal<>();
 
     // Guarded by this.
     private final PriorityQueue<Waiting> waiting =
             new PriorityQueue<>(Comparator.comparingLong(Waiting::dueNanos).thenComparingLong(Waiting::serial));
     private int idleThreads;
     private long serial;
+private int pausedTasks;
+private long pausedBytes;
 
     /** How much a party that has always had work has had. One that was idle starts from here, and saves nothing up. */
     private long levelNanos;
@@ -38,6 +61,12 @@ public final class FairScheduler {
     }
 
     public FairScheduler(Executor pool, int threads, Clock clock, Pace pace) {
+        this(pool, threads, clock, pace, 0);
+    }
+
+    /** @param mostPausedBytes what the tasks that have {@linkplain #giveWay given way} may hold. Unless it is 0, the pool grows as needed */
+    public FairScheduler(Executor pool, int threads, Clock clock, Pace pace, long mostPausedBytes) {
+        this.mostPausedBytes = mostPausedBytes;
         this.pool = pool;
         this.pace = pace;
         this.clock = clock;
@@ -47,6 +76,41 @@ public final class FairScheduler {
     /** A party gives one task at a time, as a {@link WorkQueue} does. */
     public Executor newParty() {
         return new Party();
+    }
+
+    /**
+     * For a task that cannot be cut into short ones to call often, with what it holds. Once its turn is over, this waits for its next. So
+     * long tasks cannot keep every thread from the other parties. On any other thread it does nothing.
+     */
+    public void giveWay(long heldBytes) {
+        Turn turn = mostPausedBytes == 0 ? null : turns.get();
+        long spentNanos = turn == null ? 0 : clock.threadCpuNanos() - turn.beganNanos;
+        if (turn == null || spentNanos < TURN_NANOS) {
+            return;
+        }
+        Semaphore nextTurn = new Semaphore(0);
+        if (pause(turn.party, spentNanos, heldBytes, nextTurn)) {
+            nextTurn.acquireUninterruptibly();
+            turn.beganNanos = clock.threadCpuNanos();
+        }
+    }
+
+    private synchronized boolean pause(Party party, long spentNanos, long heldBytes, Semaphore nextTurn) {
+        if (waiting.isEmpty() || pausedTasks == MOST_PAUSED || pausedBytes + heldBytes > mostPausedBytes) {
+            return false;
+        }
+        pausedTasks++;
+        pausedBytes += heldBytes;
+        party.hadNanos += spentNanos;
+        Runnable wake = () -> {
+            pausedTasks--;
+            pausedBytes -= heldBytes;
+            nextTurn.release();
+        };
+        waiting.add(new Waiting(party, wake, true, party.hadNanos, serial++));
+        idleThreads++;
+        startWhatFits();
+        return true;
     }
 
     private final class Party implements Executor {
@@ -70,7 +134,7 @@ public final class FairScheduler {
 
     private void enqueue(Party party, Runnable task) {
         party.hadNanos = Math.max(party.hadNanos, levelNanos);
-        waiting.add(new Waiting(party, task, party.hadNanos, serial++));
+        waiting.add(new Waiting(party, task, false, party.hadNanos, serial++));
     }
 
     private void startWhatFits() {
@@ -80,16 +144,22 @@ public final class FairScheduler {
             levelNanos = Math.max(levelNanos, next.dueNanos());
             next.party().running = true;
             int partiesWaiting = waiting.size();
-            pool.execute(() -> run(next, partiesWaiting));
+            if (next.resumes()) {
+next.task().run();
+} else {
+pool.execute(() -> run(next, partiesWaiting));
+}
         }
     }
 
-    private void run(Waiting turn, int partiesWaiting) {
-        long beganNanos = clock.threadCpuNanos();
-        long restedNanos = pace.run(turn.task(), partiesWaiting);
-        long spentNanos = clock.threadCpuNanos() - beganNanos + restedNanos;
+    private void run(Waiting next, int partiesWaiting) {
+        Turn turn = new Turn(next.party(), clock.threadCpuNanos());
+        turns.set(turn);
+        long restedNanos = pace.run(next.task(), partiesWaiting);
+        turns.remove();
+        long spentNanos = clock.threadCpuNanos() - turn.beganNanos + restedNanos;
         // Through the pool again, since a simulated task is not over until its time has been paid.
-        pool.execute(() -> end(turn.party(), spentNanos));
+        pool.execute(() -> end(turn.party, spentNanos));
     }
 
     private synchronized void end(Party party, long spentNanos) {

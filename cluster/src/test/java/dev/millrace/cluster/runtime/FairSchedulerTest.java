@@ -1,5 +1,11 @@
 package dev.millrace.cluster.runtime;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -92,6 +98,53 @@ class FairSchedulerTest {
     private void runUntil(long nanos) {
         while (nowNanos < nanos) {
             pool.remove().run();
+        }
+    }
+
+@Test
+    void tasksThatNeverEndKeepNobodyFromTheOnlyThread() throws InterruptedException {
+        AtomicLong nanos = new AtomicLong();
+        Clock shared = new Clock() {
+            @Override
+            public long wallMs() {
+                return 0;
+            }
+
+            @Override
+            public long steadyNanos() {
+                return nanos.get();
+            }
+        };
+        ExecutorService threads = Executors.newCachedThreadPool();
+        FairScheduler.Pace unpaced = (task, partiesWaiting) -> {
+            task.run();
+            return 0;
+        };
+        FairScheduler real = new FairScheduler(threads, 1, shared, unpaced, 100);
+        CountDownLatch begun = new CountDownLatch(3);
+        CountDownLatch shortOneDone = new CountDownLatch(1);
+        CountDownLatch ended = new CountDownLatch(3);
+        AtomicInteger running = new AtomicInteger();
+        AtomicInteger mostRunning = new AtomicInteger();
+        try {
+            for (int hog = 0; hog < 3; hog++) {
+                real.newParty().execute(() -> {
+                    begun.countDown();
+                    while (shortOneDone.getCount() > 0 && !threads.isShutdown()) {
+                        mostRunning.accumulateAndGet(running.incrementAndGet(), Math::max);
+                        nanos.addAndGet(1_000_000);
+                        running.decrementAndGet();
+                        real.giveWay(10);
+                    }
+                    ended.countDown();
+                });
+            }
+            assertThat(begun.await(30, TimeUnit.SECONDS)).isTrue();
+            real.newParty().execute(shortOneDone::countDown);
+            assertThat(ended.await(30, TimeUnit.SECONDS)).isTrue();
+            assertThat(mostRunning).hasValue(1);
+        } finally {
+            threads.shutdown();
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.millrace.engine.expression;
 
+import java.util.function.LongConsumer;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import java.util.function.BooleanSupplier;
@@ -16,6 +17,8 @@ public final class Effort {
     /** Reading the time is a call to the system. */
     private static final int POLLS_FOR_A_LOOK = 32;
 
+private static final long WORK_BETWEEN_PAUSES = 1 << 20;
+
     private long work;
     private long chargedWork;
     private long tracedFrom = Long.MAX_VALUE;
@@ -29,6 +32,13 @@ public final class Effort {
     private @Nullable BooleanSupplier overdue;
     private boolean abandoned;
     private int polls;
+private LongConsumer pause = bytes -> {};
+    private long pausesAt;
+
+    /** From now on, the action is run about once in a millisecond of work, with the bytes that are held. It may block. */
+    public void pauseWith(LongConsumer action) {
+        pause = action;
+    }
 
     /** Starts a piece of work that already holds some bytes. The count of work goes on. */
     public void begin(long bytes, long byteLimit, BooleanSupplier isCancelled) {
@@ -120,6 +130,10 @@ public final class Effort {
 
     /** From then on results mean nothing, and work is only estimated, so that whoever else is costly shows too. */
     public boolean isSpent() {
+        if (work >= pausesAt) {
+            pausesAt = work + WORK_BETWEEN_PAUSES;
+            pause.accept(heldBytes + textBytes);
+        }
         spent = spent || work > mostWork || roomBytes() < 0 || cancelled.getAsBoolean();
         return spent;
     }

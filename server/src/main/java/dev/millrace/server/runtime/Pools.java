@@ -1,5 +1,6 @@
 package dev.millrace.server.runtime;
 
+import java.util.concurrent.Executors;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
@@ -23,14 +24,20 @@ public final class Pools {
         return newPool(name, threads, () -> Thread.currentThread().setPriority(Thread.MIN_PRIORITY), onFailure);
     }
 
-    /** A pool whose threads get little of a core that others want. */
-    public static Executor newLowPriorityPool(String name, int threads, Consumer<Throwable> onFailure) {
-        return newPool(name, threads, LowPriority::applyToThisThread, onFailure);
+    /** A pool whose threads get little of a core that others want. It has as many as its scheduler gives it tasks. */
+public static Executor newLowPriorityPool(String name, Consumer<Throwable> onFailure) {
+return Executors.newCachedThreadPool(threadsOf(name, LowPriority::applyToThisThread, onFailure));
     }
 
     private static Executor newPool(String name, int threads, Runnable setUp, Consumer<Throwable> onFailure) {
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(threads, threads, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), threadsOf(name, setUp, onFailure));
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
+    }
+
+    private static ThreadFactory threadsOf(String name, Runnable setUp, Consumer<Throwable> onFailure) {
         AtomicInteger started = new AtomicInteger();
-        ThreadFactory factory = work -> {
+        return work -> {
             Thread thread = new Thread(
                     () -> {
                         setUp.run();
@@ -41,9 +48,6 @@ public final class Pools {
             thread.setUncaughtExceptionHandler((failed, failure) -> onFailure.accept(failure));
             return thread;
         };
-        ThreadPoolExecutor pool =
-                new ThreadPoolExecutor(threads, threads, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), factory);
-        pool.allowCoreThreadTimeOut(true);
-        return pool;
+        
     }
 }
