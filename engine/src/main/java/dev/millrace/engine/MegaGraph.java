@@ -1,11 +1,11 @@
 package dev.millrace.engine;
 
-import java.util.function.LongConsumer;
 import dev.millrace.engine.table.Tables;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +32,8 @@ public interface MegaGraph {
     /** Holds for everything from now on. There are none at first. */
     void limitTo(FoldLimits limits);
 
-/** The action is run often during long work, with the bytes that this holds. It may make the thread wait. */
-void pauseWith(LongConsumer action);
+    /** The action is run often during long work, with the bytes that this holds. It may make the thread wait. */
+    void pauseWith(LongConsumer action);
 
     /** Starts a partial. Several may be open at once, for one epoch too. */
     default Fold open(Lane lane, long epochEnd) {

@@ -98,6 +98,30 @@ class StepWorkTest {
     }
 
     @Test
+    void aWeekendsShutdownCostsAnAlarmThatCountsNextToNothing() {
+        AlarmRig rig = new AlarmRig(
+                "k INT, ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '1' SECOND",
+                "ON TUMBLE(s, ts, INTERVAL '1' SECOND) PER k RAISE WHEN COUNT(*) < 1 FOR 2 SECONDS");
+        rig.shard().limitWork(WORK, () -> false);
+        long back = 3 * DAY;
+        rig.send(1500, AlarmRig.row(7, START + 1500)).advanceTo(4000);
+        rig.shard().markOpenWindows(0, START + 4000, START + back);
+        assertThat(rig.changesBy(back + 2000)).isEmpty();
+        assertThat(rig.changesBy(back + 3000)).containsExactly("7 raised " + (back + 2000) + " 3000 0");
+        assertThat(rig.shard().takeOutgrown()).isEmpty();
+    }
+
+    @Test
+    void aRaisedKeyThatNoEmptyWindowCanClearSleepsThroughAHole() {
+        WindowShard shard = shardOf(
+                "ON TUMBLE(s, ts, INTERVAL '1' SECOND) PER k RAISE WHEN MAX(k) >= 0 AND EXTRACT(HOUR FROM window_end) < 24");
+        send(shard, 200);
+        shard.moveWatermark(0, START + 1200, START + 365 * DAY);
+        assertThat(shard.advanceTo(START + 1200).rowCounts()).containsExactly(200);
+        assertThat(shard.takeOutgrown()).isEmpty();
+    }
+
+    @Test
     void aWideRowIsBrokenOffBetweenItsColumns() {
         text = "x".repeat(3_000_000);
         WindowShard shard = shardOf("SELECT " + list(200, n -> "MAX(t) AS c" + n) + BY_KEY);

@@ -80,7 +80,7 @@ public final class RunningNode implements AutoCloseable {
                         backgroundThreads,
                         clock,
                         new GivingWay(new ThreadUse(loop, clock, cores), LockSupport::parkNanos),
-2 * memory.indivisiblePieceBytes()),
+                        2 * memory.indivisiblePieceBytes()),
                 Pools.newPool("disk", cores == 1 ? 2 : 8, onFailure));
         loop.execute(() -> {
             Node made = new Node(environment, config.toOptions(means.shardBudget()));

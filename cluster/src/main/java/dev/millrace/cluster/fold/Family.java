@@ -1,8 +1,8 @@
 package dev.millrace.cluster.fold;
 
-import dev.millrace.cluster.runtime.MemoryUse;
-import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.coverage.LanePartial;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.ShardId;
@@ -73,7 +73,7 @@ final class Family {
         this.tenures = tenures;
         view = node.ticks().view();
         queue = node.environment().newBackgroundQueue();
-reserved = node.environment().memory().share(MemoryUse.FOLDS).newHolding();
+        reserved = node.environment().memory().share(MemoryUse.FOLDS).newHolding();
         foldsUntil = tenures.stream().mapToLong(Tenure::until).max().orElse(Long.MIN_VALUE);
         int lasting = (int)
                 tenures.stream().filter(tenure -> tenure.until() == foldsUntil).count();
@@ -138,8 +138,8 @@ reserved = node.environment().memory().share(MemoryUse.FOLDS).newHolding();
     /** Only when it {@link #isReady}. */
     void step(boolean memoryIsShort, Runnable then) {
         reserved.resize(stepBytes());
-pauses = 0;
-FoldWorker chosen = worker == null ? newWorker() : worker;
+        pauses = 0;
+        FoldWorker chosen = worker == null ? newWorker() : worker;
         if (task == null) {
             job = hasPartialsToSend() ? null : line.queue.takeNext(true);
             // Hundreds of families must not each keep an open partial, and the graph that goes with it.
@@ -149,8 +149,8 @@ FoldWorker chosen = worker == null ? newWorker() : worker;
         worker = chosen;
         stepping = true;
         chosen.step(task, STEP_WORK, step -> {
-reserved.resize(0);
-stepping = false;
+            reserved.resize(0);
+            stepping = false;
             workedAtMs = nowMs();
             mostStepBytes = Math.max(mostStepBytes, step.addedBytes());
             if (step.done() || cancelled) {
@@ -203,7 +203,7 @@ stepping = false;
         FoldWorker made = new FoldWorker(queue, 1, () -> 0, node.environment().memory());
         made.change(graph -> {
             graph.pauseWith(this::pause);
-editions.forEach(graph::changeRulesAt);
+            editions.forEach(graph::changeRulesAt);
             queries.forEach(graph::add);
             tenures.forEach(tenure -> graph.end(tenure.queryId(), tenure.until()));
         });

@@ -156,10 +156,9 @@ final class ForkFolds {
     }
 
     private void step(Family family) {
-        
+
         underWay.add(family);
         family.step(!hasRoom(), () -> {
-            
             if (!family.isUnderWay()) {
                 underWay.remove(family);
                 family.tidy(!hasRoom());

@@ -1,9 +1,9 @@
 package dev.millrace.cluster.runtime;
 
-import java.util.concurrent.Semaphore;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,16 +39,16 @@ public final class FairScheduler {
     private final Executor pool;
     private final Pace pace;
     private final Clock clock;
-private final long mostPausedBytes;
-private final ThreadLocal<Turn> turns = new ThreadLocal<>();
+    private final long mostPausedBytes;
+    private final ThreadLocal<Turn> turns = new ThreadLocal<>();
 
     // Guarded by this.
     private final PriorityQueue<Waiting> waiting =
             new PriorityQueue<>(Comparator.comparingLong(Waiting::dueNanos).thenComparingLong(Waiting::serial));
     private int idleThreads;
     private long serial;
-private int pausedTasks;
-private long pausedBytes;
+    private int pausedTasks;
+    private long pausedBytes;
 
     /** How much a party that has always had work has had. One that was idle starts from here, and saves nothing up. */
     private long levelNanos;
@@ -145,10 +145,10 @@ private long pausedBytes;
             next.party().running = true;
             int partiesWaiting = waiting.size();
             if (next.resumes()) {
-next.task().run();
-} else {
-pool.execute(() -> run(next, partiesWaiting));
-}
+                next.task().run();
+            } else {
+                pool.execute(() -> run(next, partiesWaiting));
+            }
         }
     }
 

@@ -1,16 +1,16 @@
 package dev.millrace.cluster.runtime;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class FairSchedulerTest {
@@ -101,7 +101,7 @@ class FairSchedulerTest {
         }
     }
 
-@Test
+    @Test
     void tasksThatNeverEndKeepNobodyFromTheOnlyThread() throws InterruptedException {
         AtomicLong nanos = new AtomicLong();
         Clock shared = new Clock() {

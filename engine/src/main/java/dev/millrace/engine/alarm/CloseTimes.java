@@ -7,6 +7,7 @@ public final class CloseTimes {
     private LongUnaryOperator byEnd = LongUnaryOperator.identity();
     private long togetherThrough = Long.MIN_VALUE;
     private long togetherAt;
+    private long closingThrough = Long.MIN_VALUE;
 
     /** For a watermark that trails the log's clock. */
     public void closeAt(LongUnaryOperator timeOfEnd) {
@@ -17,6 +18,15 @@ public final class CloseTimes {
     public void closeTogether(long watermark, long time) {
         togetherThrough = watermark;
         togetherAt = time;
+    }
+
+    /** The windows through this end are about to close. No rows, orders or marks come between them. */
+    public void beginClosing(long through) {
+        closingThrough = through;
+    }
+
+    long closingThrough() {
+        return closingThrough;
     }
 
     long of(long end) {

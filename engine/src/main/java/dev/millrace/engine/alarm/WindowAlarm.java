@@ -128,7 +128,8 @@ final class WindowAlarm extends ConditionAlarm {
             }
             filteredAt = time;
         }
-        judge.effort.spend(AWAKE_KEY_WORK * awake.size());
+        int awakeCount = awake.size();
+        judge.effort.spend(AWAKE_KEY_WORK * awakeCount);
         List<KeyState> unheard = awake.stream()
                 .filter(state -> state.heardAt != end)
                 .sorted(Comparator.comparing(state -> state.key))
@@ -146,6 +147,23 @@ final class WindowAlarm extends ConditionAlarm {
                 ? log.closeTimes().sameThrough(end)
                 // The windows that end inside an outage would all be judged alike.
                 : Math.max(end, grid.lastEndAtOrBefore(log.outages().endOfGapAt(end)) - 1);
+        if (judged && !awake.isEmpty() && unheard.size() == awakeCount) {
+            wakesAfter = Math.max(wakesAfter, lastInDoubt(end) - 1);
+        }
+    }
+
+    /**
+     * The last of the windows now closing that have a gap, if this one has and all between. Being empty, they leave every key as it is,
+     * and judging the last does all that judging each would.
+     */
+    private long lastInDoubt(long end) {
+        long through = grid.lastEndAtOrBefore(log.closeTimes().closingThrough());
+        if (through <= end || !log.gaps().overlap(grid.startOf(end), end)) {
+            return end;
+        }
+        long last = Math.min(
+                through, grid.lastEndHolding(Math.min(through, log.gaps().endOfLastBefore(end)) - 1));
+        return filter == null || filter.isUnchanged(filteredAt, log.closeTimes().of(last)) ? last : end;
     }
 
     /** The key is kept, as one that this window has cleared, so that an empty window can raise it again. */
@@ -252,8 +270,9 @@ final class WindowAlarm extends ConditionAlarm {
         if (state.onHold || state.heldBack) {
             return;
         }
+        boolean mayDiffer = readsBounds && (state.isRaised() ? clearCounts : raiseCounts);
         boolean spent =
-                judged && state.heardAt != end && !readsBounds && !log.gaps().overlap(grid.startOf(end), end);
+                judged && state.heardAt != end && !mayDiffer && !log.gaps().overlap(grid.startOf(end), end);
         if (state.isRaised()) {
             if (spent) {
                 awake.remove(state);

@@ -1,9 +1,9 @@
 package dev.millrace.engine.expression;
 
-import java.util.function.LongConsumer;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +17,7 @@ public final class Effort {
     /** Reading the time is a call to the system. */
     private static final int POLLS_FOR_A_LOOK = 32;
 
-private static final long WORK_BETWEEN_PAUSES = 1 << 20;
+    private static final long WORK_BETWEEN_PAUSES = 1 << 20;
 
     private long work;
     private long chargedWork;
@@ -32,7 +32,7 @@ private static final long WORK_BETWEEN_PAUSES = 1 << 20;
     private @Nullable BooleanSupplier overdue;
     private boolean abandoned;
     private int polls;
-private LongConsumer pause = bytes -> {};
+    private LongConsumer pause = bytes -> {};
     private long pausesAt;
 
     /** From now on, the action is run about once in a millisecond of work, with the bytes that are held. It may block. */

@@ -144,12 +144,12 @@ public final class MergedPlans implements MegaGraph {
     public void limitTo(FoldLimits limits) {
         work.limits = limits;
         blocks.limitTo(limits.bytes());
-}
+    }
 
-@Override
-public void pauseWith(LongConsumer action) {
-work.effort.pauseWith(action);
-}
+    @Override
+    public void pauseWith(LongConsumer action) {
+        work.effort.pauseWith(action);
+    }
 
     @Override
     public Fold open(Lane lane, long epochEnd, List<KeyRange> slices) {

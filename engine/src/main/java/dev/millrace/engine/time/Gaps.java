@@ -26,6 +26,11 @@ public final class Gaps {
         return latest != null && latest.getValue().to() > start;
     }
 
+    /** Where the last gap that began before this time ends. There is one. */
+    public long endOfLastBefore(long time) {
+        return Objects.requireNonNull(byStart.lowerEntry(time)).getValue().to();
+    }
+
     /** No later question has an end at or before this time. */
     public void passTime(long time) {
         Long latest = byStart.lowerKey(time);

@@ -401,6 +401,7 @@ public final class Shard {
     }
 
     private void closeThrough(long time) {
+        results.closeTimes.beginClosing(time);
         for (long end = nextDue(); end <= time && end != StandingQuery.IDLE; end = nextDue()) {
             results.alarms.outages.passTime(end);
             if (schedule.firstEnd() == end) {

@@ -1,7 +1,7 @@
 package dev.millrace.server.runtime;
 
-import java.util.concurrent.Executors;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -25,12 +25,13 @@ public final class Pools {
     }
 
     /** A pool whose threads get little of a core that others want. It has as many as its scheduler gives it tasks. */
-public static Executor newLowPriorityPool(String name, Consumer<Throwable> onFailure) {
-return Executors.newCachedThreadPool(threadsOf(name, LowPriority::applyToThisThread, onFailure));
+    public static Executor newLowPriorityPool(String name, Consumer<Throwable> onFailure) {
+        return Executors.newCachedThreadPool(threadsOf(name, LowPriority::applyToThisThread, onFailure));
     }
 
     private static Executor newPool(String name, int threads, Runnable setUp, Consumer<Throwable> onFailure) {
-        ThreadPoolExecutor pool = new ThreadPoolExecutor(threads, threads, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), threadsOf(name, setUp, onFailure));
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
+                threads, threads, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), threadsOf(name, setUp, onFailure));
         pool.allowCoreThreadTimeOut(true);
         return pool;
     }
@@ -48,6 +49,5 @@ return Executors.newCachedThreadPool(threadsOf(name, LowPriority::applyToThisThr
             thread.setUncaughtExceptionHandler((failed, failure) -> onFailure.accept(failure));
             return thread;
         };
-        
     }
 }
