@@ -36,11 +36,12 @@ public final class FairScheduler {
         long run(Runnable task, int partiesWaiting);
     }
 
+    private static final ThreadLocal<Turn> TURNS = new ThreadLocal<>();
+
     private final Executor pool;
     private final Pace pace;
     private final Clock clock;
     private final long mostPausedBytes;
-    private final ThreadLocal<Turn> turns = new ThreadLocal<>();
 
     // Guarded by this.
     private final PriorityQueue<Waiting> waiting =
@@ -83,7 +84,7 @@ public final class FairScheduler {
      * long tasks cannot keep every thread from the other parties. On any other thread it does nothing.
      */
     public void giveWay(long heldBytes) {
-        Turn turn = mostPausedBytes == 0 ? null : turns.get();
+        Turn turn = mostPausedBytes == 0 ? null : TURNS.get();
         long spentNanos = turn == null ? 0 : clock.threadCpuNanos() - turn.beganNanos;
         if (turn == null || spentNanos < TURN_NANOS) {
             return;
@@ -154,9 +155,9 @@ public final class FairScheduler {
 
     private void run(Waiting next, int partiesWaiting) {
         Turn turn = new Turn(next.party(), clock.threadCpuNanos());
-        turns.set(turn);
+        TURNS.set(turn);
         long restedNanos = pace.run(next.task(), partiesWaiting);
-        turns.remove();
+        TURNS.remove();
         long spentNanos = clock.threadCpuNanos() - turn.beganNanos + restedNanos;
         // Through the pool again, since a simulated task is not over until its time has been paid.
         pool.execute(() -> end(turn.party, spentNanos));
