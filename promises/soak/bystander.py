@@ -12,6 +12,7 @@ SLIDE_MS = 200
 _PAUSE_S = 0.05
 _SENDERS = 32
 _LAST_RESULTS_S = 30
+_READ_BACK_S = 20
 
 _DEFINITIONS = f"""
     CREATE STREAM bystander (n BIGINT) WITH (retention = '2 minutes');
@@ -21,12 +22,15 @@ _DEFINITIONS = f"""
 
 
 class Bystander:
-    """`acks` maps each record to its reply. `heard` gives, for each node, every window with the time when it came."""
+    """`acks` maps each record to its reply. `heard` gives, for each node, every window with the time when it came.
+
+    `logged` has the record at each offset of the log, as read back."""
 
     def __init__(self, urls):
         self.acks = {}
         self.heard = {url: [] for url in urls}
         self.endings = set()
+        self.logged = {}
         self._urls = urls
         self._progress = dict.fromkeys(urls, 0)
         self._sent_all = threading.Event()
@@ -38,6 +42,7 @@ class Bystander:
         if reply.status != 200:
             raise RuntimeError(f"the bystander could not be defined: {reply}")
         self._producer.start()
+        threading.Thread(target=self._keep_reading_back, daemon=True).start()
         for url in self._urls:
             threading.Thread(target=self._follow, args=(url,), daemon=True).start()
         return self
@@ -50,6 +55,18 @@ class Bystander:
             time.sleep(0.1)
         self._gave_up.set()
         self._producer.join()
+        self._read_back()
+
+    def _keep_reading_back(self):
+        while not self._gave_up.wait(_READ_BACK_S):
+            self._read_back()
+
+    def _read_back(self):
+        for url in self._urls:
+            path = f"{api.records_path('bystander')}?from={len(self.logged)}"
+            reply = api.read_lines(url, path, _LAST_RESULTS_S)
+            if reply.status == 200:
+                self.logged.update((line["_offset"], line["n"]) for line in reply.body["lines"])
 
     def _produce(self):
         """Each sender is a producer with one request in flight, so that a slow reply holds no other record back."""

@@ -155,6 +155,85 @@ def tiny_rows(user, random):
     time.sleep(3)
 
 
+def costly_clauses(user, random):
+    """One costly expression, outside WHERE."""
+    table = user.create("TABLE", "n BIGINT PRIMARY KEY, place VARCHAR")
+    stream = user.create("STREAM", records.COLUMNS)
+    times = random.choice([10, 300, 3000])
+
+    def costly(text):
+        return f"REGEXP_COUNT(REPEAT({text}, {times}), '(a|[0-9]){{1,200}}c')"
+
+    def grouped():
+        return f"FROM {statements.window(random, stream)} WHERE volts > {random.randrange(99)} GROUP BY window_end, meter"
+
+    kind, shape = random.choice(
+        [
+            ("QUERY", lambda: f"SELECT meter {grouped()} HAVING {costly('MAX(note)')} > 0"),
+            ("QUERY", lambda: f"SELECT meter, {costly('MAX(note)')} AS c {grouped()}"),
+            ("QUERY", lambda: f"SELECT meter {grouped()} ORDER BY {costly('MAX(note)')} LIMIT 1"),
+            ("QUERY", lambda: f"SELECT meter, place FROM {stream} JOIN {table} ON n = {costly('note')}"),
+            ("ALARM", lambda: f"ON {stream} PER meter RAISE WHEN {costly('note')} > 0"),
+            ("ALARM", lambda: f"ON {stream} PER feeder RAISE WHEN kw > 8 CLEAR WHEN {costly('note')} > 0"),
+            ("ALARM", lambda: f"ON {stream} PER meter RAISE WHEN kw > 1 REPORT {costly('note')} AS c"),
+        ]
+    )
+    user.follow(user.define([shape() for _ in range(random.choice([1, 8, 30]))], kind))
+    _feed(user, random, stream, bodies=random.randint(1, 3), size=random.choice([50_000, MIB]), note_length=4)
+
+
+def long_rows(user, random):
+    """Small bodies, of which a shard makes huge rows or keys."""
+    stream = user.create("STREAM", records.COLUMNS)
+    width = random.choice([5, 50, 250])
+    grouped = f"FROM {statements.window(random, stream)} GROUP BY window_end, meter"
+    padded = ", ".join(f"RPAD(note, {65_000 - n}) AS c{n}" for n in range(width))
+    nested = "note"
+    for _ in range(min(width, 150)):
+        nested = f"REPLACE(RPAD(note, 65000), 'b', {nested})"
+    kind, text = random.choice(
+        [
+            ("QUERY", f"SELECT {statements.columns(['MAX(note)'] * width)} {grouped}"),
+            ("QUERY", f"SELECT meter {grouped} ORDER BY LPAD(MAX(note), 65000) {random.choice(['', 'LIMIT 1'])}"),
+            ("ALARM", f"ON {stream} PER meter RAISE WHEN kw >= 0 {random.choice(['', 'FOR 1 HOUR'])} REPORT {padded}"),
+            ("ALARM", f"ON {stream} PER meter RAISE WHEN {nested} = 'x'"),
+        ]
+    )
+    user.follow(user.define([text] * random.choice([1, 5]), kind))
+    note_length = random.choice([0, 0, 12 * MIB])
+    _feed(user, random, stream, bodies=2, size=note_length + random.choice([50_000, MIB]), note_length=note_length)
+
+
+def replay(user, random):
+    """A small history, whose watermark closes very many windows at once."""
+    stream = user.create("STREAM", "ts TIMESTAMP, meter INT, kw DOUBLE, WATERMARK FOR ts AS ts - INTERVAL '1' SECOND")
+    hop = f"HOP({stream}, ts, INTERVAL '{random.choice([100, 1000, 60_000])} ms', INTERVAL '15' MINUTE)"
+    seconds = f"TUMBLE({stream}, ts, INTERVAL '1' SECOND)"
+    kind, shape = random.choice(
+        [
+            ("QUERY", f"SELECT meter, AVG(kw) FROM {hop} WHERE kw > -%d GROUP BY window_end, meter"),
+            ("QUERY", f"SELECT meter FROM {hop} WHERE kw > -%d GROUP BY window_end, meter HAVING AVG(kw) > 900"),
+            ("ALARM", f"ON {seconds} PER meter RAISE WHEN COUNT(*) < %d AND EXTRACT(HOUR FROM window_end) > 8"),
+            ("ALARM", f"ON {seconds} PER meter RAISE WHEN COUNT(*) < %d FOR 30 DAY"),
+        ]
+    )
+    user.follow(user.define([shape % (n + 1) for n in range(random.choice([1, 20]))], kind))
+    meters, step_ms = random.choice([(4, 900_000), (2000, 43_200_000)])
+    lines = (f"{1_600_000_000_000 + turn * step_ms},{meter},5" for turn in count() for meter in range(meters))
+    user.ingest(stream, records.body("ts,meter,kw", lines, random.choice([50_000, MIB])))
+    time.sleep(random.choice([0, 3, 10]))
+
+
+def wide_table(user, random):
+    """A small body whose rows leave nearly all of a table's columns out."""
+    kind = random.choice(["BIGINT", "DOUBLE", "VARCHAR"])
+    table = user.create("TABLE", "k BIGINT PRIMARY KEY, " + ", ".join(f"c{place} {kind}" for place in range(250)))
+    user.ingest(table, records.body("k", map(str, count()), random.choice([30_000, MIB, 16 * MIB])))
+    for _ in range(random.choice([1, 500])):
+        user.ask_and_never_read("GET", f"/v1/tables/{table}/rows")
+    time.sleep(3)
+
+
 def _any_queries(random, stream, many, depth):
     def one():
         keys = random.sample(["meter", "feeder", "note", "kw"], random.randint(0, 2))
@@ -188,5 +267,9 @@ EPISODES = {
         alarms,
         deaf_readers,
         tiny_rows,
+        costly_clauses,
+        long_rows,
+        replay,
+        wide_table,
     )
 }

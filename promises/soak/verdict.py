@@ -20,6 +20,11 @@ def judge(bystander, episodes, exits):
     return checks.report(
         {
             "no_node_stops": stopped or [None],
+            "acknowledged_records_survive": (
+                unless(bystander.logged.get(reply.body["first_offset"]) == n, lambda: f"record {n}: {reply}")
+                for n, reply in bystander.acks.items()
+                if reply.status == 200
+            ),
             "the_bystander_is_right": _differences(bystander),
             "the_bystander_is_prompt": _late_spells(delays, episodes),
             "the_bystander_is_let_in": _late_spells(waits, episodes),
