@@ -8,7 +8,8 @@ import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.AlarmAction;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -162,9 +163,12 @@ public interface WindowShard {
      * many are that costly, later ones are allowed less. Whatever the limit, one is shed if the texts or keys that it holds on the way
      * take twice the limit on output.
      *
-     * @param cancelled asked often, on the shard's thread. While it holds, every query that has work is shed
+     * @param cancelled asked often, on the shard's thread, about the query in hand. If it holds, that is shed too
      */
-    void limitWork(long units, BooleanSupplier cancelled);
+    void limitWork(long units, LongPredicate cancelled);
+
+    /** The action is run often during long work, with the bytes that it holds beside its state. It may make the thread wait. */
+    void pauseWith(LongConsumer action);
 
     /**
      * Whether the rows that each alarm reads, and the groups of large windows, count as output. A burst that many alarms would take seconds to judge then sheds them before

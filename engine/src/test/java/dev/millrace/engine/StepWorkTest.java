@@ -79,7 +79,7 @@ class StepWorkTest {
     @MethodSource("largeValues")
     void whatIsHeldOnTheWayCountsEvenWithNoLimitOnWork(String greedy) {
         WindowShard shard = shardOf(greedy, neighbourOf(greedy));
-        shard.limitWork(Long.MAX_VALUE, () -> false);
+        shard.limitWork(Long.MAX_VALUE, id -> false);
         ResultBlock block = send(shard, 20_000);
         assertThat(block.queryIds()).containsExactly(1);
         assertThat(shard.takeOutgrown()).singleElement().satisfies(outgrowth -> {
@@ -102,7 +102,7 @@ class StepWorkTest {
         AlarmRig rig = new AlarmRig(
                 "k INT, ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '1' SECOND",
                 "ON TUMBLE(s, ts, INTERVAL '1' SECOND) PER k RAISE WHEN COUNT(*) < 1 FOR 2 SECONDS");
-        rig.shard().limitWork(WORK, () -> false);
+        rig.shard().limitWork(WORK, id -> false);
         long back = 3 * DAY;
         rig.send(1500, AlarmRig.row(7, START + 1500)).advanceTo(4000);
         rig.shard().markOpenWindows(0, START + 4000, START + back);
@@ -142,7 +142,7 @@ class StepWorkTest {
                 "SELECT k" + BY_KEY + "ORDER BY LPAD(CAST(k AS VARCHAR), 65000, '0') DESC LIMIT 2",
                 "SELECT k" + BY_KEY + "HAVING " + nested + " = 'x' OR k = 3",
                 SECONDS + "RAISE WHEN " + nested + " = 'x' OR k = 5");
-        shard.limitWork(Long.MAX_VALUE, () -> false);
+        shard.limitWork(Long.MAX_VALUE, id -> false);
         Map<Long, List<Window>> windows = new HashMap<>();
         Window.collect(send(shard, 400), windows);
         assertThat(shard.takeOutgrown()).isEmpty();
@@ -166,7 +166,7 @@ class StepWorkTest {
     void aStepThatIsCancelledEndsWhateverItsLimit() {
         WindowShard shard = shardOf(costlyExpressions().get(0));
         int[] polls = {0};
-        shard.limitWork(Long.MAX_VALUE, () -> ++polls[0] > 20);
+        shard.limitWork(Long.MAX_VALUE, id -> ++polls[0] > 20);
         assertThat(send(shard, 20_000).windowCount()).isZero();
         assertThat(shard.takeOutgrown()).hasSize(1);
     }
@@ -212,7 +212,7 @@ class StepWorkTest {
                         queries.size(), START, 1, sql, name -> name.key().equals("n") ? TABLE : STREAM.schema())));
         WindowShard shard = Engine.newShard(queries.get(0).lane());
         shard.limitTo(16 << 20, 4 << 20);
-        shard.limitWork(WORK, () -> false);
+        shard.limitWork(WORK, id -> false);
         queries.forEach(graph::add);
         queries.forEach(shard::add);
         return shard;

@@ -20,6 +20,11 @@ public final class MemoryAccount {
     /** On its way from a batch to a subscriber it is copied up to ten times, and each copy needs a free stretch of the heap. */
     private static final int INDIVISIBLE_PIECES_IN_HEAP = 40;
 
+    /** A window of a million rows must fit on a heap of 2 GiB. Its copies take memory that is kept for state, and that state has left free. */
+    private static final int OVERSIZED_PIECES_IN_STATE = 5;
+
+    private static final int COPIES_OF_AN_OVERSIZED_PIECE = 4;
+
     /** The rest of the heap must have room for the copies that a checkpoint takes. */
     private static final long LARGEST_INDIVISIBLE_STATE_BYTES = 768 << 20;
 
@@ -59,12 +64,24 @@ public final class MemoryAccount {
         return Math.min(LARGEST_PIECE_BYTES, share(MemoryUse.INBOXES).limitBytes() / PIECES_IN_INBOXES);
     }
 
-    /** What a piece that cannot be split may take. Past this, its query is stopped. */
+    /** What a piece that cannot be split may take. Past this, it is tried again by itself. */
     public long indivisiblePieceBytes() {
         return indivisiblePieceBytes;
     }
 
-    /** What a shard may hold if it cannot be split. It goes by the heap, so that no table or statement can lower it. */
+    /** What one such piece may take while no other does. Past this, its query is stopped. */
+    public long oversizedPieceBytes() {
+        long spareBytes = (stateLimit - stateBytes.get()) / COPIES_OF_AN_OVERSIZED_PIECE;
+        long mostBytes = Math.min(LARGEST_INDIVISIBLE_PIECE_BYTES, stateLimit / OVERSIZED_PIECES_IN_STATE);
+        return Math.max(indivisiblePieceBytes, Math.min(mostBytes, spareBytes));
+    }
+
+    /** What a fork may hold once it cannot be split. Past this, its query is stopped. */
+    public long oversizedStateBytes() {
+        return Math.min(LARGEST_INDIVISIBLE_STATE_BYTES, 2 * indivisibleStateBytes());
+    }
+
+    /** What any other shard may hold, and what one step may add. It goes by the heap, so that no table or statement can lower it. */
     public long indivisibleStateBytes() {
         return Math.min(LARGEST_INDIVISIBLE_STATE_BYTES, stateLimit / INDIVISIBLE_STATES_IN_LIMIT);
     }

@@ -44,8 +44,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A shard for queries on {@code accepted_at} and on measured time. With none of the second kind, it only passes calls on. */
@@ -331,8 +332,13 @@ public final class TwoClockShard implements WindowShard {
     }
 
     @Override
-    public void limitWork(long units, BooleanSupplier cancelled) {
+    public void limitWork(long units, LongPredicate cancelled) {
         room.work().limitTo(units, cancelled);
+    }
+
+    @Override
+    public void pauseWith(LongConsumer action) {
+        room.pauseWith(action);
     }
 
     @Override

@@ -8,6 +8,7 @@ import dev.millrace.engine.expression.TextBlocks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +26,9 @@ public final class QueryWork {
     private final Room room;
     private final List<Outgrowth> brokenOff = new ArrayList<>();
     private final BooleanSupplier isOvergrown = this::isOvergrown;
+    private final BooleanSupplier isCancelled = this::isCancelled;
     private long mostWork = Long.MAX_VALUE;
-    private BooleanSupplier cancelled = () -> false;
+    private LongPredicate cancelled = queryId -> false;
     private long step;
 
     /** In the step under way. Work that overshot its limit counts only as far as that. */
@@ -39,9 +41,9 @@ public final class QueryWork {
     }
 
     /** See {@link dev.millrace.engine.WindowShard#limitWork}. */
-    public void limitTo(long units, BooleanSupplier isCancelled) {
+    public void limitTo(long units, LongPredicate cancels) {
         mostWork = units;
-        cancelled = isCancelled;
+        cancelled = cancels;
     }
 
     /** The queries that were broken off since the last call. The caller sheds them. */
@@ -73,7 +75,7 @@ public final class QueryWork {
         query.step = step;
         long began = effort.work();
         long allowed = Math.max(0, limitNow() - query.stepWork);
-        effort.allow(allowed, mostPassingBytes(), cancelled);
+        effort.allow(allowed, mostPassingBytes(), isCancelled);
         effort.breakOffWhen(isOvergrown);
         inHand = query;
         try {
@@ -103,6 +105,10 @@ public final class QueryWork {
     private long limitNow() {
         long rounds = doneWork / mostWork / QUERIES_AT_THE_LIMIT;
         return mostWork >> Math.min(MOST_HALVINGS, 2 * rounds);
+    }
+
+    private boolean isCancelled() {
+        return inHand != null && cancelled.test(inHand.id);
     }
 
     private boolean isOvergrown() {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 
 /**
@@ -45,6 +46,10 @@ public final class Room {
 
     public QueryWork work() {
         return work;
+    }
+
+    public void pauseWith(LongConsumer action) {
+        work.effort.pauseWith(bytes -> action.accept(bytes + outputBytes));
     }
 
     long mostStateBytes() {
