@@ -107,7 +107,7 @@ final class Parts {
                 delivery,
                 ownBatches::delayMs,
                 options.shardBudget());
-        derivers = new Derivers(environment, ticks, delivery, entrance);
+        derivers = new Derivers(environment, ticks, delivery, entrance, tables);
         alarms = new RaisedAlarms(environment.loop(), messenger, ticks, delivery);
 
         timedProducers = new TimedProducers(environment.clock(), ticks.view());

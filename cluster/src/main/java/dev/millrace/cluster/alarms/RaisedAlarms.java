@@ -17,14 +17,19 @@ import dev.millrace.records.MillraceException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Answers what is raised now, and begins subscriptions with it. Every method is called on the loop. */
 public final class RaisedAlarms {
     private static final int MOST_UNDER_WAY = 64;
     private static final long RETRY_AFTER_MS = 500;
+
+    /** One alarm that is held up must not hide for long what all the others have raised. */
+    private static final long PATIENCE_FOR_ALL_MS = 1_000;
 
     private final Loop loop;
     private final Messenger messenger;
@@ -117,12 +122,34 @@ public final class RaisedAlarms {
                         fail.accept(refusal);
                         return;
                     }
-                    Runnable read =
-                            () -> new RaisedRead(loop, messenger, ticks.view(), alarms, lookup, succeed, fail).start();
-                    // One alarm that is held up must not hide what all the others have raised.
-                    new LayerWait(ticks, names.isEmpty() ? List.of() : alarms).orFail(read, fail);
+                    Consumer<List<QueryInfo>> read = behind -> new RaisedRead(
+                                    loop,
+                                    messenger,
+                                    ticks.view(),
+                                    alarms,
+                                    lookup,
+                                    lines -> succeed.accept(marking(behind, lines)),
+                                    fail)
+                            .start();
+                    if (names.isEmpty()) {
+                        new LayerWait(ticks, alarms, 0, PATIENCE_FOR_ALL_MS).await(read, fail);
+                    } else {
+                        new LayerWait(ticks, alarms).orFail(() -> read.accept(List.of()), fail);
+                    }
                 },
                 fail);
+    }
+
+    /** The alarms that have yet to get some results may lack keys, as after a gap. */
+    private static List<ResultLine> marking(List<QueryInfo> behind, List<ResultLine> lines) {
+        Set<Long> ids = behind.stream().map(QueryInfo::id).collect(Collectors.toSet());
+        return lines.stream()
+                .map(line -> line instanceof ResultLine.Raised raised
+                                && ids.contains(raised.query().id())
+                        ? new ResultLine.Raised(
+                                raised.query(), raised.asOf(), raised.keys().withGap())
+                        : line)
+                .toList();
     }
 
     private <T> Consumer<T> counted(Consumer<T> outcome) {

@@ -4,6 +4,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.DerivedStream;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.cluster.view.TableInfo;
 import dev.millrace.records.Name;
 import dev.millrace.sql.Statement;
 import java.util.ArrayList;
@@ -44,17 +45,22 @@ final class Drops {
         List<QueryInfo> going = new ArrayList<>();
         queries.forEach(name -> going.addAll(view.catalog().lives(name)));
         Set<Integer> goingStreams = new HashSet<>();
+        Set<String> withReaders = new HashSet<>(queriesWithReaders);
         for (Name name : streams) {
             StreamInfo stream = view.catalog().stream(name);
             if (stream != null) {
                 goingStreams.add(stream.id());
+                for (QueryInfo query : joining(stream, view)) {
+                    going.add(query);
+                    withReaders.add(query.name().key());
+                }
             }
         }
         for (DerivedStream stream : view.derived().all()) {
             if (IntStream.range(0, stream.lives().length)
                     .mapToObj(input -> stream.input(input, view.catalog()))
                     .anyMatch(input -> input != null
-                            && (queriesWithReaders.contains(input.name().key())
+                            && (withReaders.contains(input.name().key())
                                     || goingStreams.contains(
                                             input.registration().streamId())))) {
                 goingStreams.add(stream.streamId());
@@ -66,5 +72,14 @@ final class Drops {
                     .forEach(going::add);
         }
         return going;
+    }
+
+    private static List<QueryInfo> joining(StreamInfo stream, ClusterView view) {
+        TableInfo table = view.catalog().table(stream.id());
+        return table == null
+                ? List.of()
+                : view.catalog().queries().stream()
+                        .filter(query -> table.isJoinedBy(query.registration(), stream.name()))
+                        .toList();
     }
 }

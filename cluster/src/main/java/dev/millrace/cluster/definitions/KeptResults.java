@@ -5,7 +5,6 @@ import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
-import dev.millrace.cluster.view.WindowClock;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
@@ -13,8 +12,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The windows of a query that can be read as one table: those of its newest definition, and of the ones that it replaced
- * without changing the columns. The bounds are window ends.
+ * The windows of a query that can be read as one table: those of its newest definition, and of the name's earlier ones
+ * with the same columns. The bounds are window ends.
  *
  * @param query the newest life, which may have been dropped
  * @param firstId the oldest life that counts
@@ -22,16 +21,15 @@ import java.util.concurrent.CompletableFuture;
  * @param keptAfter windows at or before this may be past their retention
  * @param through no later window had closed by {@code time}
  * @param time the log's time
- * @param changedColumns a definition with other columns came before {@code beginsAfter}
+ * @param leftOut why the name's kept windows that end by {@code beginsAfter} are not among them
  */
 public record KeptResults(
-        QueryInfo query,
-        long firstId,
-        long beginsAfter,
-        long keptAfter,
-        long through,
-        long time,
-        boolean changedColumns) {
+        QueryInfo query, long firstId, long beginsAfter, long keptAfter, long through, long time, LeftOut leftOut) {
+    public enum LeftOut {
+        NONE,
+        OTHER_COLUMNS,
+        DROPPED_QUERY
+    }
 
     /** Answers as of a fresh tick. Call it on the loop. */
     public static void find(Name name, Ticks ticks, CompletableFuture<KeptResults> reply) {
@@ -53,7 +51,9 @@ public record KeptResults(
     private static KeptResults of(List<QueryInfo> lives, ClusterView view) {
         QueryInfo newest = lives.get(lives.size() - 1);
         int first = lives.size() - 1;
-        while (first > 0 && wasHandedOver(lives.get(first - 1)) && haveSameColumns(lives.get(first - 1), newest)) {
+        while (first > 0
+                && goesOn(lives.get(first - 1), lives.get(first), view)
+                && haveSameColumns(lives.get(first - 1), newest)) {
             first--;
         }
         long beginsAfter = Math.max(0, lives.get(first).givesEndsAfter());
@@ -71,21 +71,26 @@ public record KeptResults(
                 keptAfter,
                 newest.clock().endAt(lastClosing(newest, view.time()), view),
                 view.time(),
-                first > 0 && wasHandedOver(lives.get(first - 1)));
+                first == 0
+                        ? LeftOut.NONE
+                        : haveSameColumns(lives.get(first - 1), newest)
+                                ? LeftOut.DROPPED_QUERY
+                                : LeftOut.OTHER_COLUMNS);
     }
 
     /** Unless they follow the data, windows close only at an epoch's end, so a reader need not wait for the open one. */
     private static long lastClosing(QueryInfo life, long now) {
         long time = Math.min(now, life.endsAt());
-        if (life.clock() instanceof WindowClock.OfData) {
-            return time;
-        }
+
         // The life before it may have had shorter epochs.
-        return Math.max(life.registration().lane().epochStart(time), Math.min(time, life.givesAfter()));
+        return Math.max(life.lastClosing(time), Math.min(time, life.givesAfter()));
     }
 
-    private static boolean wasHandedOver(QueryInfo life) {
-        return life.ending() != QueryInfo.Ending.DROPPED;
+    /** One that was stopped would fail the read, and a clock that has yet to pass the dropped one's could not prove it whole. */
+    private static boolean goesOn(QueryInfo life, QueryInfo next, ClusterView view) {
+        return life.ending() != QueryInfo.Ending.DROPPED
+                || (view.catalog().stop(life.id()) == null
+                        && next.givesEndsAfter() <= next.clock().endAt(Math.min(view.time(), next.endsAt()), view));
     }
 
     private static boolean haveSameColumns(QueryInfo one, QueryInfo other) {

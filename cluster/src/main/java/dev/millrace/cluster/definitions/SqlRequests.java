@@ -5,7 +5,6 @@ import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.sequencer.DefinitionTexts;
 import dev.millrace.cluster.sequencer.Instalments;
-import dev.millrace.cluster.ticks.LayerWait;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Definition;
@@ -131,14 +130,7 @@ public final class SqlRequests {
                 reply(request, outcome, notices);
             }
         });
-        Drops drops = new Drops(statements);
-        return drops.isEmpty() ? submit : () -> afterLastWindows(drops, submit, request.reply()::completeExceptionally);
-    }
-
-    /** A reader that does not catch up is dropped all the same, and ends in an error. */
-    private void afterLastWindows(Drops drops, Runnable then, Consumer<MillraceException> otherwise) {
-        ticks.afterFreshTick(
-                () -> new LayerWait(ticks, drops.readers(ticks.view())).orElse(then, then, otherwise), otherwise);
+        return new ClosedWindows(ticks, statements, request.reply()::completeExceptionally).before(submit);
     }
 
     /** Plans take many times the room of their text, so a request that cannot fit is refused before it has them all. */

@@ -33,6 +33,7 @@ final class OpenSubscription implements Subscription {
     /** Those with a Stopped or Ended line to come, or a new life or stay to begin. */
     private final Set<Track> ending = new LinkedHashSet<>();
 
+    private final boolean isForUser;
     private final boolean opensWithProgress;
     private final Progress progress;
     private boolean started;
@@ -41,6 +42,7 @@ final class OpenSubscription implements Subscription {
     OpenSubscription(
             Subscriptions all, Environment environment, ClusterView view, List<Start> starts, Subscriber subscriber) {
         this.all = all;
+        isForUser = subscriber.isUser();
         loop = environment.loop();
         this.view = view;
         allowance = all.newAllowance();
@@ -89,6 +91,10 @@ final class OpenSubscription implements Subscription {
 
     List<Track> tracks() {
         return tracks;
+    }
+
+    boolean isForUser() {
+        return isForUser;
     }
 
     Allowance allowance() {

@@ -1,11 +1,11 @@
 package dev.millrace.cluster.delivery;
 
 import dev.millrace.cluster.view.ClusterView;
-import dev.millrace.cluster.view.WindowClock;
-import java.util.LinkedHashSet;
+import dev.millrace.engine.time.WindowGrid;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +16,11 @@ final class Progress {
     private final ClusterView view;
     private final List<Track> tracks;
 
-    /** Those of the queries on measured time, or null if they must be looked at again. */
-    private @Nullable Set<WindowClock> clocks;
+    /** Null if the lives must be looked at again. */
+    private @Nullable Clocks clocks;
+
+    /** Those of the readers of results, by id, since a plan is costly to decode. */
+    private final Map<Long, WindowGrid> grids = new HashMap<>();
 
     private long time;
     private long logTime;
@@ -34,7 +37,7 @@ final class Progress {
     }
 
     boolean isMeasured() {
-        return !clocks().isEmpty();
+        return clocks().areMeasured();
     }
 
     void onLivesChanged() {
@@ -46,7 +49,7 @@ final class Progress {
         if (!isMeasured()) {
             return new ResultLine.Progress(time);
         }
-        logTime = tracks.stream().mapToLong(Track::after).reduce(view.time(), Math::min);
+        logTime = clocks().logTimeAt(tracks.stream().mapToLong(Track::after).reduce(view.time(), Math::min));
         List<Cursor> ahead = tracks.stream()
                 .map(Track::resumption)
                 .filter(cursor -> Objects.requireNonNull(cursor.after()) > time)
@@ -56,21 +59,14 @@ final class Progress {
 
     /** Every window whose place is at or before this has been sent. */
     ResultLine reach(long place) {
-        long reached = place;
-        for (WindowClock clock : clocks()) {
-            reached = Math.min(reached, clock.endAt(place, view));
-        }
-        time = Math.max(time, reached);
-        logTime = Math.max(logTime, place);
+        time = Math.max(time, clocks().endAt(place));
+        logTime = Math.max(logTime, clocks().logTimeAt(place));
         return new ResultLine.Progress(time, isMeasured() ? logTime : null, List.of());
     }
 
-    private Set<WindowClock> clocks() {
+    private Clocks clocks() {
         if (clocks == null) {
-            clocks = new LinkedHashSet<>();
-            for (Track track : tracks) {
-                track.addMeasuredClocksTo(clocks);
-            }
+            clocks = new Clocks(view, tracks, grids);
         }
         return clocks;
     }

@@ -6,4 +6,9 @@ import java.util.List;
 public interface Subscriber {
     /** Takes the lines in order. Once they have left this node, it calls {@code sent} from any thread. */
     void deliver(List<ResultLine> lines, Runnable sent);
+
+    /** The limits on subscriptions are for users. The node's own are bounded by the limits on what they serve. */
+    default boolean isUser() {
+        return true;
+    }
 }

@@ -52,6 +52,10 @@ final class Subscriptions implements Ticks.Listener {
     private final Map<String, List<Track>> tracksByName = new HashMap<>();
     private final Set<OpenSubscription> unsettled = new LinkedHashSet<>();
     private final Pulse progress;
+
+    /** Of users' subscriptions, as is the next. */
+    private int userCount;
+
     private long trackCount;
     private long lastTickTime = Long.MAX_VALUE;
     private boolean slow;
@@ -73,7 +77,9 @@ final class Subscriptions implements Ticks.Listener {
         List<Start> starts;
         try {
             starts = Start.resolve(cursors, view);
-            checkRoomFor(starts.size());
+            if (subscriber.isUser()) {
+                checkRoomFor(starts.size());
+            }
         } catch (MillraceException e) {
             reply.completeExceptionally(e);
             return;
@@ -121,7 +127,7 @@ final class Subscriptions implements Ticks.Listener {
 
     void add(OpenSubscription subscription) {
         open.add(subscription);
-        trackCount += subscription.tracks().size();
+        count(subscription, 1);
         for (Track track : subscription.tracks()) {
             tracksByName.computeIfAbsent(track.key(), key -> new ArrayList<>(1)).add(track);
         }
@@ -131,7 +137,7 @@ final class Subscriptions implements Ticks.Listener {
     void remove(OpenSubscription subscription) {
         open.remove(subscription);
         unsettled.remove(subscription);
-        trackCount -= subscription.tracks().size();
+        count(subscription, -1);
         for (Track track : subscription.tracks()) {
             tracksByName.computeIfPresent(track.key(), (key, named) -> {
                 named.remove(track);
@@ -219,8 +225,15 @@ final class Subscriptions implements Ticks.Listener {
                 RETRY_AFTER_MS));
     }
 
+    private void count(OpenSubscription subscription, int step) {
+        if (subscription.isForUser()) {
+            userCount += step;
+            trackCount += (long) step * subscription.tracks().size();
+        }
+    }
+
     private void checkRoomFor(int names) {
-        if (open.size() >= Limits.SUBSCRIPTIONS_PER_NODE || trackCount + names > Limits.FOLLOWED_QUERIES_PER_NODE) {
+        if (userCount >= Limits.SUBSCRIPTIONS_PER_NODE || trackCount + names > Limits.FOLLOWED_QUERIES_PER_NODE) {
             throw new MillraceException(
                     ErrorCode.OVERLOADED,
                     "a node serves at most " + Limits.SUBSCRIPTIONS_PER_NODE + " subscriptions, to "

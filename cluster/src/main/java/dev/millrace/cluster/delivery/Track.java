@@ -6,10 +6,8 @@ import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardMap;
 import dev.millrace.cluster.view.Stay;
-import dev.millrace.cluster.view.WindowClock;
 import dev.millrace.engine.QueryStop;
 import java.util.List;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -68,13 +66,9 @@ final class Track {
         return new Cursor(life.name().written(), life.measured() == null ? after : clientAfter);
     }
 
-    /** Between a DROP and the next CREATE, the name stays on its last clock. */
-    void addMeasuredClocksTo(Set<WindowClock> clocks) {
-        for (QueryInfo each : lives.isEmpty() ? List.of(life) : lives.values()) {
-            if (each.measured() != null) {
-                clocks.add(each.clock());
-            }
-        }
+    /** Those that are yet to finish, in order. Between a DROP and the next CREATE, it is the last. */
+    List<QueryInfo> lives() {
+        return lives.isEmpty() ? List.of(life) : List.copyOf(lives.values());
     }
 
     /** Gives new strands, if it has windows to come and none to bring them. */
@@ -158,7 +152,8 @@ final class Track {
         if (life.isDropped() && (stopped || through >= life.endsAt()) && lives.remove(life.id()) != null) {
             leaveLegs();
             if (life.ending() == QueryInfo.Ending.DROPPED && !wasAbandoned()) {
-                subscription.send(new ResultLine.Ended(life));
+                subscription.send(new ResultLine.Ended(
+                        life.endingAt(subscription.view().catalog().toldEnd(life))));
             }
         }
         if (lives.isEmpty()) {

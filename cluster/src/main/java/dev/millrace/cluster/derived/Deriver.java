@@ -19,24 +19,37 @@ import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one derived stream from the place that the view has, one piece at a time. At any trouble it closes, and a new one begins. */
+/** Writes one derived stream from the place that the view has, one piece at a time. At trouble that may pass it closes, and a new one begins. Any other ends the stream. */
 @SuppressWarnings("FutureReturnValueIgnored") // Each outcome is handled.
 final class Deriver {
     private static final int PIECE_BYTES = 1 << 20;
     private static final long LEAST_RETRY_MS = 20;
+    private static final long TICK_WAIT_MS = 5;
 
     /** With no rows, the watermark moves at least so often. */
     private static final long BEAT_MS = 1_000;
+
+    /** The piece may be in the log, or the stream has gone on or away without it. The view will tell. */
+    private static final Set<ErrorCode> OVERTAKEN =
+            Set.of(ErrorCode.OUTCOME_UNKNOWN, ErrorCode.POSITION_MOVED, ErrorCode.UNKNOWN_STREAM);
 
     private final Derivers.Host host;
     private final StreamInfo stream;
     private final Alignment alignment;
     private final DerivedRows rows;
+    private final JoinedTables tables;
     private final List<InputReader> inputs = new ArrayList<>();
+    /** The bytes of the inputs' windows that are in memory, by their ends. */
+    private final NavigableMap<Long, Long> heldBytes = new TreeMap<>();
+
     private Place place;
     private long cutThrough;
     private long cutAtMs;
@@ -51,12 +64,17 @@ final class Deriver {
         stream = host.view().catalog().stream(derived.streamId());
         place = host.view().derived().state(stream.id()).place();
         cutThrough = place.through();
+        tables = new JoinedTables(host, derived);
         alignment = new Alignment(derived.lives().length, place.through());
         rows = new DerivedRows(derived.plan(), stream.schema().types(), place);
         for (int input = 0; input < derived.lives().length; input++) {
             inputs.add(new InputReader(this, host, derived, input, alignment));
         }
-        inputs.forEach(input -> input.follow(place.through()));
+        for (int input = 0; input < inputs.size(); input++) {
+            long after = Math.max(place.through(), host.view().derived().startOf(stream.id(), input));
+            alignment.reach(input, after);
+            inputs.get(input).follow(after);
+        }
     }
 
     boolean isClosed() {
@@ -85,9 +103,37 @@ final class Deriver {
         proceed();
     }
 
+    /** Negative to give back. */
+    void hold(long end, long bytes) {
+        heldBytes.merge(end, bytes, (before, more) -> before + more == 0 ? null : before + more);
+    }
+
+    long heldAt(long end) {
+        return heldBytes.getOrDefault(end, 0L);
+    }
+
+    /** Whether every earlier window has come, and has been written. */
+    boolean isNext(long end) {
+        return alignment.through() >= end - 1 && heldBytes.lowerKey(end) == null;
+    }
+
     /** Call it when an input has moved. */
     void proceed() {
+        for (boolean moved = true; moved; ) {
+            moved = false;
+            for (InputReader input : inputs) {
+                moved |= input.takeLines();
+            }
+        }
         if (busy || closed || !isPieceDue()) {
+            return;
+        }
+        if (alignment.hasReady() && !tables.knowsOf(alignment.through())) {
+            busy = true;
+            host.environment().loop().schedule(TICK_WAIT_MS, () -> {
+                busy = false;
+                proceed();
+            });
             return;
         }
         busy = true;
@@ -96,10 +142,12 @@ final class Deriver {
         long through = alignment.through();
         cutThrough = through;
         String ending = failure;
+        Map<Long, Long> closeTimes = tables.date(ready, place);
         host.queue()
                 .<Runnable>submit(
                         () -> {
                             try {
+                                rows.noteClosed(closeTimes);
                                 DerivedRows.Piece piece = rows.cut(ready, through, PIECE_BYTES);
                                 return () -> send(piece, piece.to().through() == through ? ending : null);
                             } catch (MillraceException tooMuch) {
@@ -128,6 +176,7 @@ final class Deriver {
         if (closed) {
             return;
         }
+        tables.markDoubtful(place, piece.to(), this::mark);
         Condition condition = new Condition.Derived(stream.id(), place, piece.to(), marks.all(), ending);
         CompletableFuture<Ack> reply = new CompletableFuture<>();
         reply.whenComplete((ack, error) ->
@@ -155,7 +204,7 @@ final class Deriver {
                     .loop()
                     .schedule(Math.max(LEAST_RETRY_MS, error.retryAfterMs()), () -> send(piece, ending));
         } else if (error != null
-                && error.code() == ErrorCode.LIMIT_EXCEEDED
+                && !OVERTAKEN.contains(error.code())
                 && piece.rows().rowCount() > 0) {
             end(error);
         } else {

@@ -5,9 +5,11 @@ import dev.millrace.cluster.routing.Entrance;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Pulse;
 import dev.millrace.cluster.runtime.WorkQueue;
+import dev.millrace.cluster.tables.TableHost;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.DerivedStream;
+import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Tick;
@@ -33,13 +35,21 @@ public final class Derivers implements Ticks.Listener {
     private static final long PROBLEM_AFTER_MS = 10_000;
 
     /** What a {@link Deriver} uses of its node. */
-    record Host(Environment environment, ClusterView view, Delivery delivery, Entrance entrance, WorkQueue queue) {}
+    record Host(
+            Environment environment,
+            ClusterView view,
+            Delivery delivery,
+            Entrance entrance,
+            TableHost tables,
+            CloseTimes closeTimes,
+            WorkQueue queue) {}
 
     private static final class Duty {
         @Nullable
         Deriver deriver;
 
         boolean isStandIn;
+        boolean reports;
 
         @Nullable
         Place place;
@@ -50,15 +60,18 @@ public final class Derivers implements Ticks.Listener {
     private final Environment environment;
     private final Ticks ticks;
     private final ClusterView view;
+    private final CloseTimes closeTimes;
     private final List<Host> hosts;
     private final Pulse review;
     private final Map<Integer, Duty> duties = new TreeMap<>();
 
-    public Derivers(Environment environment, Ticks ticks, Delivery delivery, Entrance entrance) {
+    public Derivers(Environment environment, Ticks ticks, Delivery delivery, Entrance entrance, TableHost tables) {
         this.environment = environment;
         this.ticks = ticks;
         view = ticks.view();
-        hosts = Stream.generate(() -> new Host(environment, view, delivery, entrance, environment.newCpuQueue()))
+        closeTimes = new CloseTimes(view);
+        hosts = Stream.generate(() ->
+                        new Host(environment, view, delivery, entrance, tables, closeTimes, environment.newCpuQueue()))
                 .limit(environment.cpuCount())
                 .toList();
         review = new Pulse(environment.loop(), REVIEW_MS, this::review);
@@ -66,11 +79,17 @@ public final class Derivers implements Ticks.Listener {
 
     @Override
     public void onTick(Tick tick) {
-        onViewReplaced();
+        closeTimes.onTick(tick);
+        reviewIfAny();
     }
 
     @Override
     public void onViewReplaced() {
+        closeTimes.forget();
+        reviewIfAny();
+    }
+
+    private void reviewIfAny() {
         if (!view.derived().all().isEmpty()) {
             review.start();
         }
@@ -80,7 +99,7 @@ public final class Derivers implements Ticks.Listener {
     public List<String> problems() {
         long nowMs = environment.clock().steadyMs();
         List<DerivedStream> stuck = duties.entrySet().stream()
-                .filter(duty -> !duty.getValue().isStandIn && nowMs - duty.getValue().movedAtMs > PROBLEM_AFTER_MS)
+                .filter(duty -> duty.getValue().reports && nowMs - duty.getValue().movedAtMs > PROBLEM_AFTER_MS)
                 .flatMap(duty -> Stream.ofNullable(view.derived().get(duty.getKey())))
                 .toList();
         return stuck.isEmpty()
@@ -97,30 +116,38 @@ public final class Derivers implements Ticks.Listener {
         for (DerivedStream stream :
                 ticks.self() == null ? List.<DerivedStream>of() : view.derived().all()) {
             QueryInfo first = stream.input(0, view.catalog());
-            if (first != null
-                    && view.derived().state(stream.streamId()).failure() == null
-                    && isReplicaOf(first.shard())) {
+            if (first == null || view.derived().state(stream.streamId()).failure() != null) {
+                continue;
+            }
+            boolean isReplica = isReplicaOf(first.shard());
+            boolean isOrphan =
+                    view.replicaMembers(first.shard().partition()).stream().noneMatch(Member::up);
+            if (isReplica || isOrphan) {
                 Duty duty = Objects.requireNonNullElseGet(former.remove(stream.streamId()), Duty::new);
                 duties.put(stream.streamId(), duty);
-                review(stream, duty, !view.topology().primaryOf(first.shard()).equals(environment.address()));
+                boolean isPrimary = view.topology().primaryOf(first.shard()).equals(environment.address());
+                // A node that is down cannot say what it has failed to write.
+                duty.reports = isOrphan ? isFirstUp() : isPrimary;
+                review(stream, duty, !isPrimary, isReplica);
             }
         }
         former.values().forEach(Derivers::relieve);
         return !view.derived().all().isEmpty();
     }
 
-    private void review(DerivedStream stream, Duty duty, boolean isStandIn) {
+    private void review(DerivedStream stream, Duty duty, boolean isStandIn, boolean isReplica) {
         long nowMs = environment.clock().steadyMs();
         Place place = view.derived().state(stream.streamId()).place();
         if (!place.equals(duty.place) || !hasMoreToCome(stream, place)) {
             duty.place = place;
             duty.movedAtMs = nowMs;
         }
-        if ((isStandIn && !duty.isStandIn) || (duty.deriver != null && duty.deriver.isOvertaken(place))) {
+        if (!isReplica || (isStandIn && !duty.isStandIn) || (duty.deriver != null && duty.deriver.isOvertaken(place))) {
             relieve(duty);
         }
         duty.isStandIn = isStandIn;
-        if ((duty.deriver == null || duty.deriver.isClosed())
+        if (isReplica
+                && (duty.deriver == null || duty.deriver.isClosed())
                 && (!isStandIn || nowMs - duty.movedAtMs > STEP_IN_AFTER_MS)) {
             duty.deriver = new Deriver(hosts.get(stream.streamId() % hosts.size()), stream);
         }
@@ -137,6 +164,13 @@ public final class Derivers implements Ticks.Listener {
 
     private boolean isReplicaOf(ShardId shard) {
         return view.replicaMembers(shard.partition()).stream()
+                .anyMatch(member -> member.address().equals(environment.address()));
+    }
+
+    private boolean isFirstUp() {
+        return view.members().stream()
+                .filter(Member::up)
+                .limit(1)
                 .anyMatch(member -> member.address().equals(environment.address()));
     }
 

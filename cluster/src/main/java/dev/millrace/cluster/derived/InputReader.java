@@ -37,6 +37,10 @@ final class InputReader implements Subscriber {
     private final Alignment alignment;
     private final MemoryAccount.Share.Holding memory;
     private final ArrayDeque<Runnable> unanswered = new ArrayDeque<>();
+
+    /** Delivered, and not yet taken because the first is a large window whose turn has not come. */
+    private final ArrayDeque<ResultLine> waiting = new ArrayDeque<>();
+
     private @Nullable Subscription subscription;
 
     /** A window whose rows are still coming. */
@@ -80,6 +84,7 @@ final class InputReader implements Subscriber {
         if (!deriver.isClosed()) {
             wholeBytes -= window.bytes();
             memory.resize(memory.bytes() - window.bytes());
+            deriver.hold(window.end(), -window.bytes());
             askForMore();
         }
     }
@@ -94,16 +99,47 @@ final class InputReader implements Subscriber {
 
     @Override
     public void deliver(List<ResultLine> lines, Runnable sent) {
-        for (int line = 0; line < lines.size() && !ended; line++) {
-            take(lines.get(line));
-        }
+        waiting.addAll(lines);
         unanswered.add(sent);
-        askForMore();
         deriver.proceed();
+    }
+
+    @Override
+    public boolean isUser() {
+        return false;
+    }
+
+    /** Returns whether it has come any further. */
+    boolean takeLines() {
+        long before = alignment.through();
+        boolean took = false;
+        while (!ended && !waiting.isEmpty() && mayTake(waiting.element())) {
+            take(waiting.remove());
+            took = true;
+        }
+        askForMore();
+        return took || alignment.through() > before;
+    }
+
+    /** Large windows are read ahead only into half of the room, so that those which are needed first always find the rest. */
+    private boolean mayTake(ResultLine line) {
+        if (!(line instanceof ResultLine.Window window && isOurs(window.query()))) {
+            return true;
+        }
+        alignment.reach(input, window.end() - 1);
+        long bytes = bytesOf(window);
+        return bytes <= READ_AHEAD_BYTES
+                || windowsShare().usedBytes() + bytes <= windowsShare().limitBytes() / 2
+                || deriver.isNext(window.end());
+    }
+
+    private static long bytesOf(ResultLine.Window window) {
+        return InputWindow.bytesOf(window.rowCount(), window.rows().length() + window.moreBytes());
     }
 
     private void askForMore() {
         while (!unanswered.isEmpty()
+                && waiting.isEmpty()
                 && (wholeBytes == 0
                         || (wholeBytes < READ_AHEAD_BYTES && !windowsShare().isFull()))) {
             unanswered.remove().run();
@@ -131,16 +167,24 @@ final class InputReader implements Subscriber {
 
     private void begin(ResultLine.Window window) {
         long length = window.rows().length() + window.moreBytes();
-        long bytes = InputWindow.bytesOf(window.rowCount(), length);
+        long bytes = bytesOf(window);
         long mostBytes = host.environment().memory().indivisiblePieceBytes();
         if (bytes > mostBytes) {
             fail("has a window of " + (bytes >> 10) + " KiB, past the limit of " + (mostBytes >> 10)
                     + " KiB that another query can read");
         } else if (bytes > READ_AHEAD_BYTES && windowsShare().isFull()) {
-            // It waits among the stored results, until there is room here or another node steps in.
-            deriver.close();
+            long mostTogether = Math.max(mostBytes, windowsShare().limitBytes() / 2);
+            if (deriver.heldAt(window.end()) + bytes > mostTogether) {
+                ended = true;
+                deriver.fail("its inputs' windows of one end are together past the limit of " + (mostTogether >> 10)
+                        + " KiB that a query can read");
+            } else {
+                // It waits among the stored results, until there is room here or another node steps in.
+                deriver.close();
+            }
         } else {
             memory.resize(memory.bytes() + bytes);
+            deriver.hold(window.end(), bytes);
             begun = window;
             // A copy, since the line's bytes may be part of a much larger block.
             begunRows = new ByteWriter((int) length).putRaw(window.rows());
@@ -164,8 +208,11 @@ final class InputReader implements Subscriber {
     private void onError(MillraceException error) {
         if (error.code() == ErrorCode.PAST_RETENTION) {
             fail("no longer has results that were still to be read: they were purged, or passed their retention");
-        } else {
+        } else if (error.code().retryable() || error.code() == ErrorCode.DATA_LOST) {
+            // Lost data may come back with a node, or be given up by an operator.
             deriver.close();
+        } else {
+            fail("cannot be read: " + error.getMessage());
         }
     }
 

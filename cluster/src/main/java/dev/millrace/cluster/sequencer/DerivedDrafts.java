@@ -11,6 +11,7 @@ import dev.millrace.cluster.view.Measured;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.WindowClock;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.Condition.Derived.Place;
 import dev.millrace.records.ErrorCode;
@@ -19,6 +20,7 @@ import dev.millrace.records.Name;
 import dev.millrace.records.Priority;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.Derivation;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -72,15 +74,20 @@ final class DerivedDrafts {
                     create.line(),
                     "past the limit of " + Limits.LAYERS + " layers of queries");
         }
-        long start = 0;
+        long[] starts =
+                inputs.stream().mapToLong(query -> query.passedEnd(view)).toArray();
+        boolean beginApart =
+                view.follows(Edition.THIRD) && Arrays.stream(starts).distinct().count() > 1;
+        long start =
+                Arrays.stream(starts).reduce(beginApart ? Math::min : Math::max).orElseThrow();
         long completeFrom = 0;
         for (int input = 0; input < inputs.size(); input++) {
-            QueryInfo query = inputs.get(input);
-            start = Math.max(
-                    start, Math.max(query.givesEndsAfter(), query.clock().endAt(view.time(), view)));
-            completeFrom = Math.max(
-                    completeFrom,
-                    WindowGrid.of(create.plan().inputs().get(input).cadence()).lastPartialEnd(query.completeFrom()));
+            WindowGrid grid = WindowGrid.of(create.plan().inputs().get(input).cadence());
+            completeFrom =
+                    Math.max(completeFrom, grid.lastPartialEnd(inputs.get(input).completeFrom()));
+            if (beginApart) {
+                completeFrom = Math.max(completeFrom, grid.lastEndAtOrBefore(starts[input]));
+            }
         }
         // Its rows were let in once already, and the results that wait for them must not wait behind new records.
         StreamInfo info = streams.create(new Statement.CreateStream(
@@ -98,6 +105,9 @@ final class DerivedDrafts {
         createdInfo.put(info.id(), info);
         Stream.of(new Change.StreamDerived(stream), begun, new Change.WatermarkMoved(info.id(), view.time(), start))
                 .forEach(change -> steps.accept(new Step(change, "")));
+        if (beginApart) {
+            steps.accept(new Step(new Change.InputsBegun(info.id(), starts), ""));
+        }
     }
 
     /** For a query on the derived stream that starts now: a window that starts before this may lack rows. */
@@ -111,9 +121,7 @@ final class DerivedDrafts {
         long now = createdInfo.containsKey(stream.id())
                 ? placeOf(stream).through()
                 : view.watermarks(stream.id()).at(view.time());
-        long reached = previous == null
-                ? 0
-                : Math.max(previous.givesEndsAfter(), previous.clock().endAt(view.time(), view));
+        long reached = previous == null ? 0 : previous.passedEnd(view);
         return reached - now > Limits.MAX_SIZE_MS
                 ? null
                 : new Measured(new WindowClock.OfData(stream.id()), Math.max(now, reached));

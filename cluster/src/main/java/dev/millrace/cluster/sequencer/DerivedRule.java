@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What the ticks do with derived streams: take each piece once, move the watermark, pass on marks and stops, and drop what nobody reads. */
 final class DerivedRule {
+    /** {@link Arrears#FORGIVEN_MS} in the log of release 0.2.0. */
+    private static final long SECOND_FORGIVEN_MS = 2_000;
+
     private final ClusterView view;
     private final Registry registry;
     private final Consumer<Change> make;
@@ -132,10 +135,27 @@ final class DerivedRule {
     /** Comes before the view knows of it. */
     void onDropping(Change.QueryDropped dropped) {
         QueryInfo query = Objects.requireNonNull(view.catalog().query(dropped.queryId()));
-        if (!query.name().isInternal()
-                && !query.isUnderstudy()
-                && new Arrears(view, view.time() - Arrears.FORGIVEN_MS).areOwedTo(query.id())) {
+        boolean isThird = view.follows(Edition.THIRD);
+        if (query.isUnderstudy() || (isThird && query.ending() != QueryInfo.Ending.DROPPED)) {
+            return;
+        }
+        long forgivenMs = isThird ? Arrears.FORGIVEN_MS : SECOND_FORGIVEN_MS;
+        if (!query.name().isInternal() && new Arrears(view, view.time() - forgivenMs).areOwedTo(query.id())) {
             abandoned.add(dropped);
+        }
+        noteEnd(query, true);
+    }
+
+    /** Comes before the view knows of it. */
+    void onStopping(Change.QueryStopped stopped) {
+        noteEnd(Objects.requireNonNull(view.catalog().query(stopped.queryId())), false);
+    }
+
+    private void noteEnd(QueryInfo query, boolean isDrop) {
+        Arrears arrears = new Arrears(view, view.time());
+        if (view.follows(Edition.THIRD) && !query.isUnderstudy() && arrears.isLiveReader(query)) {
+            make.accept(new Change.ReaderEnded(
+                    query.id(), isDrop ? arrears.endOf(query) : QueryInfo.NOT_DROPPED, arrears.rootsOf(query)));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.sequencer;
 
+import dev.millrace.cluster.view.Arrears;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
@@ -12,7 +13,9 @@ import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Checks one request's statements against the catalog and each other, without changing anything. */
@@ -32,6 +35,9 @@ final class Draft {
 
     private final List<Step> steps = new ArrayList<>();
     private final List<StatementResult> results = new ArrayList<>();
+    private final Map<Long, Long> toldEnds = new HashMap<>();
+    private final Catalog catalog;
+    private final Arrears endings;
     private final StreamDrafts streams;
     private final QueryDrafts queries;
     private final TableDrafts tables;
@@ -40,10 +46,11 @@ final class Draft {
     private int skipping;
 
     Draft(ClusterView view, Registry registry, long time) {
-        Catalog catalog = view.catalog();
+        catalog = view.catalog();
+        endings = new Arrears(view, time);
         streams = new StreamDrafts(view, registry, time, steps::add);
         derived = new DerivedDrafts(view, streams, steps::add);
-        queries = new QueryDrafts(catalog, registry, streams, derived, time, steps::add);
+        queries = new QueryDrafts(view, registry, streams, derived, time, steps::add);
         tables = new TableDrafts(view, streams, steps::add);
     }
 
@@ -126,7 +133,11 @@ final class Draft {
     }
 
     private StatementResult dropQuery(Name name, int line, boolean cascade) {
+        QueryInfo live = queries.live(name);
         QueryInfo dropped = queries.drop(name, line);
+        long endsAt =
+                live != null ? endings.endOf(live) : toldEnds.getOrDefault(dropped.id(), catalog.toldEnd(dropped));
+        toldEnds.put(dropped.id(), endsAt);
         if (dropped.name().isInternal()) {
             throw refusal(
                     ErrorCode.BAD_SQL,
@@ -140,7 +151,7 @@ final class Draft {
         return new StatementResult(
                 dropped.name().written(),
                 null,
-                dropped.endsAt(),
+                endsAt,
                 null,
                 cascade ? readers.stream().map(Name::written).toList() : null,
                 null,

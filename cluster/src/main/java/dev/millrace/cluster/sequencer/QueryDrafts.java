@@ -12,12 +12,18 @@ import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.engine.sharing.Exprs;
+import dev.millrace.engine.sharing.FoldShape;
+import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
+import dev.millrace.records.Schema;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.Derivation;
+import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.ResultSchema;
 import java.util.ArrayList;
@@ -51,6 +57,7 @@ final class QueryDrafts {
         }
     }
 
+    private final ClusterView view;
     private final Catalog catalog;
     private final Registry registry;
     private final StreamDrafts streams;
@@ -63,14 +70,15 @@ final class QueryDrafts {
     private int suspects;
 
     QueryDrafts(
-            Catalog catalog,
+            ClusterView view,
             Registry registry,
             StreamDrafts streams,
             DerivedDrafts derived,
             long time,
             Consumer<Step> steps) {
         this.derived = derived;
-        this.catalog = catalog;
+        this.view = view;
+        catalog = view.catalog();
         this.registry = registry;
         this.streams = streams;
         this.time = time;
@@ -288,6 +296,7 @@ final class QueryDrafts {
                 && registered.withPlan(create.encodedPlan()).wholePlan() instanceof QueryPlan.Alarm after
                 && before.hasSameRowsAs(after)
                 && registered.streamId() == stream.id()
+                && !(view.follows(Edition.THIRD) && namesOtherColumns(registered, stream.schema()))
                 && alarm.columnNames().equals(create.columnNames())
                 && alarm.retentionMs() == create.retentionMs())) {
             throw Draft.refusal(
@@ -299,6 +308,16 @@ final class QueryDrafts {
         touched.put(create.name().key(), new Standing(new Written<>(alarm, create.text()), null));
         steps.accept(new Step(new Change.RuleReplaced(alarm.id(), time, create.encodedPlan()), create.text()));
         return alarm;
+    }
+
+    /** A column that has been added since has the number that {@code accepted_at} has in the alarm's plan. */
+    private static boolean namesOtherColumns(RegisteredQuery alarm, Schema now) {
+        int width = now.widthAt(alarm.schemaVersion());
+        QueryPlan source = alarm.plan();
+        return alarm.schemaVersion() != now.version()
+                && Stream.concat(Stream.of(source.filter()), FoldShape.of(source).expressions().stream())
+                        .anyMatch(expr -> Exprs.hasLeaf(
+                                expr, leaf -> leaf instanceof Expr.Input input && input.index() >= width));
     }
 
     private boolean isStopped(Written<QueryInfo> query) {
@@ -355,7 +374,24 @@ final class QueryDrafts {
                     "the dropped query " + create.name().written() + " was on another clock, so these windows could not"
                             + " follow its own; use another name until its results expire");
         }
-        return query.onMeasuredTime(measured);
+        return (registration.isAlarm() && previous != null && view.follows(Edition.THIRD)
+                        ? judgingAfter(measured.givesAfter(), query)
+                        : query)
+                .onMeasuredTime(measured);
+    }
+
+    /** Nobody is given an alarm's results that end by then, so it must take those windows for partial ones, which change nothing. */
+    private static QueryInfo judgingAfter(long end, QueryInfo alarm) {
+        RegisteredQuery registered = alarm.registration();
+        WindowGrid grid = WindowGrid.of(registered.plan());
+        long completeFrom = Math.max(registered.completeFrom(), grid.startOf(grid.lastEndAtOrBefore(end)) + 1);
+        return new QueryInfo(
+                alarm.name(),
+                registered.completeFrom(completeFrom),
+                alarm.columnNames(),
+                alarm.sizeMs(),
+                alarm.retentionMs(),
+                QueryInfo.NOT_DROPPED);
     }
 
     private RegisteredQuery register(Definition.OfQuery create, StreamInfo stream, ShardId shard, long completeFrom) {

@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -136,15 +137,19 @@ final class Registry {
     }
 
     /** Lets each understudy take over whose {@link Succession} is due, unless it has stopped. */
-    void finishMoves(Consumer<Change> make) {
+    void finishMoves(long lastTime, Consumer<Change> make) {
         long time = view.time();
         for (QueryInfo understudy : List.copyOf(view.catalog().understudies())) {
             Succession succession = successions.computeIfAbsent(
                     understudy.id(), id -> Succession.of(newestLife(understudy.name()), understudy));
-            if (succession.isDue(view) && !isStopped(understudy.id())) {
+            OptionalLong overshot =
+                    view.follows(Edition.THIRD) ? succession.overshotEnd(lastTime, view) : OptionalLong.empty();
+            if ((overshot.isPresent() || succession.isDue(view)) && !isStopped(understudy.id())) {
                 QueryInfo query = newestLife(understudy.name());
                 successions.remove(understudy.id());
                 make.accept(new Change.QueryHandedOver(query.id(), understudy.id(), time));
+                overshot.ifPresent(end -> make.accept(new Change.HandoverBackdated(
+                        query.id(), understudy.id(), end, query.measured() == null ? end : lastTime)));
                 enact(new Change.QueryDropped(query.id(), query.shard(), time), "", make);
             }
         }

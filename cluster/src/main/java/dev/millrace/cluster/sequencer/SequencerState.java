@@ -153,7 +153,7 @@ public final class SequencerState {
         carryOut(others, inInstalments, receipts);
         Lookalikes.splitOff(changes, view, this::split);
         proposal.decisions().forEach(this::carryOut);
-        registry.finishMoves(this::make);
+        registry.finishMoves(lastTime, this::make);
         derived.dropUnread(changes);
         producers.forgetIdle(time, view.running());
         points.forgetOld(view.tickIndex());
@@ -397,6 +397,8 @@ public final class SequencerState {
             derived.onDropping(dropped.streamId());
         } else if (change instanceof Change.QueryDropped dropped) {
             derived.onDropping(dropped);
+        } else if (change instanceof Change.QueryStopped stopped) {
+            derived.onStopping(stopped);
         }
         view.apply(change);
         changes.add(change);

@@ -6,6 +6,7 @@ import dev.millrace.cluster.view.WindowClock;
 import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.Limits;
 import dev.millrace.sql.plan.Cadence;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -17,17 +18,49 @@ import org.jspecify.annotations.Nullable;
 record Succession(WindowGrid leaving, WindowGrid coming, QueryInfo query, QueryInfo understudy) {
     private static final long DAY_MS = TimeUnit.DAYS.toMillis(1);
 
+    /** Slides that end together within 31 days do so within fewer of the longer one than this. */
+    private static final int MOST_ENDS_TRIED = 1 << 16;
+
     static Succession of(QueryInfo query, QueryInfo understudy) {
         return new Succession(gridOf(query), gridOf(understudy), query, understudy);
     }
 
     boolean isDue(ClusterView view) {
         long time = query.clock().endAt(view.time(), view);
-        // Two streams may be held at different times.
-        return time == understudy.clock().endAt(view.time(), view)
-                && coming.startOf(coming.firstEndAfter(time))
+        return areLevelAt(view.time(), view) && isDueAt(time);
+    }
+
+    /** The first end at which it was due, if the clock has passed both that and a later window's since the last tick. */
+    OptionalLong overshotEnd(long lastTime, ClusterView view) {
+        long from = query.clock().endAt(lastTime, view);
+        long to = query.clock().endAt(view.time(), view);
+        if (!understudy.isReplacement()
+                || understudy.startsAt() > lastTime
+                || !areLevelAt(lastTime, view)
+                || !areLevelAt(view.time(), view)) {
+            return OptionalLong.empty();
+        }
+        WindowGrid coarser = leaving.slideMs() > coming.slideMs() ? leaving : coming;
+        long lastPartial = coming.lastPartialEnd(understudy.registration().completeFrom());
+        long end = coarser.firstEndAfter(Math.max(from, Math.max(query.givesEndsAfter(), lastPartial) - 1));
+        for (int tried = 0; end <= to && tried < MOST_ENDS_TRIED; tried++, end = coarser.firstEndAfter(end)) {
+            if (isDueAt(end)) {
+                boolean passedMore = Math.min(leaving.firstEndAfter(end), coming.firstEndAfter(end)) <= to;
+                return passedMore ? OptionalLong.of(end) : OptionalLong.empty();
+            }
+        }
+        return OptionalLong.empty();
+    }
+
+    /** Two streams may be held at different times. */
+    private boolean areLevelAt(long time, ClusterView view) {
+        return query.clock().endAt(time, view) == understudy.clock().endAt(time, view);
+    }
+
+    private boolean isDueAt(long end) {
+        return coming.startOf(coming.firstEndAfter(end))
                         >= understudy.registration().completeFrom()
-                && leaving.lastEndAtOrBefore(time) == coming.lastEndAtOrBefore(time);
+                && leaving.lastEndAtOrBefore(end) == coming.lastEndAtOrBefore(end);
     }
 
     /** Why it would not be due in any reasonable time, if so. */

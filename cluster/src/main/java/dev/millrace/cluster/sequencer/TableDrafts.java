@@ -8,7 +8,6 @@ import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.TableInfo;
 import dev.millrace.engine.RegisteredQuery;
-import dev.millrace.engine.table.Joins;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import java.util.HashMap;
@@ -71,9 +70,7 @@ final class TableDrafts {
         TableInfo table = find(stream);
         return table == null
                 ? query -> query.streamId() == stream.id()
-                : query -> table.joinedBy().contains(query.streamId())
-                        && Joins.tablesOf(query.wholePlan())
-                                .contains(stream.name().key());
+                : query -> table.isJoinedBy(query, stream.name());
     }
 
     private @Nullable TableInfo find(StreamInfo stream) {

@@ -82,8 +82,7 @@ final class Watermarks {
             if (!clock.mayFollow(previous.clock())) {
                 return null;
             }
-            long reached = Math.max(previous.givesEndsAfter(), previous.clock().endAt(view.time(), view));
-            givesAfter = Math.max(givesAfter, reached);
+            givesAfter = Math.max(givesAfter, previous.passedEnd(view));
         }
         return new Measured(clock, givesAfter);
     }

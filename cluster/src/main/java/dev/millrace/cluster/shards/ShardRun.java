@@ -354,6 +354,8 @@ final class ShardRun {
                 ended.add(stop.queryId());
             } else if (change instanceof Change.RuleReplaced rule && isOurs(rule.queryId())) {
                 windows.changeRule(rule);
+            } else if (change instanceof Change.HandoverBackdated backdated && isOurs(backdated.queryId())) {
+                windows.handOver(backdated, tick.time());
             } else if (change instanceof Change.AlarmHandled handled && isOurs(handled.queryId())) {
                 windows.handle(handled);
             } else if (change instanceof Change.TimeSkipped skipped) {

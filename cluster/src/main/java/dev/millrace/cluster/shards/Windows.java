@@ -62,6 +62,7 @@ final class Windows {
     private final Lane lane;
     private WindowShard shard;
     private Stops stops;
+    private final Handovers handovers = new Handovers();
     private final StepLimits limiter;
     private final MemoryAccount.Share inboxes;
     private final MemoryAccount.Share room;
@@ -111,6 +112,10 @@ final class Windows {
 
     void end(long queryId, long endsAt) {
         step(() -> shard.end(queryId, endsAt));
+    }
+
+    void handOver(Change.HandoverBackdated backdated, long tickTime) {
+        step(() -> handovers.add(backdated.queryId(), backdated.end(), tickTime));
     }
 
     void changeRule(Change.RuleReplaced rule) {
@@ -264,7 +269,7 @@ final class Windows {
         submit(
                 () -> {
                     applied.applyTo(shard, settledBytes, room);
-                    ResultBlock results = shard.advanceTo(to);
+                    ResultBlock results = handovers.trim(shard.advanceTo(to), to);
                     chargeState();
                     settledBytes = retainedBytes;
                     growingBytes.addAndGet(-growthBytes);

@@ -11,6 +11,7 @@ import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.TableInfo;
 import dev.millrace.cluster.view.Tick;
+import dev.millrace.engine.table.JoinTimes;
 import dev.millrace.engine.table.Table;
 import dev.millrace.engine.table.TableChange;
 import dev.millrace.records.wire.Bytes;
@@ -203,7 +204,7 @@ final class TableReplica {
                 step.add(tick);
             }
         }
-        long horizon = Math.min(view.cut().time(), through.time());
+        long horizon = Math.min(view.cut().time(), through.time()) - (isJoinedToResults() ? JoinTimes.MOST_LAG_MS : 0);
         if (step.isEmpty() && !table.wouldShrinkFrom(horizon)) {
             moveTo(step.through());
             return;
@@ -219,6 +220,13 @@ final class TableReplica {
                     resume();
                 }),
                 this::onLogFailed);
+    }
+
+    private boolean isJoinedToResults() {
+        TableInfo info = view.catalog().table(stream.id());
+        return info != null
+                && info.joinedBy().stream()
+                        .anyMatch(id -> view.catalog().stream(id).schema().isDerived());
     }
 
     private static Table applied(Table before, long horizon, List<TableChange> changes) {

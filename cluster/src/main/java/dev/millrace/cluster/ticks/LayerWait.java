@@ -12,7 +12,7 @@ import java.util.function.Consumer;
  * acknowledgment waits for that here.
  */
 public final class LayerWait {
-    private static final long PATIENCE_MS = Arrears.FORGIVEN_MS + 1_000;
+    private static final long PATIENCE_MS = 3_000;
 
     private final Ticks ticks;
     private final Arrears arrears;
@@ -21,29 +21,38 @@ public final class LayerWait {
 
     /** It waits for what had closed as of the view, which should be fresh. */
     public LayerWait(Ticks ticks, List<QueryInfo> queries) {
+        this(ticks, queries, 0, PATIENCE_MS);
+    }
+
+    /** It also waits for what will close within {@code aheadMs}. */
+    public LayerWait(Ticks ticks, List<QueryInfo> queries, long aheadMs, long patienceMs) {
         this.ticks = ticks;
-        arrears = new Arrears(ticks.view(), ticks.view().time());
-        untilTime = ticks.view().time() + PATIENCE_MS;
+        arrears = new Arrears(ticks.view(), ticks.view().time() + aheadMs);
+        untilTime = ticks.view().time() + patienceMs;
         behind = queries;
     }
 
     public void orFail(Runnable then, Consumer<MillraceException> otherwise) {
-        orElse(
-                then,
-                () -> otherwise.accept(new MillraceException(
-                        ErrorCode.UNAVAILABLE,
-                        "the results that " + behind.get(0).name().written() + " reads are not getting through")),
+        await(
+                left -> {
+                    if (left.isEmpty()) {
+                        then.run();
+                    } else {
+                        otherwise.accept(new MillraceException(
+                                ErrorCode.UNAVAILABLE,
+                                "the results that " + left.get(0).name().written() + " reads are not getting through"));
+                    }
+                },
                 otherwise);
     }
 
-    public void orElse(Runnable then, Runnable tooLong, Consumer<MillraceException> noTick) {
+    /** Gives the queries that were still behind when its patience ran out. */
+    public void await(Consumer<List<QueryInfo>> then, Consumer<MillraceException> noTick) {
         behind = behind.stream().filter(query -> arrears.areOwedTo(query.id())).toList();
-        if (behind.isEmpty()) {
-            then.run();
-        } else if (ticks.view().time() > untilTime) {
-            tooLong.run();
+        if (behind.isEmpty() || ticks.view().time() > untilTime) {
+            then.accept(behind);
         } else {
-            ticks.afterFreshTick(() -> orElse(then, tooLong, noTick), noTick);
+            ticks.afterFreshTick(() -> await(then, noTick), noTick);
         }
     }
 }

@@ -1,50 +1,51 @@
 package dev.millrace.cluster.view;
 
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.WindowGrid;
-import java.util.HashMap;
-import java.util.Map;
 
 /** Tells which readers of results have yet to be sent a window that the queries under them had closed by some time. */
 public final class Arrears {
     /** A reader that is dropped while it is further behind ends in an error. A DROP waits for longer than this. */
-    public static final long FORGIVEN_MS = 2_000;
+    public static final long FORGIVEN_MS = 15_000;
 
     private final ClusterView view;
     private final long time;
-    private final Map<Integer, Long> dueByStream = new HashMap<>();
+    private final RootClocks.Finder roots;
 
     public Arrears(ClusterView view, long time) {
         this.view = view;
         this.time = time;
+        roots = new RootClocks.Finder(view);
     }
 
     /** Always false for a query on a stream, and for one that has been dropped or stopped. */
     public boolean areOwedTo(long queryId) {
         QueryInfo query = view.catalog().query(queryId);
-        if (query == null
-                || query.isDropped()
-                || view.derived().get(query.registration().streamId()) == null
-                || view.catalog().stop(queryId) != null) {
-            return false;
-        }
-        long reached = Math.max(query.givesEndsAfter(), query.clock().endAt(view.time(), view));
-        return reached < WindowGrid.of(query.registration().plan()).lastEndAtOrBefore(dueOf(query));
+        return query != null
+                && isLiveReader(query)
+                && awaitedEnd(query) <= roots.of(query).endAt(time, view);
     }
 
-    /** Where its clock would have stood if results took no time to pass up. */
-    private long dueOf(QueryInfo query) {
-        DerivedStream stream = view.derived().get(query.registration().streamId());
-        if (stream == null) {
-            return query.clock().endAt(time, view);
-        }
-        if (!dueByStream.containsKey(stream.streamId())) {
-            long due = Long.MAX_VALUE;
-            for (int position = 0; position < stream.lives().length; position++) {
-                QueryInfo input = stream.input(position, view.catalog());
-                due = Math.min(due, input == null ? 0 : dueOf(input));
-            }
-            dueByStream.put(stream.streamId(), due);
-        }
-        return dueByStream.getOrDefault(stream.streamId(), 0L);
+    /** The {@code ends_at} of a query that is dropped at this time: it has had every window that had closed by the answer. */
+    public long endOf(QueryInfo query) {
+        return view.follows(Edition.THIRD) && areOwedTo(query.id())
+                ? Math.max(query.startsAt(), roots.of(query).lastTimeBefore(awaitedEnd(query), time, view))
+                : time;
+    }
+
+    /** Whether it reads results, and is neither dropped nor stopped. */
+    public boolean isLiveReader(QueryInfo query) {
+        return !query.isDropped()
+                && view.derived().get(query.registration().streamId()) != null
+                && view.catalog().stop(query.id()) == null;
+    }
+
+    public RootClocks rootsOf(QueryInfo query) {
+        return roots.of(query);
+    }
+
+    private long awaitedEnd(QueryInfo query) {
+        long reached = Math.max(query.givesEndsAfter(), query.clock().endAt(view.time(), view));
+        return WindowGrid.of(query.registration().plan()).firstEndAfter(reached);
     }
 }

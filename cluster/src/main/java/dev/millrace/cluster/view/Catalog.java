@@ -45,6 +45,7 @@ public final class Catalog {
     private final Map<Integer, TableInfo> tables = new LinkedHashMap<>();
     private final Map<List<String>, WeakReference<List<String>>> columnLists = new WeakHashMap<>();
     private final Map<Long, Change.QueryStopped> stops = new TreeMap<>();
+    private final Map<Long, Change.ReaderEnded> readerEnds = new TreeMap<>();
     private final ReplacedRules replacedRules = new ReplacedRules();
     private int derivedEver;
     private int liveQueryCount;
@@ -157,6 +158,21 @@ public final class Catalog {
     /** In order of id, with those of registrations that have since been dropped or replaced. */
     public Collection<Change.QueryStopped> stops() {
         return Collections.unmodifiableCollection(stops.values());
+    }
+
+    /** Null unless it read results, and has been dropped or stopped. It is kept as long as the registration. */
+    public Change.@Nullable ReaderEnded readerEnd(long queryId) {
+        return readerEnds.get(queryId);
+    }
+
+    Collection<Change.ReaderEnded> readerEnds() {
+        return readerEnds.values();
+    }
+
+    /** The {@code ends_at} that users are told of a dropped query. A reader's windows may have been on their way up. */
+    public long toldEnd(QueryInfo query) {
+        Change.ReaderEnded ended = readerEnds.get(query.id());
+        return ended == null ? query.endsAt() : Math.min(query.endsAt(), ended.endsAt());
     }
 
     /** Nothing is folded or windowed for the registration past this time, because it was dropped or stopped. */
@@ -272,6 +288,10 @@ public final class Catalog {
         queryVersion++;
     }
 
+    void put(Change.ReaderEnded ended) {
+        readerEnds.put(ended.queryId(), ended);
+    }
+
     void put(Change.RuleReplaced rule) {
         replacedRules.add(rule);
         queryVersion++;
@@ -334,6 +354,7 @@ public final class Catalog {
     private void expire(QueryInfo query) {
         queryBytes -= bytesOf(queries.remove(query.id()));
         stops.remove(query.id());
+        readerEnds.remove(query.id());
         if (query.isUnderstudy()) {
             return;
         }
@@ -342,6 +363,7 @@ public final class Catalog {
             if (life.startsAt() == query.startsAt() && life.id() <= query.id()) {
                 queryBytes -= bytesOf(queries.remove(life.id()));
                 stops.remove(life.id());
+                readerEnds.remove(life.id());
                 expired.add(life);
             } else {
                 lives.add(life);

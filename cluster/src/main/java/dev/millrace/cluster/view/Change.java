@@ -54,7 +54,10 @@ public sealed interface Change
                 Change.RuleReplaced,
                 Change.AlarmHandled,
                 Change.EditionBegun,
-                Change.ReachesRaised {
+                Change.ReachesRaised,
+                Change.ReaderEnded,
+                Change.InputsBegun,
+                Change.HandoverBackdated {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -197,6 +200,22 @@ public sealed interface Change
     record StreamDerived(DerivedStream stream) implements Change {}
 
     record DerivedMoved(int streamId, DerivedStream.State state) implements Change {}
+
+    /** For each input of a new derived stream, the end after which its windows are read. */
+    record InputsBegun(int streamId, long[] starts) implements Change {}
+
+    /**
+     * It comes just before a reader of results is dropped or stopped, and outlasts its derived stream.
+     *
+     * @param endsAt it has had every window that had closed under it by then. A stop has {@link QueryInfo#NOT_DROPPED}
+     */
+    record ReaderEnded(long queryId, long endsAt, RootClocks roots) implements Change {}
+
+    /**
+     * The clock has jumped past the end at which this tick's handover was due. The query gives no window that ends after it, and
+     * its heir gives them all. Their places are after {@code place}.
+     */
+    record HandoverBackdated(long queryId, long heirId, long end, long place) implements Change {}
 
     /** As {@link WindowsMarked}, for a derived stream whose inputs have lost records. */
     record WindowsLost(int streamId, long time, long startsBefore) implements Change {}

@@ -271,6 +271,13 @@ public final class ClusterView {
             derived.add(created.stream());
         } else if (change instanceof Change.DerivedMoved moved) {
             derived.put(moved);
+        } else if (change instanceof Change.InputsBegun begun) {
+            derived.put(begun);
+        } else if (change instanceof Change.ReaderEnded ended) {
+            catalog.put(ended);
+        } else if (change instanceof Change.HandoverBackdated backdated) {
+            catalog.put(Objects.requireNonNull(catalog.query(backdated.heirId()))
+                    .givingAfter(backdated.place(), backdated.end()));
         } else if (change instanceof Change.QueryCreated created) {
             catalog.put(created.query());
         } else if (change instanceof Change.QueryDropped dropped) {
@@ -398,6 +405,7 @@ public final class ClusterView {
         catalog.rememberedQueries().forEach(query -> changes.add(new Change.QueryCreated(query)));
         changes.add(catalog.expiredSnapshot());
         changes.addAll(catalog.stops());
+        changes.addAll(catalog.readerEnds());
         changes.addAll(catalog.replacedRules().all());
         changes.addAll(purges.toChanges());
         changes.addAll(derived.toChanges());

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class DerivedStreams {
     private final Map<Integer, DerivedStream> byId = new TreeMap<>();
     private final Map<Integer, DerivedStream.State> states = new TreeMap<>();
+    private final Map<Integer, Change.InputsBegun> starts = new TreeMap<>();
     private final Map<String, Set<Integer>> idsByInput = new HashMap<>();
 
     /** In order of id, so each comes after those under it. */
@@ -50,6 +51,16 @@ public final class DerivedStreams {
                         .add(stream.streamId()));
     }
 
+    /** The input's windows that end by this are not read. It is 0 if all the inputs began together. */
+    public long startOf(int streamId, int input) {
+        Change.InputsBegun begun = starts.get(streamId);
+        return begun == null ? 0 : begun.starts()[input];
+    }
+
+    void put(Change.InputsBegun begun) {
+        starts.put(begun.streamId(), begun);
+    }
+
     public void put(Change.DerivedMoved moved) {
         states.put(moved.streamId(), moved.state());
     }
@@ -58,6 +69,7 @@ public final class DerivedStreams {
     void remove(int streamId) {
         DerivedStream stream = byId.remove(streamId);
         states.remove(streamId);
+        starts.remove(streamId);
         for (Derivation.Input input :
                 stream == null ? List.<Derivation.Input>of() : stream.plan().inputs()) {
             idsByInput.computeIfPresent(
@@ -69,7 +81,9 @@ public final class DerivedStreams {
         return all().stream()
                 .flatMap(stream -> Stream.<Change>of(
                         new Change.StreamDerived(stream),
-                        new Change.DerivedMoved(stream.streamId(), state(stream.streamId()))))
+                        new Change.DerivedMoved(stream.streamId(), state(stream.streamId())),
+                        starts.get(stream.streamId())))
+                .filter(Objects::nonNull)
                 .toList();
     }
 }

@@ -131,6 +131,16 @@ public record QueryInfo(
         return measured == null ? givesAfter : measured.givesAfter();
     }
 
+    /** The name's next life, if it begins now, must give no window that ends by this: subscribers may have passed it. */
+    public long passedEnd(ClusterView view) {
+        Change.ReaderEnded ended = view.catalog().readerEnd(id());
+        return Math.max(
+                givesEndsAfter(),
+                Math.max(
+                        clock().endAt(view.time(), view),
+                        ended == null ? 0 : ended.roots().endAt(view.time(), view)));
+    }
+
     /** How far its shard must have come to have closed all that this time closes. Only a watermark on the data closes windows inside an epoch. */
     public long lastClosing(long time) {
         return clock() instanceof WindowClock.OfData
@@ -149,9 +159,13 @@ public record QueryInfo(
     }
 
     QueryInfo takingOverAt(long time, ClusterView view) {
-        Measured from = measured == null ? null : new Measured(measured.clock(), clock().endAt(time, view));
+        return givingAfter(time, clock().endAt(time, view));
+    }
+
+    QueryInfo givingAfter(long place, long end) {
+        Measured from = measured == null ? null : new Measured(measured.clock(), end);
         return new QueryInfo(
-                name, registration, columnNames, sizeMs, retentionMs, startsAt, time, endsAt, ending, from);
+                name, registration, columnNames, sizeMs, retentionMs, startsAt, place, endsAt, ending, from);
     }
 
     QueryInfo handedOverTo(QueryInfo understudy) {

@@ -1,5 +1,8 @@
 package dev.millrace.cluster.view;
 
+import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.engine.table.Joins;
+import dev.millrace.records.Name;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -22,6 +25,12 @@ public record TableInfo(int id, long createdByTick, List<Integer> joinedBy, long
                 Stream.concat(joinedBy.stream(), Stream.of(streamId)).toList(),
                 droppedAt,
                 givenUp);
+    }
+
+    /** The name is this table's. */
+    public boolean isJoinedBy(RegisteredQuery query, Name name) {
+        return joinedBy.contains(query.streamId())
+                && Joins.tablesOf(query.wholePlan()).contains(name.key());
     }
 
     TableInfo givenUpIfDropped() {

@@ -23,7 +23,13 @@ public final class WatermarkTrail {
     /** A time, no later than {@code now}, by which no window that ends after {@code end} had closed. */
     public long timeBefore(long end, long now) {
         int mark = lastAtMost(watermarks, end);
-        return mark == times.size() - 1 ? now : times.getLong(mark);
+        if (mark == times.size() - 1) {
+            return now;
+        }
+        long next = times.getLong(mark + 1);
+        return mayDropBetween(times.getLong(mark), next, times.getLong(times.size() - 1))
+                ? times.getLong(mark)
+                : Math.min(now, next - 1);
     }
 
     /** Drops each mark whose neighbours are no further apart than half the newer one's age. */
@@ -31,8 +37,7 @@ public final class WatermarkTrail {
         times.add(time);
         watermarks.add(watermark);
         for (int mark = times.size() - 2; mark > 0; mark--) {
-            long newer = times.getLong(mark + 1);
-            if (2 * (newer - times.getLong(mark - 1)) <= time - newer) {
+            if (mayDropBetween(times.getLong(mark - 1), times.getLong(mark + 1), time)) {
                 times.removeLong(mark);
                 watermarks.removeLong(mark);
             }
@@ -45,6 +50,10 @@ public final class WatermarkTrail {
                 .<Change>mapToObj(
                         mark -> new Change.WatermarkMoved(streamId, times.getLong(mark), watermarks.getLong(mark)))
                 .toList();
+    }
+
+    private static boolean mayDropBetween(long older, long newer, long now) {
+        return 2 * (newer - older) <= now - newer;
     }
 
     private static int lastAtMost(LongArrayList rising, long value) {

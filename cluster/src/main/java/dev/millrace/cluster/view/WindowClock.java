@@ -47,7 +47,7 @@ public sealed interface WindowClock permits WindowClock.Behind, WindowClock.OfDa
         }
     }
 
-    /** A fixed time behind a stream's clock, which stands still in its holds. It is never stored. */
+    /** A fixed time behind a stream's clock, which stands still in its holds. A query's own clock is stored without it. */
     record Held(int streamId, Behind behind) implements WindowClock {
         @Override
         public long endAt(long place, ClusterView view) {

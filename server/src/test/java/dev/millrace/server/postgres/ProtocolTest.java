@@ -284,7 +284,8 @@ class ProtocolTest {
                 getClass().getClassLoader(), parts, (node, method, arguments) -> switch (method.getName()) {
                     case "admit" -> completedFuture(node);
                     case "caller" -> Caller.ANYONE;
-                    case "keptResults" -> completedFuture(new KeptResults(QUERY, 1, 0, 0, NOW, NOW, false));
+                    case "keptResults" ->
+                        completedFuture(new KeptResults(QUERY, 1, 0, 0, NOW, NOW, KeptResults.LeftOut.NONE));
                     case "subscribe" -> {
                         Cursor cursor = (Cursor) ((List<?>) arguments[0]).get(0);
                         Feed feed = new Feed(cursor.after(), (Subscriber) arguments[1], new CountDownLatch(1));

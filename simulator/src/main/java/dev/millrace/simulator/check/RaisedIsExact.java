@@ -1,6 +1,8 @@
 package dev.millrace.simulator.check;
 
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.simulator.history.AlarmOrders;
 import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.history.Life;
@@ -25,11 +27,29 @@ final class RaisedIsExact implements Promise {
             Set<List<@Nullable Object>> expected = new HashSet<>(
                     replay(reference.results(name), raised, raised.asOf()).values());
             List<List<@Nullable Object>> told = rowsOf(raised);
+            leaveOutCleared(history, raised, expected, told.size());
             require(
                     told.size() == expected.size() && expected.containsAll(told),
                     () -> name + " had raised " + expected + " as of " + raised.asOf() + ", not " + told);
             checkHandling(history, reference.results(name), raised, told);
             requireFresh(this, history, raised, read.askedAt());
+        }
+    }
+
+    /** On windows, a key that is cleared by hand is gone before the window that tells of it. An order just at the line's position may not be in it yet. */
+    private static void leaveOutCleared(
+            History history, ResultLine.Raised raised, Set<List<@Nullable Object>> rows, int toldCount) {
+        QueryInfo alarm = raised.query();
+        WindowGrid grid = WindowGrid.of(alarm.registration().plan());
+        for (AlarmOrders.Applied applied : history.alarmOrders.of(alarm.name().written(), alarm.startsAt())) {
+            boolean isIn =
+                    applied.after() < raised.asOf() || (applied.after() == raised.asOf() && rows.size() > toldCount);
+            if (isIn
+                    && alarm.shard().lane().hasWindows()
+                    && applied.order().kind() == AlarmOrders.Kind.CLEAR
+                    && grid.firstEndAfter(applied.after()) > raised.asOf()) {
+                rows.removeIf(applied.order()::isFor);
+            }
         }
     }
 

@@ -8,6 +8,7 @@ import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.DerivedStream;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.StatementResult;
@@ -21,6 +22,7 @@ import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Fleet;
 import dev.millrace.simulator.fleet.Operator;
 import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.simulator.world.Machine;
 import dev.millrace.simulator.world.World;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -37,13 +39,18 @@ final class Desk {
     private static final long LIMIT_MS = 30_000;
 
     final World world = new World(1);
-    final Fleet fleet = new Fleet(world, Shape.ofNodes(3), line -> {});
+    final Fleet fleet;
     private int calls;
 
     /** @param values the first of each row's, which is an integer */
     record Seen(long start, long end, List<Long> values) {}
 
     Desk(String statements) {
+        this(Shape.ofNodes(3), statements);
+    }
+
+    Desk(Shape shape, String statements) {
+        fleet = new Fleet(world, shape, line -> {});
         CompletableFuture<Boolean> ready = new CompletableFuture<>();
         new Operator(fleet).whenReady(() -> ready.complete(true));
         await(ready);
@@ -79,13 +86,26 @@ final class Desk {
         return await(nextNode().ingest(stream, RecordFormat.NDJSON, body, number));
     }
 
+    /** With no names, of all alarms. */
+    List<ResultLine.Raised> raised(String... alarms) {
+        return only(ResultLine.Raised.class, await(nextNode().raised(List.of(alarms))));
+    }
+
+    /** The machine that writes the oldest derived stream. */
+    Machine writer() {
+        DerivedStream derived = view(0).derived().all().iterator().next();
+        return world.machine(
+                view(0).topology().primaryOf(derived.input(0, view(0).catalog()).shard()));
+    }
+
     ClusterView view(int node) {
         return ((Node) Objects.requireNonNull(fleet.hosts().get(node).node())).view();
     }
 
     /** As the sequencer does with a query that cannot be made to fit. */
     void stop(String query) {
-        QueryInfo life = view(0).catalog().findLives(query).get(0);
+        List<QueryInfo> lives = view(0).catalog().findLives(query);
+        QueryInfo life = lives.get(lives.size() - 1);
         Submission.Load load = new Submission.Load(new long[] {life.id()}, Long.MAX_VALUE / 4);
         Node node = (Node) Objects.requireNonNull(fleet.hosts().get(0).node());
         // The first time, it only gets a fork of its own.
@@ -134,11 +154,12 @@ final class Desk {
     }
 
     /** Calls go to the nodes in turn, so nothing may depend on one node's memory. */
-    private NodeApi nextNode() {
-        return Objects.requireNonNull(fleet.hosts().get(calls++ % 3).node());
+    NodeApi nextNode() {
+        return Objects.requireNonNull(
+                fleet.hosts().get(calls++ % fleet.hosts().size()).node());
     }
 
-    private <T> T await(CompletableFuture<T> reply) {
+    <T> T await(CompletableFuture<T> reply) {
         assertThat(world.runUntil(reply::isDone, LIMIT_MS)).isTrue();
         return reply.join();
     }

@@ -153,9 +153,11 @@ public final class Select {
         long after = asked.after() == WindowRange.ALL.after() ? results.keptAfter() : results.beginsAfter();
         if (after > results.beginsAfter()) {
             context.notices().accept("the windows that ended by " + Values.time(after) + " are past their retention");
-        } else if (results.changedColumns() && asked.after() < after) {
-            context.notices()
-                    .accept("the windows that ended by " + Values.time(after) + " had other columns, and are left out");
+        } else if (results.leftOut() != KeptResults.LeftOut.NONE && asked.after() < after) {
+            String why = results.leftOut() == KeptResults.LeftOut.OTHER_COLUMNS
+                    ? " had other columns"
+                    : " were those of a dropped query of this name";
+            context.notices().accept("the windows that ended by " + Values.time(after) + why + ", and are left out");
         }
         if (results.query().isDropped()) {
             context.notices()

@@ -1,0 +1,33 @@
+package dev.millrace.cluster.shards;
+
+import dev.millrace.engine.BlockBuilder;
+import dev.millrace.engine.ResultBlock;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Leaves out the windows that a query closes in its last tick, but that are its heir's to give. It is used on their queue. */
+final class Handovers {
+    private record Cut(long lastEnd, long tickTime) {}
+
+    private final Map<Long, Cut> byQuery = new HashMap<>();
+
+    void add(long queryId, long lastEnd, long tickTime) {
+        byQuery.put(queryId, new Cut(lastEnd, tickTime));
+    }
+
+    /** For the results of an advance to this time. */
+    ResultBlock trim(ResultBlock results, long time) {
+        if (byQuery.isEmpty()) {
+            return results;
+        }
+        BlockBuilder kept = new BlockBuilder();
+        for (int window = 0; window < results.windowCount(); window++) {
+            Cut cut = byQuery.get(results.queryIds()[window]);
+            if (cut == null || results.describe(window, 0).end() <= cut.lastEnd) {
+                kept.add(results, window);
+            }
+        }
+        byQuery.values().removeIf(cut -> cut.tickTime <= time);
+        return kept.build();
+    }
+}
