@@ -23,7 +23,8 @@ public sealed interface Decision
                 Decision.Split,
                 Decision.Rejoin,
                 Decision.BeginEdition,
-                Decision.GiveUpQuery {
+                Decision.GiveUpQuery,
+                Decision.Room {
     /** Only release 0.1.0 admitted a {@code reservist}. */
     record Admit(String address, String rack, long startId, boolean reservist) implements Decision {}
 
@@ -85,6 +86,12 @@ public sealed interface Decision
 
     /** Stops a query after the last window that anyone may have been given. */
     record GiveUpQuery(long queryId, String message) implements Decision {}
+
+    /**
+     * What the leader's heap has for definitions and for long replies, by which this tick's statements are judged. Without it, as in the
+     * logs of earlier releases, there is no limit.
+     */
+    record Room(long catalogBytes, long repliesBytes) implements Decision {}
 
     record Split(Submission.Outgrown request) implements Decision {}
 

@@ -33,7 +33,6 @@ public final class Sequencer implements Root {
     /** A tick says that records could be saved at its time, so a leader that cannot commit must soon stop making them. */
     private static final long MOST_UNAPPLIED_MS = 100;
 
-    private static final int MOST_WAITING_ENVELOPES = 20_000;
     private static final long RETRY_GAP_MS = 2;
 
     /** For tests that judge the sequencer itself. */
@@ -41,18 +40,16 @@ public final class Sequencer implements Root {
         void onApplied(Bytes command, Tick tick, SequencerState after);
     }
 
-    private record EnvelopeName(int incarnation, long number) {}
-
     private final Environment environment;
     private final SequencerState state;
     private final Control control;
     private final AgreedClock agreedClock;
     private final Timekeeper timekeeper;
-    private final Map<EnvelopeName, Envelope> waiting = new LinkedHashMap<>();
+    private final WaitingEnvelopes waiting = new WaitingEnvelopes();
     private final Map<String, Decision> admissions = new LinkedHashMap<>();
 
     /** The times of the proposals that have yet to be applied, with their envelopes. */
-    private final TreeMap<Long, Set<EnvelopeName>> unapplied = new TreeMap<>();
+    private final TreeMap<Long, Set<WaitingEnvelopes.Name>> unapplied = new TreeMap<>();
 
     private Observer observer = (command, tick, after) -> {};
     private @Nullable Consensus consensus;
@@ -126,11 +123,7 @@ public final class Sequencer implements Root {
         noteLeader();
         control.hear(envelopes, nodeReports);
         boolean wasIdle = waiting.isEmpty();
-        for (Envelope envelope : envelopes) {
-            if (waiting.size() < MOST_WAITING_ENVELOPES) {
-                waiting.put(new EnvelopeName(envelope.incarnation(), envelope.number()), envelope);
-            }
-        }
+        envelopes.forEach(waiting::add);
         if (wasIdle && !waiting.isEmpty() && consensus != null && consensus.isLeader()) {
             agreedClock.nowMs(consensus.voters()).ifPresent(agreedMs -> takeTurnWithin(untilNextTickMs(agreedMs)));
         }
@@ -218,7 +211,7 @@ public final class Sequencer implements Root {
 
     private void propose(Consensus raft, long time, Decision.@Nullable OutOfStep outOfStep) {
         unapplied.values().forEach(names -> names.forEach(waiting::remove));
-        waiting.values().removeIf(envelope -> !state.isNew(envelope));
+        waiting.take(envelope -> !state.isNew(envelope));
         List<Decision> decisions = new ArrayList<>(admissions.values());
         for (Edition edition : Edition.values()) {
             if (!state.view().follows(edition)) {
@@ -233,11 +226,10 @@ public final class Sequencer implements Root {
         }
         isFirstProposal = false;
         control.decide(raft, lastTime(), time, decisions);
-        Map<EnvelopeName, Envelope> due = new LinkedHashMap<>(waiting);
-        due.values().removeIf(envelope -> state.instalments().holdUp(envelope.submission()));
+        Map<WaitingEnvelopes.Name, Envelope> due =
+                waiting.take(envelope -> !state.instalments().holdUp(envelope.submission()));
         Proposal proposal = new Proposal(time, List.copyOf(due.values()), decisions);
         unapplied.put(time, due.keySet());
-        waiting.keySet().removeAll(due.keySet());
         admissions.clear();
         raft.propose(Proposal.CODEC.encode(proposal));
         List<String> better = control.betterLeaders();

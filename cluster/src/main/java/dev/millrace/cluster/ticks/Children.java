@@ -1,12 +1,16 @@
 package dev.millrace.cluster.ticks;
 
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.ticks.TreeMessages.FollowTicks;
 import dev.millrace.cluster.ticks.TreeMessages.TickRun;
+import dev.millrace.cluster.ticks.TreeMessages.ViewPiece;
+import dev.millrace.cluster.ticks.TreeMessages.ViewPieceWanted;
 import dev.millrace.cluster.ticks.TreeMessages.WholeView;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -27,6 +31,9 @@ final class Children {
 
     private static final int LONGEST_FIRST_RUN = 32;
 
+    /** Unless one tick has more. */
+    private static final int MOST_RUN_BYTES = 8 << 20;
+
     private static final class Child {
         long nextIndex;
         boolean eager;
@@ -42,6 +49,8 @@ final class Children {
     private final WorkQueue encoder;
     private final Map<String, Child> children = new LinkedHashMap<>();
     private @Nullable WholeView wholeView;
+    private List<Bytes> viewPieces = List.of();
+    private Loop.Timer viewExpiry = () -> {};
     private long idlePushAtMs = Long.MIN_VALUE;
 
     Children(
@@ -56,6 +65,15 @@ final class Children {
         this.recent = recent;
         this.leader = leader;
         encoder = environment.newCpuQueue();
+        messenger.answer(ViewPieceWanted.class, ViewPiece.class, (from, wanted, reply) -> {
+            if (wholeView != null
+                    && wholeView.tickIndex() == wanted.tickIndex()
+                    && wanted.number() > 0
+                    && wanted.number() < viewPieces.size()) {
+                keepWholeView();
+                reply.accept(new ViewPiece(viewPieces.get(wanted.number())));
+            }
+        });
     }
 
     void onFollow(String address, FollowTicks follow) {
@@ -113,8 +131,20 @@ final class Children {
                 encodeWholeView();
             }
         });
-        byNextIndex.forEach((from, addresses) ->
-                messenger.sendAll(addresses, new TickRun(from, recent.encodedFrom(from), leader.get())));
+        byNextIndex.forEach(this::sendRuns);
+    }
+
+    private void sendRuns(long firstIndex, List<String> addresses) {
+        List<Bytes> ticks = recent.encodedFrom(firstIndex);
+        long bytes = 0;
+        for (int from = 0, to = 1; to <= ticks.size(); to++) {
+            bytes += ticks.get(to - 1).length();
+            if (to == ticks.size() || bytes + ticks.get(to).length() > MOST_RUN_BYTES) {
+                messenger.sendAll(addresses, new TickRun(firstIndex + from, ticks.subList(from, to), leader.get()));
+                from = to;
+                bytes = 0;
+            }
+        }
     }
 
     /** A node that has just started is not given a long run either, since each would need a copy of its own. */
@@ -146,11 +176,34 @@ final class Children {
             return;
         }
         ClusterView.Snapshot snapshot = view.snapshot();
-        encoder.submit(() -> Codec.of(ClusterView.Snapshot.class).encode(snapshot), encoded -> {
-            wholeView = new WholeView(snapshot.tickIndex(), encoded);
-            environment.loop().schedule(WHOLE_VIEW_GAP_MS, () -> wholeView = null);
+        encoder.submit(() -> piecesOf(snapshot), pieces -> {
+            viewPieces = pieces;
+            wholeView = new WholeView(
+                    snapshot.tickIndex(),
+                    pieces.stream().mapToLong(Bytes::length).sum(),
+                    pieces.get(0));
+            keepWholeView();
             offerWholeView();
             push(child -> child.eager);
+        });
+    }
+
+    private static List<Bytes> piecesOf(ClusterView.Snapshot snapshot) {
+        List<Bytes> pieces = new ArrayList<>();
+        Codec.of(ClusterView.Snapshot.class).encode(snapshot, piece -> {
+            if (piece.length() > 0) {
+                pieces.add(Bytes.of(piece.toArray()));
+            }
+        });
+        return pieces;
+    }
+
+    /** It stays for as long as a child is asking for its pieces. */
+    private void keepWholeView() {
+        viewExpiry.cancel();
+        viewExpiry = environment.loop().schedule(WHOLE_VIEW_GAP_MS, () -> {
+            wholeView = null;
+            viewPieces = List.of();
         });
     }
 }

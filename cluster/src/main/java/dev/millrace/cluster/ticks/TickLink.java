@@ -40,6 +40,7 @@ public final class TickLink implements Ticks {
     private final ParentLink parent;
     private final Submissions submissions;
     private final Uplink uplink;
+    private final ViewDownload download;
     private final List<Listener> listeners = new ArrayList<>();
     private @Nullable String hintedLeader;
     private long advancedAtMs;
@@ -56,6 +57,7 @@ public final class TickLink implements Ticks {
         ParentChoice choice = new ParentChoice(environment.address(), seeds, root, view, environment.clock());
         parent = new ParentLink(environment, messenger, this, choice, children, submissions);
         uplink = new Uplink(environment, messenger, root, view.topology(), parent::address);
+        download = new ViewDownload(messenger, parent::onServed, this::onDownloaded);
         messenger.on(Upward.class, (from, message) -> passUp(message));
         messenger.on(FollowTicks.class, (from, follow) -> {
             if (!from.equals(environment.address())) {
@@ -195,7 +197,13 @@ public final class TickLink implements Ticks {
         boolean needless = !parent.is(from)
                 && (nowMs() < nextWholeViewAtMs || silenceMs() <= Topology.IDLE_TICK_MS + parent.graceMs());
         if (whole.tickIndex() > view.tickIndex() && !needless) {
-            replaceView(Codec.of(ClusterView.Snapshot.class).decode(whole.snapshot()));
+            download.begin(from, whole);
+        }
+    }
+
+    private void onDownloaded(ClusterView.Snapshot snapshot) {
+        if (snapshot.tickIndex() > view.tickIndex()) {
+            replaceView(snapshot);
             parent.onServed();
             nextWholeViewAtMs = nowMs() + Children.WHOLE_VIEW_GAP_MS;
         }

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.ticks;
 
+import dev.millrace.cluster.runtime.Bulk;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
@@ -21,8 +22,12 @@ final class TreeMessages {
     record TickRun(
             long firstIndex, List<Bytes> ticks, @Nullable String leader) {}
 
-    /** An encoded {@link ClusterView.Snapshot}, for a child that is too far behind for ticks. */
-    record WholeView(long tickIndex, Bytes snapshot) {}
+    /** The first piece of an encoded {@link ClusterView.Snapshot}, for a child that is too far behind for ticks. It asks for the rest. */
+    record WholeView(long tickIndex, long length, Bytes firstPiece) {}
+
+    record ViewPieceWanted(long tickIndex, int number) {}
+
+    record ViewPiece(Bytes bytes) implements Bulk {}
 
     /** The count of hops stops a message from circling between nodes that each take the other for the leader. */
     record Upward(int hops, List<Envelope> envelopes, List<NodeReport> reports) {}

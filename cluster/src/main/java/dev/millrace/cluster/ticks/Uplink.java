@@ -4,6 +4,7 @@ import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.TreeMessages.Upward;
+import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Topology;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,11 +71,27 @@ final class Uplink {
         if (leads()) {
             root.take(gathered.envelopes(), gathered.reports());
         } else if (!parent.get().equals(messenger.address())) {
-            messenger.send(parent.get(), gathered);
+            sendUp(gathered);
         }
         if (!gathered.envelopes().isEmpty()) {
             quietUntilMs = environment.clock().steadyMs() + topology.tickPeriodMs() / 2;
         }
+    }
+
+    /** A request of statements may take half of a frame, so a message has at most one. */
+    private void sendUp(Upward gathered) {
+        List<Envelope> part = new ArrayList<>();
+        boolean hasStatements = false;
+        for (Envelope envelope : gathered.envelopes()) {
+            boolean isStatements = envelope.submission() instanceof Submission.Definitions;
+            if (isStatements && hasStatements) {
+                messenger.send(parent.get(), new Upward(gathered.hops(), List.copyOf(part), List.of()));
+                part.clear();
+            }
+            hasStatements |= isStatements;
+            part.add(envelope);
+        }
+        messenger.send(parent.get(), new Upward(gathered.hops(), part, gathered.reports()));
     }
 
     private boolean leads() {

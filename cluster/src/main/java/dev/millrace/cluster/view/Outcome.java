@@ -8,7 +8,13 @@ import org.jspecify.annotations.Nullable;
 
 /** What became of a {@link Submission}. Stored by position, so new kinds go last. */
 public sealed interface Outcome
-        permits Outcome.Refused, Outcome.Logged, Outcome.Done, Outcome.Unknown, Outcome.Defined, Outcome.Sifted {
+        permits Outcome.Refused,
+                Outcome.Logged,
+                Outcome.Done,
+                Outcome.Unknown,
+                Outcome.Defined,
+                Outcome.Sifted,
+                Outcome.Filed {
     record Done() implements Outcome {}
 
     /** No receipt came in time, so it may or may not be applied. Never part of a tick. */
@@ -32,6 +38,9 @@ public sealed interface Outcome
     record Sifted(Logged logged, int[] repeats) implements Outcome {}
 
     record Defined(List<StatementResult> results) implements Outcome {}
+
+    /** Only in the sequencer's state, where it stands for a long reply. */
+    record Filed(String key) implements Outcome {}
 
     /** Why a request of a batch took no offsets: it repeats one that was acknowledged, or else was refused. The watermark is that of the first reply. */
     record LeftOut(
