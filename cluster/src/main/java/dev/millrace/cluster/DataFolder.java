@@ -2,8 +2,12 @@ package dev.millrace.cluster;
 
 import dev.millrace.cluster.results.ResultStore;
 import dev.millrace.cluster.runtime.Disk;
+import dev.millrace.cluster.runtime.DiskAccount;
+import dev.millrace.cluster.runtime.DiskUse;
 import dev.millrace.cluster.storage.FolderFormat;
 import dev.millrace.cluster.storage.SealedFile;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -21,7 +25,9 @@ public final class DataFolder {
     /** The ballast is made only where this much is free. With less, its place is left to ticks. */
     private static final long ROOMY_BYTES = 4L * BALLAST_BYTES;
 
-    private static final List<String> FOLDERS_WITH_DRAFTS = List.of("checkpoints", "tables");
+    private static final List<String> FOLDERS_WITH_DRAFTS = List.of("checkpoints", "tables", "raft");
+
+    private static final int ROOM_FORMAT = 1;
 
     private DataFolder() {}
 
@@ -32,14 +38,25 @@ public final class DataFolder {
      */
     public static void prepare(Disk disk) {
         FolderFormat.check(disk);
+        FOLDERS_WITH_DRAFTS.forEach(folder -> SealedFile.deleteDrafts(disk, folder));
         if (disk.freeBytes() < BALLAST_BYTES) {
             disk.delete(BALLAST);
-            FOLDERS_WITH_DRAFTS.forEach(folder -> SealedFile.deleteDrafts(disk, folder));
             ResultStore.dropUncommitted(disk);
         }
         FolderFormat.claim(disk);
         if (disk.freeBytes() >= ROOMY_BYTES) {
             makeBallast(disk);
+        }
+    }
+
+    /** Tells the account how much room the node has had at earlier starts, and notes that for later ones. */
+    static void keepReserve(Disk disk, DiskAccount account) {
+        SealedFile file = new SealedFile(disk, "room", ROOM_FORMAT);
+        Bytes stored = file.readIfIntact();
+        long hadBytes = stored == null ? 0 : new ByteReader(stored).getUnsigned();
+        long roomBytes = account.keepReserve(hadBytes);
+        if (roomBytes != hadBytes && account.hasRoom(DiskUse.SMALL_SAVES, 0)) {
+            file.write(new ByteWriter().putUnsigned(roomBytes).view());
         }
     }
 

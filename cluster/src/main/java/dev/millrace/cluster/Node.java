@@ -50,6 +50,7 @@ public final class Node implements Backend {
 
     public Node(Environment environment, NodeOptions options) {
         this.environment = environment;
+        DataFolder.keepReserve(environment.disk(), environment.diskAccount());
         parts = new Parts(environment, options);
         self = new SelfReport(environment, options, parts);
         parts.ticks.start(self::make);

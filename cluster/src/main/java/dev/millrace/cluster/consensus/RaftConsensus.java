@@ -311,7 +311,12 @@ public final class RaftConsensus implements Consensus {
         changingSeat = stored.seated();
         if (stored.seated()) {
             diskQueue.submit(
-                    () -> new RaftFiles(environment.disk(), stored.cluster().founders(), host.state()), files -> {
+                    () -> new RaftFiles(
+                            environment.disk(),
+                            environment.diskAccount(),
+                            stored.cluster().founders(),
+                            host.state()),
+                    files -> {
                         changingSeat = false;
                         voter = new Voter(host, stored, files, this::contacts);
                         voter.start();

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.consensus;
 
 import dev.millrace.cluster.runtime.Disk;
+import dev.millrace.cluster.runtime.DiskAccount;
 import dev.millrace.cluster.storage.MirroredFile;
 import dev.millrace.cluster.storage.MirroredLog;
 import dev.millrace.cluster.storage.SealedFile;
@@ -43,6 +44,7 @@ final class RaftFiles {
     /** If the files are damaged, the entries are left out. */
     record Contents(Ballot ballot, LoadedSnapshot snapshot, List<Entry> entries, boolean damaged, boolean complete) {}
 
+    private final DiskAccount account;
     private final MirroredFile snapshotFile;
     private final MirroredLog log;
     private final Map<Integer, Long> highestIndexBySegment = new HashMap<>();
@@ -58,11 +60,16 @@ final class RaftFiles {
 
     private boolean closed;
 
-    RaftFiles(Disk disk, List<String> founders, ReplicatedState state) {
+    RaftFiles(Disk disk, DiskAccount account, List<String> founders, ReplicatedState state) {
+        this.account = account;
         snapshotFile = snapshotFile(disk);
 
         snapshotFile.first().spool().delete();
         MirroredFile.Copy stored = snapshotFile.best();
+        account.setAside(
+                snapshotFile.first().path(),
+                stored.check().fileBytes(),
+                stored.check().fileBytes());
         LoadedSnapshot loaded = stored.check().isIntact()
                 ? stored.file().readWith(in -> LoadedSnapshot.read(in, state))
                 : new LoadedSnapshot(Snapshot.founding(founders), state.read(new ByteReader(Bytes.EMPTY)));
@@ -110,12 +117,16 @@ final class RaftFiles {
         append(writes);
     }
 
-    /** Does nothing if a later snapshot was saved meanwhile. */
-    synchronized void saveSnapshot(LoadedSnapshot snapshot) {
-        if (!closed && snapshot.head().index() > snapshotIndex) {
-            snapshotFile.writeFrom(snapshot::writeTo);
+    /**
+     * Does nothing if a later snapshot was saved meanwhile, or if one that is not forced finds no room. Gives the index of the one on disk.
+     */
+    synchronized long saveSnapshot(LoadedSnapshot snapshot, boolean isForced) {
+        if (!closed
+                && snapshot.head().index() > snapshotIndex
+                && snapshotFile.writeIfRoom(snapshot::writeTo, account, isForced)) {
             snapshotIndex = snapshot.head().index();
         }
+        return snapshotIndex;
     }
 
     /** Null unless the saved snapshot is the one that is asked for. */
@@ -126,13 +137,13 @@ final class RaftFiles {
         try {
             return snapshotFile.first().pieceAt(request.offset());
         } catch (UncheckedIOException unreadable) {
-            snapshotFile.scrub();
+            snapshotFile.scrub(account);
             return null;
         }
     }
 
     synchronized SealedFile.Check scrubSnapshot() {
-        return closed ? SealedFile.Check.MISSING : snapshotFile.scrub();
+        return closed ? SealedFile.Check.MISSING : snapshotFile.scrub(account);
     }
 
     /** Deletes the oldest segments, as far as a saved snapshot at this index covers them. */

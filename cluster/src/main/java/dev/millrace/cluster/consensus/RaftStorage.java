@@ -31,6 +31,7 @@ final class RaftStorage implements RaftStore {
     private static final long MAX_ALLOWED_SYNC_MS = 2_000;
 
     private static final int MOST_WAITING_FOR_SNAPSHOT = 16;
+    private static final long ROOM_RETRY_MS = 5000;
 
     private final Loop loop;
     private final Clock clock;
@@ -43,6 +44,7 @@ final class RaftStorage implements RaftStore {
     private long lastSyncMs;
     private boolean complete;
     private boolean completeOnDisk;
+    private boolean awaitsRoom;
     private boolean closed;
 
     /** A snapshot from the leader, if any, is saved before the writes. */
@@ -102,17 +104,36 @@ final class RaftStorage implements RaftStore {
 
     /** Saves this voter's own snapshot beside the log's writes, and then trims the log. One that has been overtaken is skipped. */
     void saveSnapshot(LoadedSnapshot snapshot) {
-        long index = snapshot.head().index();
         unsaved.set(snapshot);
-        snapshotQueue.submit(
+        saveNewest();
+    }
+
+    /** One that finds no room is kept, and tried again. */
+    private void saveNewest() {
+        snapshotQueue.<@Nullable Long>submit(
                 () -> {
                     LoadedSnapshot newest = unsaved.getAndSet(null);
-                    if (newest != null) {
-                        files.saveSnapshot(newest);
+                    if (newest == null) {
+                        return null;
                     }
-                    return index;
+                    long savedIndex = files.saveSnapshot(newest, false);
+                    if (savedIndex < newest.head().index()) {
+                        unsaved.compareAndSet(null, newest);
+                        return null;
+                    }
+                    return newest.head().index();
                 },
-                this::trim);
+                savedIndex -> {
+                    if (savedIndex != null) {
+                        trim(savedIndex);
+                    } else if (!closed && unsaved.get() != null && !awaitsRoom) {
+                        awaitsRoom = true;
+                        loop.schedule(ROOM_RETRY_MS, () -> {
+                            awaitsRoom = false;
+                            saveNewest();
+                        });
+                    }
+                });
     }
 
     /** The pieces go unchecked, so the files are scrubbed after the last, in case the asker has to try again. */
@@ -208,7 +229,7 @@ final class RaftStorage implements RaftStore {
         logQueue.submit(
                 () -> {
                     if (batch.installed != null) {
-                        files.saveSnapshot(batch.installed);
+                        files.saveSnapshot(batch.installed, true);
                     }
                     long startMs = clock.steadyMs();
                     files.write(batch.writes);

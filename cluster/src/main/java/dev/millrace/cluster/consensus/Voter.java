@@ -84,7 +84,7 @@ final class Voter {
         node = (RaftNodeImpl) RaftNode.newBuilder()
                 .setGroupId(RaftModels.GROUP)
                 .setRestoredState(RaftModels.restoredState(seat, stored))
-                .setConfig(config(host.tuning()))
+                .setConfig(config(host.tuning(), stored.entries().size()))
                 .setExecutor(executor)
                 .setTransport(outbox)
                 .setStateMachine(applier)
@@ -350,12 +350,13 @@ final class Voter {
         return node.state();
     }
 
-    private static RaftConfig config(Tuning tuning) {
+    /** The stored log may be of any length, since a snapshot waits while the disk has no room. */
+    private static RaftConfig config(Tuning tuning, int storedEntries) {
         return RaftConfig.newBuilder()
                 .setLeaderHeartbeatPeriodSecs(BEAT_MS * PatientClock.LIBRARY_SPEEDUP / 1_000)
                 .setLeaderHeartbeatTimeoutSecs(LEADER_TIMEOUT_MS * PatientClock.LIBRARY_SPEEDUP / 1_000)
                 .setCommitCountToTakeSnapshot(tuning.commitsPerSnapshot())
-                .setMaxPendingLogEntryCount(SPARE_LOG_ENTRIES)
+                .setMaxPendingLogEntryCount(SPARE_LOG_ENTRIES + storedEntries)
                 .setTransferSnapshotsFromFollowersEnabled(false)
                 .build();
     }

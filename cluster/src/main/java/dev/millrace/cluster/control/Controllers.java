@@ -10,6 +10,7 @@ import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Submission;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -32,6 +33,7 @@ public final class Controllers implements Control {
 
     private final PlacementController placement;
     private final VoterChoice voters;
+    private final StatementGate statements;
     private long reviewAtMs;
     private long lastReviewTime;
 
@@ -48,6 +50,7 @@ public final class Controllers implements Control {
 
         placement = new PlacementController(view, reports, health::isLastinglySlow, shardBudget);
         voters = new VoterChoice(view, reports);
+        statements = new StatementGate(view, reports, clock);
         reviewAtMs = clock.steadyMs();
         messenger.on(LeadersReport.class, (from, own) -> reports.add(own.report()));
     }
@@ -100,6 +103,11 @@ public final class Controllers implements Control {
         placement.review(
                 new PlacementOrders(decisions), decisions.stream().noneMatch(Decision.ShardsSaved.class::isInstance));
         raft.steerVoters(voters.wantedVoters(raft.voters()));
+    }
+
+    @Override
+    public Submission.Definitions admit(Submission.Definitions request) {
+        return statements.admit(request);
     }
 
     @Override

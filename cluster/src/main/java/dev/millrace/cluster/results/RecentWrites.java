@@ -7,6 +7,7 @@ import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.FadingSum;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.ShardId;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.Comparator;
 import java.util.List;
@@ -30,6 +31,7 @@ public final class RecentWrites {
     private final Clock clock;
     private final ClusterView view;
     private final Map<Long, FadingSum> byQuery = new TreeMap<>();
+    private long[] lastHogs = {};
 
     public RecentWrites(Environment environment, ClusterView view) {
         disk = environment.diskAccount();
@@ -55,6 +57,16 @@ public final class RecentWrites {
      * fills with records, or with many modest results, has none either: stopping would gain little, and refusing records loses nothing.
      */
     public long[] hogs() {
+        lastHogs = findHogs();
+        return lastHogs;
+    }
+
+    /** Whether the shard has one of the {@link #hogs} that were last named, and that has yet to be stopped. */
+    boolean hasHog(ShardId shard) {
+        return !view.shardMap().foldedAfter(shard, lastHogs, view.time()).isEmpty();
+    }
+
+    private long[] findHogs() {
         if (!disk.isShort()) {
             return new long[0];
         }
@@ -68,7 +80,7 @@ public final class RecentWrites {
                 hogs.stream().allMatch(query -> query.registration().isAlarm());
         return hogs.stream()
                 .filter(query -> onlyAlarms
-                        ? !disk.hasRoom(DiskUse.FORKS_RESULTS, 0)
+                        ? !disk.hasRoom(DiskUse.HOGS_RESULTS, 0)
                         : !query.registration().isAlarm())
                 .limit(MOST_NAMED)
                 .mapToLong(QueryInfo::id)

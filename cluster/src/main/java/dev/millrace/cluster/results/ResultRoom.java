@@ -36,6 +36,13 @@ public final class ResultRoom {
         return isCrowded() && share.isFull();
     }
 
+    /** Whether so many bytes of one shard's results can be saved. */
+    boolean maySave(long bytes) {
+        return bytes == 0
+                || hasDiskFor(DiskUse.RESULTS)
+                || (bytes <= DiskAccount.FEW_BYTES && disk.hasRoom(DiskUse.FEW_RESULTS, bytes));
+    }
+
     boolean hasDiskFor(DiskUse use) {
         return disk.hasRoom(use, held.bytes());
     }

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.results;
 
 import dev.millrace.cluster.runtime.Disk;
+import dev.millrace.cluster.runtime.DiskAccount;
 import dev.millrace.cluster.runtime.DiskUse;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
@@ -37,8 +38,8 @@ public final class ResultStore {
     /** With so much unsaved, it saves unasked. That also bounds a chunk. */
     private static final long UNSAVED_BYTES = 4 << 20;
 
-    /** While the disk is full, a founding shard goes on until it has so much in memory. */
-    private static final long TRICKLE_BYTES = 64 << 10;
+    /** While the disk is full, a shard goes on until it has so much in memory. */
+    private static final long TRICKLE_BYTES = DiskAccount.FEW_BYTES / 2;
 
     private static final long EXPIRY_GAP_MS = 10_000;
     private static final int QUEUED_READS = 256;
@@ -68,6 +69,7 @@ public final class ResultStore {
     private long unsavedFrom;
     private long unsavedBytes;
     private long expiredAt;
+    private long purgesKnownAt;
     private int savesUnderWay;
     private long writtenThrough;
     private long knownOnDiskAt;
@@ -140,7 +142,8 @@ public final class ResultStore {
 
     /** Call it a few times a second. */
     public void doChores() {
-        if (!awaitingDisk.isEmpty() && room.hasDiskFor(DiskUse.RESULTS)) {
+        discountPurged();
+        if (!awaitingDisk.isEmpty() && room.maySave(unsavedBytes)) {
             List<Runnable> waited = List.copyOf(awaitingDisk);
             awaitingDisk.clear();
             saveNow(() -> waited.forEach(Runnable::run));
@@ -150,7 +153,7 @@ public final class ResultStore {
             purger.review();
         }
         // A shard that waits for the disk saves no checkpoint, and nothing else would delete what expires.
-        if (!hasDisk() && savesUnderWay == 0 && view.time() - expiredAt >= EXPIRY_GAP_MS) {
+        if (!room.hasDiskFor(DiskUse.HOGS_RESULTS) && savesUnderWay == 0 && view.time() - expiredAt >= EXPIRY_GAP_MS) {
             expiredAt = view.time();
             write(new Spans.Span(0, 0), List.of(), LastWindows.NONE, added -> {});
         }
@@ -168,10 +171,29 @@ public final class ResultStore {
 
     /** When memory is full, each shard waits for its own results to be saved, and not for others'. */
     public boolean hasRoom() {
-        if (copying.shard().isForked()) {
-            return hasDisk() && !room.isFull();
+        boolean isForked = copying.shard().isForked();
+        // A shard that waits holds the log's cut, so that no record expires. Only one that is about to lose a query can
+        // afford to wait early.
+        if (isForked && !room.hasDiskFor(DiskUse.HOGS_RESULTS) && writes.hasHog(copying.shard())) {
+            return false;
         }
-        return (hasDisk() || unsavedBytes < TRICKLE_BYTES) && (!room.isFull() || savesUnderWay == 0);
+        return (room.hasDiskFor(DiskUse.RESULTS) || unsavedBytes < TRICKLE_BYTES)
+                && (!room.isFull() || (!isForked && savesUnderWay == 0));
+    }
+
+    /** Windows that were purged while they waited for the disk will need none of it. */
+    private void discountPurged() {
+        if (purgesKnownAt == view.purges().latestAt() || room.maySave(unsavedBytes)) {
+            return;
+        }
+        purgesKnownAt = view.purges().latestAt();
+        unsavedBytes = 0;
+        for (ResultBlock block : recent.blocksAfter(unsavedFrom)) {
+            for (int index = 0; index < block.windowCount(); index++) {
+                StoredWindow window = StoredWindow.of(block, index);
+                unsavedBytes += window.place() > view.purges().through(window.queryId()) ? 1 + window.length() : 0;
+            }
+        }
     }
 
     /** See {@link ReadReply.Page}. */
@@ -193,7 +215,7 @@ public final class ResultStore {
 
     /** Syncs what has been appended, once the disk has room for it. */
     public void save(Runnable then) {
-        if (unsavedBytes == 0 || room.hasDiskFor(DiskUse.RESULTS)) {
+        if (room.maySave(unsavedBytes)) {
             saveNow(then);
         } else {
             awaitingDisk.add(then);
@@ -287,8 +309,9 @@ public final class ResultStore {
         return discarded || gap.from() >= to ? null : new Spans.Span(gap.from(), to);
     }
 
-    boolean hasDisk() {
-        return room.hasDiskFor(copying.shard().isForked() ? DiskUse.FORKS_RESULTS : DiskUse.RESULTS);
+    /** A fork's old results may be of any size, and its other replicas have them. */
+    boolean hasDiskForCopies() {
+        return room.hasDiskFor(copying.shard().isForked() ? DiskUse.HOGS_RESULTS : DiskUse.RESULTS);
     }
 
     boolean isDiscarded() {

@@ -105,7 +105,7 @@ final class SpanCopy {
             owner.onCopied();
         } else if (reached == to || (reached > from && gatheredBytes() >= mostBytes())) {
             write(reached, this::step);
-        } else if (!store.hasDisk()) {
+        } else if (!store.hasDiskForCopies()) {
             delay();
         } else {
             readPage(reached);

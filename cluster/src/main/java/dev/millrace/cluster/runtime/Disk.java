@@ -35,6 +35,11 @@ public interface Disk {
 
     long freeBytes();
 
+    /** The size of the whole disk, where that is known. */
+    default long capacityBytes() {
+        return Long.MAX_VALUE;
+    }
+
     /** One thread may change a file while others read it. */
     interface File extends AutoCloseable {
         long size();

@@ -3,6 +3,7 @@ package dev.millrace.cluster.sequencer;
 import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.view.Submission;
 import java.util.List;
 
 /** What decides for the leader. The sequencer only puts those decisions in order. */
@@ -18,6 +19,9 @@ public interface Control {
      * @param previousTime of the last tick that was proposed, or 0
      */
     void decide(Consensus raft, long previousTime, long time, List<Decision> decisions);
+
+    /** Gives what to propose for the request: itself, or its refusal. */
+    Submission.Definitions admit(Submission.Definitions request);
 
     /** The voters that should lead in place of this one. Empty unless it is holding the ticks up. */
     List<String> betterLeaders();

@@ -2,7 +2,6 @@ package dev.millrace.cluster.shards;
 
 import dev.millrace.cluster.delivery.ShardResults;
 import dev.millrace.cluster.runtime.DiskAccount;
-import dev.millrace.cluster.runtime.DiskUse;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
@@ -35,6 +34,7 @@ final class CheckpointSaver {
     private boolean askingForLoaded;
     private boolean closed;
     private long checkpointedThrough;
+    private long storedBytes;
 
     /** {@code onRefused} hears that a checkpoint was dropped, because the shard has just been split and its children need the last one. */
     CheckpointSaver(
@@ -52,6 +52,7 @@ final class CheckpointSaver {
     /** Hears what the disk had at the start. */
     void onLoaded(@Nullable Checkpoint onDisk) {
         checkpointedThrough = onDisk == null ? 0 : onDisk.time();
+        noteStored(onDisk == null ? 0 : onDisk.state().length());
     }
 
     /** Release 0.1.0 had no floors, and a shard cannot split until the log knows of a checkpoint that the cut has not passed. */
@@ -97,6 +98,7 @@ final class CheckpointSaver {
 
     void close() {
         closed = true;
+        noteStored(0);
         saving = unsaved = null;
         charge();
     }
@@ -117,11 +119,18 @@ final class CheckpointSaver {
         if (closed) {
             return;
         }
-        if (!disk.hasRoom(DiskUse.CHECKPOINTS, checkpoint.state().length())) {
+        long bytes = checkpoint.state().length();
+        disk.setAside(name(), storedBytes, bytes);
+        boolean isBelowFloor = checkpoint.time() <= map.floorOf(shard);
+        if (isBelowFloor ? !disk.beginSave(bytes) : !disk.hasRoomToSave(bytes)) {
             // A later one may be smaller, once a query has been dropped.
             loop.schedule(RETRY_MS, unsaved == null ? () -> writeBelowFloor(checkpoint) : this::saveNext);
-        } else if (checkpoint.time() <= map.floorOf(shard)) {
-            file.write(checkpoint, () -> onSaved(checkpoint));
+        } else if (isBelowFloor) {
+            file.write(checkpoint, () -> {
+                disk.endSave(bytes, storedBytes);
+                noteStored(bytes);
+                onSaved(checkpoint);
+            });
         } else if (map.mayRaiseFloor(shard, checkpoint.time())) {
             ticks.submit(new Submission.RaiseFloor(shard, checkpoint.time()), outcome -> {
                 if (outcome instanceof Outcome.Done) {
@@ -134,6 +143,15 @@ final class CheckpointSaver {
             onRefused.run();
             saveNext();
         }
+    }
+
+    private void noteStored(long bytes) {
+        storedBytes = closed ? 0 : bytes;
+        disk.setAside(name(), storedBytes, storedBytes);
+    }
+
+    private String name() {
+        return "checkpoints/" + shard;
     }
 
     private void onSaved(Checkpoint checkpoint) {

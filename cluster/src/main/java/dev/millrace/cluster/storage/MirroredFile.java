@@ -1,8 +1,10 @@
 package dev.millrace.cluster.storage;
 
 import dev.millrace.cluster.runtime.Disk;
+import dev.millrace.cluster.runtime.DiskAccount;
 import dev.millrace.records.wire.Bytes;
 import java.io.UncheckedIOException;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,10 +36,32 @@ public final class MirroredFile {
         twin.write(content);
     }
 
-    /** As {@link SealedFile#writeFrom}. */
-    public void writeFrom(Consumer<Consumer<Bytes>> source) {
-        first.writeFrom(source);
-        first.copyTo(twin);
+    /**
+     * As {@link SealedFile#writeFrom}, and says whether it wrote. On a full disk the twin gives up its room until a scrub finds some.
+     *
+     * @param isForced the owner has seen to the room for one copy
+     */
+    public boolean writeIfRoom(Consumer<Consumer<Bytes>> source, DiskAccount account, boolean isForced) {
+        SealedFile.Write write = first.prepare(source);
+        long bytes = write.fileBytes();
+        if (!account.trySave(bytes, write.action())) {
+            long storedBytes = first.check().fileBytes();
+            boolean twinWouldDo = storedBytes > 0
+                    && account.hasRoomToSave(bytes - twin.check().fileBytes());
+            if (!twinWouldDo && !isForced) {
+                account.setAside(first.path(), storedBytes, 2 * bytes - storedBytes);
+                return false;
+            }
+            if (storedBytes > 0) {
+                twin.delete();
+            }
+            write.action().run();
+        }
+        if (!account.trySave(bytes, () -> first.copyTo(twin))) {
+            twin.delete();
+        }
+        account.setAside(first.path(), bytes, bytes);
+        return true;
     }
 
     public SealedFile.Content read() {
@@ -66,10 +90,19 @@ public final class MirroredFile {
 
     /** Reads both, and copies the best over the other unless they agree. Gives what it found of the best. */
     public SealedFile.Check scrub() {
+        return scrub((bytes, write) -> write.run());
+    }
+
+    /** The same for a large file. A copy that finds no room is left for the next scrub. */
+    public SealedFile.Check scrub(DiskAccount account) {
+        return scrub(account::trySave);
+    }
+
+    private SealedFile.Check scrub(BiConsumer<Long, Runnable> writer) {
         Copy best = best();
         SealedFile other = best.file().equals(first) ? twin : first;
         if (best.check().isIntact() && !agrees(other, best.check())) {
-            best.file().copyTo(other);
+            writer.accept(best.check().fileBytes(), () -> best.file().copyTo(other));
         }
         return best.check();
     }

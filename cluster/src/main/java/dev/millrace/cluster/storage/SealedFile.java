@@ -50,6 +50,9 @@ public record SealedFile(Disk disk, String path, int version) {
     /** Some of the file as it is on disk, unchecked. The checksum tells whether it has been rewritten since another piece was read. */
     public record Piece(long fileBytes, int checksum, Bytes bytes) {}
 
+    /** A write that has yet to touch the disk. */
+    public record Write(long fileBytes, Runnable action) {}
+
     /** The content is the parts laid end to end. It is durable when this returns. */
     public void write(Bytes... parts) {
         Bytes versionBytes = new ByteWriter(Integer.BYTES).putInt(version).view();
@@ -69,17 +72,24 @@ public record SealedFile(Disk disk, String path, int version) {
      * goes first. Returns its length.
      */
     public long writeFrom(Consumer<Consumer<Bytes>> source) {
-        int checksum = pass(source, piece -> {});
-        long length;
-        try (Disk.File draft = disk.open(draftPath())) {
-            draft.truncate(0);
-            draft.append(new ByteWriter(Integer.BYTES).putInt(checksum).view());
-            Invariants.check(pass(source, draft::append) == checksum, "a file's source gives the same twice");
-            draft.sync();
-            length = draft.size() - HEADER_BYTES;
-        }
-        disk.rename(draftPath(), path);
-        return length;
+        Write write = prepare(source);
+        write.action().run();
+        return write.fileBytes() - HEADER_BYTES;
+    }
+
+    /** The first half of {@link #writeFrom}, for an owner that must find room. */
+    public Write prepare(Consumer<Consumer<Bytes>> source) {
+        long[] bytes = {Integer.BYTES};
+        int checksum = pass(source, piece -> bytes[0] += piece.length());
+        return new Write(bytes[0], () -> {
+            try (Disk.File draft = disk.open(draftPath())) {
+                draft.truncate(0);
+                draft.append(new ByteWriter(Integer.BYTES).putInt(checksum).view());
+                Invariants.check(pass(source, draft::append) == checksum, "a file's source gives the same twice");
+                draft.sync();
+            }
+            disk.rename(draftPath(), path);
+        });
     }
 
     /** Throws {@link NewerFormatException} if a later release wrote the file. */

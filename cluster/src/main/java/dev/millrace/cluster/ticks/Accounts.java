@@ -1,6 +1,7 @@
 package dev.millrace.cluster.ticks;
 
 import dev.millrace.cluster.runtime.DiskAccount;
+import dev.millrace.cluster.runtime.DiskUse;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
@@ -17,10 +18,22 @@ import java.util.stream.IntStream;
  * @param diskHogs the queries that it would stop to save its disk, the costliest first
  */
 public record Accounts(
-        long[] memoryUsed, long[] memoryLimits, List<Long> diskUsed, long diskFree, long diskReserve, long[] diskHogs) {
-    public static final Accounts UNKNOWN = new Accounts(new long[0], new long[0], List.of(), 0, 0, new long[0]);
+        long[] memoryUsed,
+        long[] memoryLimits,
+        List<Long> diskUsed,
+        long diskFree,
+        long diskReserve,
+        StatementRoom diskRoom,
+        long[] diskHogs) {
+    public static final Accounts UNKNOWN =
+            new Accounts(new long[0], new long[0], List.of(), 0, 0, StatementRoom.UNKNOWN, new long[0]);
 
     private static final List<MemoryUse> USES = List.of(MemoryUse.values());
+
+    /** The bytes left above three levels of the disk: that of statements, of saves, and of small saves. */
+    public record StatementRoom(long usual, long atAll, long toFreeRoom) {
+        static final StatementRoom UNKNOWN = new StatementRoom(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
+    }
 
     public record Share(String use, long usedBytes, long limitBytes) {}
 
@@ -37,7 +50,11 @@ public record Accounts(
                 shares.stream().mapToLong(MemoryAccount.Share::limitBytes).toArray(),
                 disk.folderBytes(),
                 disk.freeBytes(),
-                disk.reserveBytes(),
+                disk.levelOf(DiskUse.RECORDS),
+                new StatementRoom(
+                        disk.roomFor(DiskUse.STATEMENTS),
+                        disk.roomFor(DiskUse.SAVES),
+                        disk.roomFor(DiskUse.SMALL_SAVES)),
                 diskHogs);
     }
 

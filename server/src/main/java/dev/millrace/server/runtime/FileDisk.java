@@ -145,6 +145,11 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     @Override
+    public long capacityBytes() {
+        return root.toFile().getTotalSpace();
+    }
+
+    @Override
     public void close() throws IOException {
         lock.close();
     }
