@@ -12,6 +12,8 @@ import java.util.function.Predicate;
 
 /** Asks nodes in turn for something that any of them may have. */
 final class AskInTurn {
+    private static final int FIRST_WAVE = 4;
+
     /** What came of asking, when nobody had it. */
     interface Failure {
         void accept(boolean allDenied);
@@ -40,6 +42,50 @@ final class AskInTurn {
                 .thenComparing(this::seemsDown)
                 .thenComparing(node -> !messenger.health().isPrompt(node)));
         askNext(inOrder.iterator(), question, true, onFound, otherwise);
+    }
+
+    /** For many nodes, most of which will say no. A few are asked at once, and then all the rest, so silent ones cost two timeouts at most. */
+    <R> void askWidely(List<String> nodes, Question<R> question, Consumer<R> onFound, Failure otherwise) {
+        int first = Math.min(nodes.size(), FIRST_WAVE);
+        askAtOnce(
+                nodes.subList(0, first),
+                question,
+                onFound,
+                firstDenied -> askAtOnce(
+                        nodes.subList(first, nodes.size()),
+                        question,
+                        onFound,
+                        restDenied -> otherwise.accept(firstDenied && restDenied)));
+    }
+
+    private <R> void askAtOnce(List<String> nodes, Question<R> question, Consumer<R> onFound, Failure otherwise) {
+        if (nodes.isEmpty()) {
+            otherwise.accept(true);
+            return;
+        }
+        var wave = new Object() {
+            int awaited = nodes.size();
+            boolean allDenied = true;
+            boolean found;
+        };
+        for (String node : nodes) {
+            askNext(
+                    List.of(node).iterator(),
+                    question,
+                    true,
+                    reply -> {
+                        if (!wave.found) {
+                            wave.found = true;
+                            onFound.accept(reply);
+                        }
+                    },
+                    denied -> {
+                        wave.allDenied &= denied;
+                        if (--wave.awaited == 0) {
+                            otherwise.accept(wave.allDenied);
+                        }
+                    });
+        }
     }
 
     private <R> void askNext(

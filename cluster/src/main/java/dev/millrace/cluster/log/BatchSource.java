@@ -2,6 +2,7 @@ package dev.millrace.cluster.log;
 
 import dev.millrace.cluster.runtime.Bulk;
 import dev.millrace.cluster.view.BatchId;
+import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.records.wire.Bytes;
@@ -24,10 +25,10 @@ public interface BatchSource {
     sealed interface Fetched permits Fetched.Found, Fetched.Unreachable, Fetched.Gone {
         record Found(Bytes rows) implements Fetched, Bulk {}
 
-        /** Some holder did not answer, so try again later. */
+        /** Some member that may have it did not answer, so try again later. */
         record Unreachable() implements Fetched {}
 
-        /** Every holder answered that it has no copy. */
+        /** Every member has answered that it has no copy, or has been {@link ClusterView#isWrittenOff written off}. */
         record Gone() implements Fetched {}
     }
 }

@@ -7,6 +7,7 @@ import dev.millrace.records.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -38,22 +39,27 @@ final class Placement {
         return false;
     }
 
-    /** Everyone who may have a copy, the likeliest first. A draining member may have been a stand-in. */
-    static List<Member> sourcesOf(TickBatch batch, ClusterView view) {
+    /** Where a copy should be: with the named holders, or with their stand-ins. */
+    static List<Member> likelySourcesOf(TickBatch batch, ClusterView view) {
         Set<Member> sources = new LinkedHashSet<>();
         // A rerun may be asked of a node whose view has yet to show one of the holders.
         Arrays.stream(batch.holders())
                 .filter(id -> id < view.members().size())
                 .mapToObj(view::member)
                 .forEach(sources::add);
-        boolean allActive = sources.stream().allMatch(Member::isActive);
         sources.addAll(holdersOf(batch, view));
-        if (!allActive || batch.holders().length < ClusterView.COPIES) {
-            view.members().stream()
-                    .filter(member -> member.standing() == Member.Standing.DRAINING)
-                    .forEach(sources::add);
-        }
-        return new ArrayList<>(sources);
+        sources.removeIf(view::isWrittenOff);
+        return List.copyOf(sources);
+    }
+
+    /** Any member may once have been a stand-in, and nothing records it. The ring's order puts the likelier ones first. */
+    static List<Member> otherSourcesOf(TickBatch batch, ClusterView view, List<Member> asked) {
+        List<Member> others = new ArrayList<>(view.members());
+        Collections.rotate(others, -batch.holders()[0]);
+        others.removeIf(member -> member.isReserve()
+                || view.isWrittenOff(member)
+                || asked.stream().anyMatch(other -> other.id() == member.id()));
+        return others;
     }
 
     /**

@@ -3,6 +3,7 @@ package dev.millrace.cluster.log;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Redundancy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -34,7 +35,7 @@ final class Repairs {
     private final ArrayDeque<Duty> toFetch = new ArrayDeque<>();
     private final List<Duty> toRetry = new ArrayList<>();
 
-    /** Batches of which every holder said it had no copy, by stream. */
+    /** Batches of which every member said it had no copy, by stream. */
     private final Map<Integer, Loss> losses = new TreeMap<>();
 
     private record Loss(Duty first, Duty last, long records) {}
@@ -110,7 +111,10 @@ final class Repairs {
                 + view.catalog().stream(streamId).name().written() + " is gone, the first at offset "
                 + loss.first().batch().firstOffset()));
         if (!open.isEmpty() && environment.clock().steadyMs() - progressMs > REPORT_AFTER_MS) {
-            String cause = store.isFull() ? "its disk is nearly full" : "no node that answers has them";
+            String advice = Redundancy.adviceOnSilent(view.members(), view);
+            String cause = store.isFull()
+                    ? "its disk is nearly full"
+                    : "no node that answers has them" + (advice == null ? "" : ". " + advice);
             problems.add(environment.address() + " cannot restore its copies of " + open.size() + " batches: " + cause);
         }
         return problems;

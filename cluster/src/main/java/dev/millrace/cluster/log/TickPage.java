@@ -30,7 +30,7 @@ record TickPage(List<Tick> ticks) {
         /** Ignores any tick but the next. */
         void offer(Tick tick) {
             if (tick.index() == nextIndex) {
-                ticks.add(new Tick(tick.index(), tick.time(), tick.batches(), tick.changes(), List.of()));
+                ticks.add(tick.withoutReceipts());
                 weight += 1
                         + tick.batches().size()
                         + (long) CHANGE_WEIGHT * tick.changes().size();

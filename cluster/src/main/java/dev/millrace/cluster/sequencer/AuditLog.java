@@ -45,11 +45,12 @@ public final class AuditLog {
         }
         Map<String, Set<String>> subjectsByAction = new LinkedHashMap<>();
         for (Change change : changes) {
-            // These come only with the CREATE, REPLACE or DROP that causes them, which has its own entry.
+            // These come only with the statement or order that causes them, which has its own entry.
             if (change instanceof Change.TableChanged
                     || change instanceof Change.QueryHandedOver
                     || change instanceof Change.StreamDerived
                     || change instanceof Change.DerivedMoved
+                    || change instanceof Change.DeclaredLost
                     || change instanceof Change.WatermarkMoved) {
                 continue;
             }

@@ -6,6 +6,7 @@ import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.Redundancy;
 import dev.millrace.cluster.view.Submission;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.records.ErrorCode;
 import java.util.List;
 import java.util.function.Consumer;
@@ -61,6 +62,9 @@ final class Membership {
             return new Outcome.Refused(ErrorCode.BAD_REQUEST, set.address() + " is the only active node");
         }
         change(member.with(set.standing(), member.up() && set.standing() != Member.Standing.LOST));
+        if (set.standing() == Member.Standing.LOST && view.follows(Edition.THIRD)) {
+            changes.accept(new Change.DeclaredLost(member.id(), view.tickIndex()));
+        }
         return new Outcome.Done();
     }
 

@@ -171,12 +171,14 @@ public final class StatusService {
         };
     }
 
+    /** The others must be ready too, since that is what says that they have the ticks, tables and results. */
     private boolean isDrained(Member member) {
         return !view.topology().isOwner(member)
                 && !view.voters().contains(member.address())
                 && view.topology().active().stream().allMatch(other -> {
                     NodeReport.Health health = healthOf(other);
                     return other.up()
+                            && health.ready()
                             && health.copiesShort() == 0
                             && health.auditedThrough() >= view.standingsSinceTick();
                 });

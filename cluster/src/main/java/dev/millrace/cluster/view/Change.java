@@ -8,6 +8,7 @@ import dev.millrace.records.Schema;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.AlarmAction;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A change to the {@link ClusterView}. Stored by position, so new kinds go last. */
 public sealed interface Change
@@ -57,7 +58,12 @@ public sealed interface Change
                 Change.ReachesRaised,
                 Change.ReaderEnded,
                 Change.InputsBegun,
-                Change.HandoverBackdated {
+                Change.HandoverBackdated,
+                Change.DeclaredLost,
+                Change.Chained,
+                Change.LossNamed,
+                Change.LossAcceptedAt,
+                Change.ShardRestarted {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -222,4 +228,24 @@ public sealed interface Change
 
     /** The statement is for the audit record. */
     record AlarmHandled(long queryId, long time, AlarmAction action, String statement) implements Change {}
+
+    /** An operator's word, in the tick with this index. The leader's giving up on a silent member makes none. */
+    record DeclaredLost(int memberId, long tickIndex) implements Change {}
+
+    /** In no tick: the {@link Chain} of all ticks so far. */
+    record Chained(long checksum) implements Change {}
+
+    /**
+     * The log goes on without something, so whatever was computed past {@code after} before this tick is void.
+     *
+     * @param shard the one that goes on without the batches, or null if the log's own end was lost
+     * @param at this tick's time
+     */
+    record LossNamed(@Nullable ShardId shard, long after, long at, long[] batchKeys) implements Change {}
+
+    /** The time of the tick with the newest {@link LossAccepted}. */
+    record LossAcceptedAt(long time) implements Change {}
+
+    /** Every copy of the shard's windows is gone. It begins again from nothing after this tick, which stops its queries. */
+    record ShardRestarted(ShardId shard, long time, long tickIndex) implements Change {}
 }

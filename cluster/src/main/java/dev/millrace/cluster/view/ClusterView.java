@@ -44,6 +44,9 @@ public final class ClusterView {
     private final Map<Lane, HeavyLane> heavyLanes = new EnumMap<>(Lane.class);
     private final Map<Integer, WatermarkTrail> trails = new TreeMap<>();
     private final Map<Integer, Spells> spells = new TreeMap<>();
+    private final Map<Integer, Change.DeclaredLost> declarations = new TreeMap<>();
+    private NamedLosses losses = new NamedLosses();
+    private long checksum;
     private List<String> voters = List.of();
     private List<Integer> returning = List.of();
     private List<Integer> slow = List.of();
@@ -210,6 +213,21 @@ public final class ClusterView {
         return lossAcceptedThrough;
     }
 
+    /** Whether an operator has declared the member lost, and accepted the loss since. Only then does its silence prove that it has nothing. */
+    public boolean isWrittenOff(Member member) {
+        Change.DeclaredLost declared = declarations.get(member.id());
+        return declared != null && declared.tickIndex() <= lossAcceptedThrough;
+    }
+
+    public NamedLosses losses() {
+        return losses;
+    }
+
+    /** See {@link Chain}. */
+    public long checksum() {
+        return checksum;
+    }
+
     /** See {@link Change.NewRules}. It is {@link RuleChange#NOT_YET} before that tick. */
     public long rulesChangedAt(Edition edition) {
         return editionStarts.getOrDefault(edition, RuleChange.NOT_YET);
@@ -234,7 +252,7 @@ public final class ClusterView {
         return layoutVersion;
     }
 
-    /** No member's standing has changed after this tick. */
+    /** After this tick no member's standing has changed, and no batch has come that only members who are leaving hold. */
     public long standingsSinceTick() {
         return standingsSinceTick;
     }
@@ -249,10 +267,22 @@ public final class ClusterView {
         for (TickBatch batch : tick.batches()) {
             Invariants.check(batch.firstOffset() == nextOffsets[batch.streamId()], "offsets have no gaps");
             nextOffsets[batch.streamId()] += batch.rowCount();
+            if (!hasActiveHolder(batch)) {
+                standingsSinceTick = tick.index();
+            }
         }
         tick.changes().forEach(this::apply);
         tickIndex = tick.index();
         time = tick.time();
+    }
+
+    private boolean hasActiveHolder(TickBatch batch) {
+        for (int id : batch.holders()) {
+            if (id < members.size() && members.get(id).isActive()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** For the sequencer alone, which builds a tick change by change and then applies the rest of it. */
@@ -310,6 +340,7 @@ public final class ClusterView {
             forgetBeforeCut();
             shardMap.forgetRetired();
             purges.forgetOthers(catalog);
+            losses.forgetBatchesNamedBy(cut.time());
             catalog.replacedRules().forgetBefore(cut.time(), catalog);
         } else if (change instanceof Change.QueriesExpired expired) {
             catalog.expire(expired.queryIds());
@@ -329,6 +360,14 @@ public final class ClusterView {
             if (changed.time() != RuleChange.NOT_YET) {
                 editionStarts.put(changed.edition(), changed.time());
             }
+        } else if (change instanceof Change.Chained chained) {
+            checksum = chained.checksum();
+        } else if (change instanceof Change.LossAcceptedAt accepted) {
+            losses.accept(accepted);
+        } else if (change instanceof Change.ShardRestarted restarted) {
+            losses.add(restarted);
+        } else if (change instanceof Change.LossNamed named) {
+            losses.add(named);
         } else if (change instanceof Change.LossAccepted accepted) {
             lossAcceptedThrough = accepted.throughTick();
             catalog.giveUpDroppedTables();
@@ -360,6 +399,11 @@ public final class ClusterView {
                 standingsSinceTick = tickIndex + 1;
             }
             membersByAddress.put(member.address(), member);
+            if (member.standing() != Member.Standing.LOST) {
+                declarations.remove(member.id());
+            }
+        } else if (change instanceof Change.DeclaredLost declared) {
+            declarations.putIfAbsent(declared.memberId(), declared);
         } else if (change instanceof Change.ReplicasChanged changed) {
             replicas.put(changed.partition(), changed.memberIds());
         } else if (change instanceof Change.ShardSplit split) {
@@ -392,6 +436,9 @@ public final class ClusterView {
         changes.add(new Change.PaceChanged(tickPeriodMs));
         tokens.all().forEach(token -> changes.add(new Change.TokenChanged(token)));
         members.forEach(member -> changes.add(new Change.MemberChanged(member)));
+        changes.addAll(declarations.values());
+        changes.addAll(losses.toChanges());
+        changes.add(new Change.Chained(checksum));
         changes.addAll(shardMap.toChanges());
         replicas.forEach((partition, ids) -> changes.add(new Change.ReplicasChanged(partition, ids)));
         heavyLanes.values().forEach(lane -> changes.add(new Change.HeavyLaneChanged(lane)));
@@ -427,6 +474,9 @@ public final class ClusterView {
         trails.clear();
         spells.clear();
         members.clear();
+        declarations.clear();
+        losses = new NamedLosses();
+        checksum = 0;
         membersByAddress.clear();
         snapshot.changes().forEach(this::apply);
         forgetBeforeCut();

@@ -37,9 +37,8 @@ public final class Redundancy {
                 .map(Member::address)
                 .toList();
         if (!down.isEmpty()) {
-            problems.add("Redundancy is reduced while these nodes are down: "
-                    + String.join(", ", down.subList(0, Math.min(down.size(), MOST_NAMED)))
-                    + (down.size() > MOST_NAMED ? " and others" : "") + ". Restart them, or declare them lost.");
+            problems.add("Redundancy is reduced while these nodes are down: " + some(down)
+                    + ". Restart them, or declare them lost.");
         }
         int working = working(view, member -> true).size();
         long known =
@@ -49,6 +48,23 @@ public final class Redundancy {
                     + ", and it takes " + ClusterView.COPIES + ". Bring a node back, or add one.");
         }
         return problems;
+    }
+
+    /** What to do about something that no running node has, while some of these members are silent. Null if none is. */
+    public static @Nullable String adviceOnSilent(List<Member> members, ClusterView view) {
+        List<String> silent = members.stream()
+                .filter(member -> !member.up() && !member.isReserve() && !view.isWrittenOff(member))
+                .map(Member::address)
+                .toList();
+        return silent.isEmpty()
+                ? null
+                : "Copies may be on " + some(silent)
+                        + ". Bring those back, or if they are gone for good, declare them lost and then accept the loss";
+    }
+
+    private static String some(List<String> addresses) {
+        return String.join(", ", addresses.subList(0, Math.min(addresses.size(), MOST_NAMED)))
+                + (addresses.size() > MOST_NAMED ? " and others" : "");
     }
 
     private static List<Member> working(ClusterView view, Predicate<Member> counts) {

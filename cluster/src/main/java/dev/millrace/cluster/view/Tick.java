@@ -13,6 +13,11 @@ public record Tick(long index, long time, List<TickBatch> batches, List<Change> 
         return time - 1;
     }
 
+    /** Receipts matter only as a tick commits. */
+    public Tick withoutReceipts() {
+        return new Tick(index, time, batches, changes, List.of());
+    }
+
     /** The answer to a submission from the node with this incarnation. */
     public record Receipt(int incarnation, long number, Outcome outcome) {}
 }

@@ -28,5 +28,6 @@ public enum Fault {
     RETURN_FROM_LOST,
     CANCELLED_DRAIN,
     CRASH_MID_SPLIT,
-    SMALL_DISKS
+    SMALL_DISKS,
+    RESHAPE
 }

@@ -8,6 +8,11 @@ import dev.millrace.simulator.fleet.Fleet;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Operator;
 import dev.millrace.simulator.world.FakeDisk;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /**
  * Faults that lose stored data, and changes of membership. The promises cover the loss of one disk, so after each of
@@ -15,6 +20,7 @@ import dev.millrace.simulator.world.FakeDisk;
  */
 final class Losses {
     private static final long STATUS_GAP_MS = 10;
+    private static final int MOST_AT_ONCE = 4;
 
     private final Fleet fleet;
     private final Dice dice;
@@ -24,6 +30,7 @@ final class Losses {
     private boolean hadSpareCopies;
     private boolean allowed = true;
     private boolean corrupted;
+    private boolean reshaped;
     private int joins;
 
     Losses(Fleet fleet, Spells spells, Operator operator) {
@@ -105,16 +112,62 @@ final class Losses {
             return;
         }
         mended = false;
-        fleet.note("drain " + victim);
-        operator.drain(
-                victim,
-                () -> operator.whenStatus(
-                        status -> Operator.stateOf(victim, status).equals("drained"), () -> {
-                            fleet.note(victim + " is drained, and is switched off");
-                            fleet.takeAway(victim);
-                            awaitMending();
-                        }),
-                this::awaitMending);
+        retire(List.of(victim), this::awaitMending);
+    }
+
+    /**
+     * Several nodes join at once, several are drained at once and switched off, and others join. Any of the three may be left out, so
+     * a cluster grows, shrinks, or is replaced whole.
+     */
+    void reshape() {
+        if (reshaped || !mayDamage() || !fleet.hosts().stream().allMatch(this::isMember)) {
+            return;
+        }
+        reshaped = true;
+        mended = false;
+        List<Host> old = List.copyOf(fleet.hosts());
+        addHosts(dice.between(0, MOST_AT_ONCE));
+        operator.whenReady(() -> {
+            List<Host> leaving = new ArrayList<>(dice.chance(0.5) ? old : fleet.hosts());
+            Collections.rotate(leaving, dice.between(0, leaving.size()));
+            int count = Math.min(
+                    MOST_AT_ONCE, Math.min(leaving.size(), fleet.hosts().size() - ClusterView.COPIES));
+            retire(leaving.subList(0, allowed ? count : 0), () -> {
+                addHosts(dice.between(0, MOST_AT_ONCE));
+                awaitMending();
+            });
+        });
+    }
+
+    private void addHosts(int count) {
+        for (int added = 0; added < count; added++) {
+            fleet.note(fleet.addHost() + " joins");
+        }
+    }
+
+    /** Drains them all at once, and goes on when each has been switched off or refused. */
+    private void retire(List<Host> leaving, Runnable then) {
+        Set<Host> awaited = new HashSet<>(leaving);
+        if (leaving.isEmpty()) {
+            then.run();
+        }
+        for (Host victim : leaving) {
+            Runnable done = () -> {
+                if (awaited.remove(victim) && awaited.isEmpty()) {
+                    then.run();
+                }
+            };
+            fleet.note("drain " + victim);
+            operator.drain(
+                    victim,
+                    () -> operator.whenStatus(
+                            status -> Operator.stateOf(victim, status).equals("drained"), () -> {
+                                fleet.note(victim + " is drained, and is switched off");
+                                fleet.takeAway(victim);
+                                done.run();
+                            }),
+                    done);
+        }
     }
 
     /** The operator declares it lost, sooner or later than the cluster would move its work by itself. */

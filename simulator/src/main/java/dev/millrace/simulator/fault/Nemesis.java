@@ -125,6 +125,7 @@ public final class Nemesis {
             case CRASH_MID_SPLIT -> splits.strikeAtNextStep(victim);
             case JOIN -> losses.join();
             case DRAIN -> losses.drain(victim);
+            case RESHAPE -> losses.reshape();
             case DEATH -> losses.kill(victim);
             case RETURN_FROM_LOST -> losses.loseForAWhile(victim);
             case CANCELLED_DRAIN -> losses.drainForAWhile(victim);

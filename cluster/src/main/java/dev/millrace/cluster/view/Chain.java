@@ -1,0 +1,28 @@
+package dev.millrace.cluster.view;
+
+import dev.millrace.engine.time.Edition;
+import dev.millrace.records.wire.Codec;
+
+/**
+ * A running checksum of the ticks, so that two nodes that agree on it at one tick have had the same log. It is 0 until the tick that
+ * begins the third edition. Receipts are left out, since a later release may word a refusal otherwise.
+ */
+public final class Chain {
+    private static final long ODD_MULTIPLIER = 0x9E3779B97F4A7C15L;
+    private static final Codec<Tick> TICKS = Codec.of(Tick.class);
+
+    private Chain() {}
+
+    /** Voters check it when they replay their logs, so it must never change. */
+    public static long next(long previous, Tick tick) {
+        if (previous == 0 && tick.changes().stream().noneMatch(Chain::begins)) {
+            return 0;
+        }
+        long own = Integer.toUnsignedLong(TICKS.encode(tick.withoutReceipts()).checksum());
+        return (previous * ODD_MULTIPLIER + 2 * own) | 1;
+    }
+
+    private static boolean begins(Change change) {
+        return change instanceof Change.EditionBegun begun && begun.edition() == Edition.THIRD;
+    }
+}

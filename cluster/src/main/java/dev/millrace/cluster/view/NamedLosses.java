@@ -1,0 +1,89 @@
+package dev.millrace.cluster.view;
+
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongSets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Each {@link Change.LossNamed} so far. They are few, and a node may return at any time with what one of them made void. */
+public final class NamedLosses {
+    private final List<Change.LossNamed> all = new ArrayList<>();
+    private final Map<ShardId, LongSet> batchesByShard = new HashMap<>();
+
+    private final Map<ShardId, Change.ShardRestarted> restarts = new LinkedHashMap<>();
+    private long acceptedAt;
+
+    /** Whether an operator has accepted a loss since every shard was last known to be safe. */
+    public boolean isAcceptedSince(Change.Cut cut) {
+        return acceptedAt > cut.time();
+    }
+
+    public Change.@Nullable ShardRestarted restartOf(ShardId shard) {
+        return restarts.get(shard);
+    }
+
+    /** When the newest was named, or 0. Whatever is computed records this, as its {@code knownAt}. */
+    public long latestAt() {
+        return all.isEmpty() ? 0 : all.get(all.size() - 1).at();
+    }
+
+    /** What was computed for the shard with no knowledge of losses named after {@code knownAt} holds only through this time. */
+    public long soundThrough(ShardId shard, long knownAt) {
+        long through = Long.MAX_VALUE;
+        for (int i = all.size() - 1; i >= 0 && all.get(i).at() > knownAt; i--) {
+            Change.LossNamed loss = all.get(i);
+            if (loss.shard() == null || shard.equals(loss.shard())) {
+                through = Math.min(through, loss.after());
+            }
+        }
+        return through;
+    }
+
+    /** The keys of the batches that the shard goes on without, of those that a replay may still come to. */
+    public LongSet batchesOf(ShardId shard) {
+        return batchesByShard.getOrDefault(shard, LongSets.EMPTY_SET);
+    }
+
+    /** Whether a tick with this time can only be from an end of the log that the voters have lost. */
+    public boolean hasNoTickAt(long time) {
+        return all.stream().anyMatch(loss -> loss.shard() == null && loss.after() < time && time < loss.at());
+    }
+
+    List<Change> toChanges() {
+        List<Change> changes = new ArrayList<>(all);
+        changes.addAll(restarts.values());
+        changes.add(new Change.LossAcceptedAt(acceptedAt));
+        return changes;
+    }
+
+    void accept(Change.LossAcceptedAt accepted) {
+        acceptedAt = accepted.time();
+    }
+
+    void add(Change.ShardRestarted restarted) {
+        restarts.put(restarted.shard(), restarted);
+    }
+
+    void add(Change.LossNamed loss) {
+        all.add(loss);
+        ShardId shard = loss.shard();
+        if (shard != null && loss.batchKeys().length > 0) {
+            batchesByShard
+                    .computeIfAbsent(shard, unused -> new LongOpenHashSet())
+                    .addAll(LongList.of(loss.batchKeys()));
+        }
+    }
+
+    void forgetBatchesNamedBy(long cutTime) {
+        if (!batchesByShard.isEmpty() && latestAt() <= cutTime) {
+            batchesByShard.clear();
+            all.replaceAll(loss -> new Change.LossNamed(loss.shard(), loss.after(), loss.at(), new long[0]));
+        }
+    }
+}

@@ -1,0 +1,171 @@
+package dev.millrace.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.cluster.access.NodeApi;
+import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.simulator.fleet.Host;
+import dev.millrace.simulator.fleet.Operator;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Copies stay where they were made, while the members that should hold them change. */
+class RegrowthTest {
+    private static final int RECORDS = 60;
+
+    private Scene scene = new Scene(3, "SELECT id FROM s");
+
+    @Test
+    void recordsStayReadableWhenHalfAClusterIsDrainedAndOthersJoin() {
+        List<Host> temporary = join(3);
+        ingestEverywhere();
+        temporary.forEach(host -> scene.await(scene.node(0).setStanding(host.address(), Member.Standing.DRAINING)));
+        temporary.forEach(host -> awaitState(host, "drained"));
+        temporary.forEach(scene.fleet::takeAway);
+
+        join(3);
+
+        assertThat(readableRecords()).isEqualTo(RECORDS);
+    }
+
+    @Test
+    void nodesThatReturnEmptyFindTheirCopiesWithTheStandIns() {
+        List<Host> replaced = join(3);
+        ingestEverywhere();
+        for (Host host : replaced) {
+            stopAndDeclareLost(host);
+            awaitStatus(ClusterStatus::ready);
+            host.machine().disk().wipe();
+        }
+
+        replaced.forEach(Host::release);
+        scene.awaitReady();
+
+        assertThat(readableRecords()).isEqualTo(RECORDS);
+        assertThat(status().problems()).isEmpty();
+    }
+
+    @Test
+    void recordsAreGoneOnlyOnceTheirHoldersAreDeclaredLostAndTheLossIsAccepted() {
+        scene = new Scene(7, "SELECT id FROM s");
+        ingestEverywhere();
+        scene.world.runFor(12_000);
+        List<Host> victims = neighboursThatTheClusterOutlives();
+        victims.forEach(Host::hold);
+        victims.forEach(host -> host.machine().kill());
+        awaitStatus(
+                status -> victims.stream()
+                        .allMatch(host -> Operator.stateOf(host, status).equals("lost")),
+                400_000);
+        scene.await(survivor().acceptLoss());
+        scene.world.runFor(15_000);
+
+        assertReadFailsWith(ErrorCode.UNAVAILABLE);
+        assertThat(status().problems())
+                .noneMatch(problem -> problem.contains("is gone"))
+                .anyMatch(problem -> problem.contains("Copies may be on ")
+                        && problem.contains(victims.get(0).address()));
+
+        victims.forEach(this::stopAndDeclareLost);
+        assertReadFailsWith(ErrorCode.UNAVAILABLE);
+
+        scene.await(survivor().acceptLoss());
+        awaitStatus(ClusterStatus::ready);
+        assertReadFailsWith(ErrorCode.DATA_LOST);
+    }
+
+    /** They hold each other's batches, but are not most voters, nor all the replicas of a shard. */
+    private List<Host> neighboursThatTheClusterOutlives() {
+        ClusterStatus status = status();
+        List<ClusterStatus.NodeStatus> ring = status.nodes();
+        List<String> addresses = IntStream.range(0, ring.size())
+                .mapToObj(first -> IntStream.range(first, first + 3)
+                        .mapToObj(at -> ring.get(at % ring.size()))
+                        .toList())
+                .filter(three -> three.stream().anyMatch(node -> !node.roles().contains("voter")))
+                .map(three ->
+                        three.stream().map(ClusterStatus.NodeStatus::address).toList())
+                .filter(three -> status.shards().stream().noneMatch(shard -> three.containsAll(shard.replicas())))
+                .findFirst()
+                .orElseThrow();
+        return scene.fleet.hosts().stream()
+                .filter(host -> addresses.contains(host.address()))
+                .toList();
+    }
+
+    private List<Host> join(int count) {
+        List<Host> added = Stream.generate(scene.fleet::addHost).limit(count).toList();
+        scene.awaitReady();
+        return added;
+    }
+
+    private void ingestEverywhere() {
+        for (int id = 0; id < RECORDS; id++) {
+            ProducerNumber number = new ProducerNumber("p" + id, 0);
+            Bytes body = Bytes.of(("id\n" + id).getBytes(StandardCharsets.UTF_8));
+            scene.await(scene.node(id % scene.fleet.hosts().size()).ingest("s", RecordFormat.CSV, body, number));
+        }
+    }
+
+    private void stopAndDeclareLost(Host host) {
+        host.hold();
+        host.machine().kill();
+        scene.world.runFor(1000);
+        scene.await(survivor().setStanding(host.address(), Member.Standing.LOST));
+    }
+
+    private void assertReadFailsWith(ErrorCode code) {
+        assertThatThrownBy(this::readableRecords)
+                .cause()
+                .isInstanceOfSatisfying(
+                        MillraceException.class,
+                        error -> assertThat(error.code()).isEqualTo(code));
+    }
+
+    private long readableRecords() {
+        StreamInfo stream = scene.await(survivor().stream("s"));
+        long offset = 0;
+        while (offset < RECORDS) {
+            offset = scene.await(survivor().read(stream, offset)).nextOffset();
+        }
+        return offset;
+    }
+
+    private void awaitState(Host host, String state) {
+        awaitStatus(status -> Operator.stateOf(host, status).equals(state));
+    }
+
+    private void awaitStatus(Predicate<ClusterStatus> condition) {
+        awaitStatus(condition, 60_000);
+    }
+
+    private void awaitStatus(Predicate<ClusterStatus> condition, long limitMs) {
+        CompletableFuture<Boolean> seen = new CompletableFuture<>();
+        new Operator(scene.fleet).whenStatus(condition, () -> seen.complete(true));
+        assertThat(scene.world.runUntil(seen::isDone, limitMs)).isTrue();
+    }
+
+    private ClusterStatus status() {
+        return scene.await(survivor().status());
+    }
+
+    private NodeApi survivor() {
+        return scene.fleet.hosts().stream()
+                .flatMap(host -> Stream.ofNullable(host.node()))
+                .findFirst()
+                .orElseThrow();
+    }
+}
