@@ -119,7 +119,7 @@ public final class TimeBenchmark {
         long started = THREADS.getCurrentThreadCpuTime();
         long watermark = kind.follows.equals("ts") ? clock.watermark() : now - 1 - 2_000;
         Stamps stamps = Stamps.of(stream.schema(), rows);
-        Optional.ofNullable(stamps.summarize(now - 1)).ifPresent(clock::observe);
+        Optional.ofNullable(stamps.summarize(now - 1)).ifPresent(summary -> clock.observe(summary, now));
         Invariants.check(stamps.countLate(now - 1, watermark) < ROWS_PER_TICK / 50, "few rows are late");
         long entered = THREADS.getCurrentThreadCpuTime();
         graph.fold(new LoggedRows(0, stream.schema(), now - 1, 0, rows.bytes(), new int[0], watermark), List.of(fold));

@@ -41,7 +41,7 @@ final class StreamClock {
             lateRows += stamps.countLate(acceptedAt, inForce);
             StampSummary summary = disordered == null ? null : stamps.summarize(acceptedAt);
             if (disordered != null && summary != null) {
-                disordered.observe(summary);
+                disordered.observe(summary, acceptedAt);
             }
         }
         return rows;

@@ -45,7 +45,8 @@ public final class SequencerState {
             TickKeeper.Saved ticks,
             List<AuditEntry> audit,
             @Appended List<RecentPoints.SavedBlock> points,
-            @Appended List<Instalments.Saved> instalments) {
+            @Appended List<Instalments.Saved> instalments,
+            @Appended List<Watermarks.Learnt> learnt) {
         static final Codec<Saved> CODEC = Codec.of(Saved.class);
     }
 
@@ -172,7 +173,8 @@ public final class SequencerState {
                 keeper.snapshot(),
                 audit.snapshot(),
                 points.snapshot(),
-                instalments.snapshot());
+                instalments.snapshot(),
+                registry.watermarks().learnt());
     }
 
     void restore(Saved saved) {
@@ -181,6 +183,7 @@ public final class SequencerState {
         producers.restore(saved.producers());
         conditions.restore(saved.conditions());
         registry.restore(saved.registry());
+        registry.watermarks().restoreLearnt(saved.learnt());
         derived.restore();
         keeper.restore(saved.ticks());
         audit.restore(saved.audit());

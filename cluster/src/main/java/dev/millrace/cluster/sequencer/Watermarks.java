@@ -7,12 +7,15 @@ import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.WindowClock;
 import dev.millrace.engine.time.DataClock;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.StampSummary;
 import dev.millrace.records.Watermark;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -23,11 +26,16 @@ import org.jspecify.annotations.Nullable;
 final class Watermarks {
     record Saved(int streamId, DataClock.Saved clock) {}
 
+    record Learnt(int streamId, DataClock.Learnt clock) {}
+
     private final ClusterView view;
     private final Map<Integer, DataClock> clocks = new TreeMap<>();
 
     /** The streams whose watermarks the next tick may move. */
     private final Set<Integer> restless = new TreeSet<>();
+
+    /** Those whose clocks are still under the rules before {@link Edition#THIRD}. */
+    private final Set<Integer> outdated = new TreeSet<>();
 
     Watermarks(ClusterView view) {
         this.view = view;
@@ -48,13 +56,17 @@ final class Watermarks {
     /** For each request that the tick takes in, in order. */
     void observe(int streamId, @Nullable StampSummary request) {
         if (request != null) {
-            clockOf(streamId).observe(request);
+            clockOf(streamId).observe(request, view.time());
             restless.add(streamId);
         }
     }
 
     /** After the tick's batches, and before its definitions. */
     void move(long time, Consumer<Change> make) {
+        if (view.follows(Edition.THIRD)) {
+            outdated.forEach(streamId -> renew(streamId, time, make));
+            outdated.clear();
+        }
         for (Iterator<Integer> streamIds = restless.iterator(); streamIds.hasNext(); ) {
             int streamId = streamIds.next();
             DataClock clock = clockOf(streamId);
@@ -110,9 +122,42 @@ final class Watermarks {
     void restore(List<Saved> all) {
         clocks.clear();
         restless.clear();
+        outdated.clear();
         for (Saved saved : all) {
-            clocks.put(saved.streamId, new DataClock(Objects.requireNonNull(ruleOf(saved.streamId)), saved.clock));
+            clocks.put(
+                    saved.streamId, new DataClock(Objects.requireNonNull(ruleOf(saved.streamId)), saved.clock, null));
             restless.add(saved.streamId);
+            outdated.add(saved.streamId);
+        }
+    }
+
+    List<Learnt> learnt() {
+        List<Learnt> all = new ArrayList<>();
+        clocks.forEach((streamId, clock) ->
+                Optional.ofNullable(clock.learnt()).ifPresent(learnt -> all.add(new Learnt(streamId, learnt))));
+        return all;
+    }
+
+    /** Call after {@link #restore}. */
+    void restoreLearnt(List<Learnt> all) {
+        for (Learnt learnt : all) {
+            int streamId = learnt.streamId;
+            clocks.put(
+                    streamId,
+                    new DataClock(
+                            Objects.requireNonNull(ruleOf(streamId)),
+                            clockOf(streamId).save(),
+                            learnt.clock));
+            outdated.remove(streamId);
+        }
+    }
+
+    /** No earlier checkpoint has the watermark, so the shards are told again where it stands. */
+    private void renew(int streamId, long time, Consumer<Change> make) {
+        DataClock clock = clockOf(streamId);
+        clock.beginToLearn();
+        if (clock.watermark() > 0) {
+            make.accept(new Change.WatermarkMoved(streamId, time, clock.watermark()));
         }
     }
 
@@ -121,7 +166,14 @@ final class Watermarks {
     }
 
     private DataClock clockOf(int streamId) {
-        return clocks.computeIfAbsent(streamId, id -> new DataClock(Objects.requireNonNull(ruleOf(id))));
+        return clocks.computeIfAbsent(streamId, id -> {
+            Watermark rule = Objects.requireNonNull(ruleOf(id));
+            if (view.follows(Edition.THIRD)) {
+                return new DataClock(rule);
+            }
+            outdated.add(id);
+            return DataClock.underOldRules(rule);
+        });
     }
 
     private @Nullable Watermark ruleOf(int streamId) {

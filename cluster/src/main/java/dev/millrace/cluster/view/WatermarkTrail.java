@@ -34,6 +34,9 @@ public final class WatermarkTrail {
 
     /** Drops each mark whose neighbours are no further apart than half the newer one's age. */
     void add(long time, long watermark) {
+        if (watermark <= watermarks.topLong()) {
+            return;
+        }
         times.add(time);
         watermarks.add(watermark);
         for (int mark = times.size() - 2; mark > 0; mark--) {

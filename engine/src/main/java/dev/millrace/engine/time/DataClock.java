@@ -1,21 +1,34 @@
 package dev.millrace.engine.time;
 
+import dev.millrace.engine.time.StampSummary.Run;
 import dev.millrace.records.Watermark;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A watermark that follows a stream's data, and that one wrong clock cannot carry off.
  *
- * <p>It trails the newest stamp that it <em>believes</em>, and never passes the log's clock. A stamp is believed if it is
- * within the longest jump of one that is. A longer jump is believed once {@value #WITNESSES} rows on end have made it,
- * as they do after a hole in the history. Until then such rows wait in their windows, and move nothing.
+ * <p>It trails the newest stamp that it <em>believes</em>, and never passes the log's clock. Rows that it does not believe wait in their
+ * windows, and move nothing.
+ *
+ * <ul>
+ *   <li>A step that suits the stream's {@link Habits} is believed at once.
+ *   <li>An unusual one within the longest jump is believed once enough rows back it, or the stream falls quiet. See {@link Outliers}.
+ *   <li>A longer jump is believed once {@value #WITNESSES} rows on end have made it, as they do after a hole in the history. A sparse stream
+ *       needs only three, which themselves cover more than the longest jump.
+ * </ul>
  *
  * <p>For each tick: judge its rows by {@link #watermark}, {@link #observe} each of its requests, then {@link #tick}.
  */
 public final class DataClock {
     static final int WITNESSES = 100;
+    static final int SPARSE_WITNESSES = 3;
     private static final long NOTHING = -1;
 
     public record Saved(long watermark, long newest, int jumpedRows, long jumpedTo) {}
+
+    /** What {@link Edition#THIRD} adds. */
+    public record Learnt(Habits.Saved habits, Outliers outliers, int rises, long risenTo) {}
 
     private final Watermark rule;
     private long watermark;
@@ -26,41 +39,64 @@ public final class DataClock {
 
     private long jumpedTo;
 
+    /** How many of their requests on end were each further on than the last, and how far the last was. */
+    private int rises;
+
+    private long risenTo;
+
+    /** Null under the rules before {@link Edition#THIRD}, which believe any stamp within the longest jump. */
+    private @Nullable Habits habits = new Habits();
+
+    private Outliers outliers = Outliers.NONE;
+
     public DataClock(Watermark rule) {
         this.rule = rule;
     }
 
-    public DataClock(Watermark rule, Saved saved) {
+    /** With nothing learnt, it follows the old rules until {@link #beginToLearn}. */
+    public DataClock(Watermark rule, Saved saved, @Nullable Learnt learnt) {
         this(rule);
         watermark = saved.watermark;
         newest = saved.newest;
         jumpedRows = saved.jumpedRows;
         jumpedTo = saved.jumpedTo;
+        habits = learnt == null ? null : new Habits(learnt.habits);
+        if (learnt != null) {
+            outliers = learnt.outliers;
+            rises = learnt.rises;
+            risenTo = learnt.risenTo;
+        }
+    }
+
+    public static DataClock underOldRules(Watermark rule) {
+        return new DataClock(rule, new DataClock(rule).save(), null);
+    }
+
+    public void beginToLearn() {
+        habits = new Habits();
     }
 
     public long watermark() {
         return watermark;
     }
 
-    /** A query that starts now has missed no believed row of a window that starts at or after this. */
+    /** A query that starts now has missed no believed row of a window that starts at or after this, nor one that may soon be believed. */
     public long completeFrom() {
-        return newest + 1;
+        return Math.max(newest, outliers.awaitLull() ? outliers.most() : NOTHING) + 1;
     }
 
-    public void observe(StampSummary request) {
+    /** The time is that of the clock which {@link #tick} is given. */
+    public void observe(StampSummary request, long now) {
+        if (habits != null) {
+            habits.noteRequest(now);
+        }
         if (newest == NOTHING) {
-            newest = request.largestRun().to();
+            newest = request.largestRun().from();
         }
         follow(request);
         long median = request.tailMedian();
-        if (median > newest + rule.maxJumpMs()) {
-            jumpedTo = jumpedRows == 0 ? median : Math.min(jumpedTo, median);
-            jumpedRows += request.tailRows();
-            if (jumpedRows >= WITNESSES) {
-                newest = Math.max(newest, jumpedTo);
-                jumpedRows = 0;
-                follow(request);
-            }
+        if (median > newest + longestJumpMs()) {
+            witness(request);
         } else if (median >= watermark) {
             jumpedRows = 0;
         }
@@ -68,6 +104,10 @@ public final class DataClock {
 
     /** Returns whether the watermark moved. */
     public boolean tick(long acceptedAt) {
+        if (habits != null && outliers.awaitLull() && acceptedAt >= habits.lullAt()) {
+            newest = Math.max(newest, outliers.most());
+            outliers = Outliers.NONE;
+        }
         long before = watermark;
         watermark = Math.max(watermark, rule.behind(Math.min(newest, acceptedAt)));
         return watermark > before;
@@ -75,18 +115,109 @@ public final class DataClock {
 
     /** Whether later ticks can move the watermark with no more rows. */
     public boolean awaitsClock() {
-        return rule.behind(newest) > watermark;
+        return rule.behind(newest) > watermark || outliers.awaitLull();
     }
 
     public Saved save() {
         return new Saved(watermark, newest, jumpedRows, jumpedTo);
     }
 
+    public @Nullable Learnt learnt() {
+        return habits == null ? null : new Learnt(habits.save(), outliers, rises, risenTo);
+    }
+
+    /** A stream whose steps are about as long as its {@code max_jump} must still be able to take one. */
+    private long longestJumpMs() {
+        return Math.max(rule.maxJumpMs(), habits == null ? 0 : 2 * habits.stride());
+    }
+
     private void follow(StampSummary request) {
-        for (StampSummary.Run run : request.runs()) {
-            if (run.from() <= newest + rule.maxJumpMs()) {
-                newest = Math.max(newest, run.to());
+        List<Run> runs = request.runs();
+        boolean alone = true;
+        boolean advanced = false;
+        int current = 0;
+        for (int at = 0; at < runs.size() && runs.get(at).from() <= newest + longestJumpMs(); at++) {
+            Run run = runs.get(at);
+            if (isUnusual(run)) {
+                weigh(current, advanced);
+                current = 0;
+                advanced = false;
+                if (!isBacked(request, at, alone)) {
+                    return;
+                }
+            }
+            if (run.to() >= watermark) {
+                alone = false;
+                current += run.rows();
+                advanced |= run.to() > newest;
+                believe(run);
             }
         }
+        weigh(current, advanced);
+    }
+
+    /** A step within the delay makes no current row late. */
+    private boolean isUnusual(Run run) {
+        return habits != null && habits.isUnusual(run.from() - newest - rule.delayMs());
+    }
+
+    private void weigh(int currentRows, boolean advanced) {
+        if (habits != null && currentRows > 0) {
+            outliers = outliers.after(currentRows, advanced);
+        }
+    }
+
+    /** If the run and those just after it are too few to be believed, they join the outliers. */
+    private boolean isBacked(StampSummary request, int at, boolean alone) {
+        Run run = request.runs().get(at);
+        Run ahead = request.chainFrom(at, longestJumpMs());
+        int rows = Math.min(ahead.rows(), request.tailRows());
+        if (outliers.rows() > 0 && outliers.least() < run.from() && outliers.areBackedBy(rows)) {
+            // Each backs the earlier ones, but they say nothing for a later one.
+            believe(new Run(outliers.least(), outliers.least(), outliers.rows()));
+            outliers = outliers.beyond(newest);
+        }
+        if (!isUnusual(run) || outliers.areBackedBy(rows)) {
+            outliers = Outliers.NONE;
+            return true;
+        }
+        outliers = outliers.with(rows, run.to(), ahead.to(), alone);
+        return false;
+    }
+
+    private void believe(Run run) {
+        if (habits != null) {
+            habits.noteRows(run.rows());
+            if (run.from() > newest) {
+                habits.noteSteps(run.from() - newest, 1);
+            }
+            if (run.to() > Math.max(newest, run.from())) {
+                habits.noteSteps((run.to() - run.from()) / (run.rows() - 1), run.rows() - 1);
+            }
+        }
+        newest = Math.max(newest, run.to());
+    }
+
+    /** For a request that ends with rows beyond the longest jump. */
+    private void witness(StampSummary request) {
+        long median = request.tailMedian();
+        long previous = risenTo;
+        rises = jumpedRows > 0 && median > previous ? rises + 1 : 1;
+        risenTo = median;
+        jumpedTo = jumpedRows == 0 ? median : Math.min(jumpedTo, median);
+        jumpedRows += request.tailRows();
+        if (jumpedRows >= WITNESSES) {
+            newest = Math.max(newest, jumpedTo);
+        } else if (habits != null && rises >= SPARSE_WITNESSES && median - jumpedTo > rule.maxJumpMs()) {
+            newest = Math.max(newest, previous);
+            habits.noteSteps(Math.min(median - previous, previous - jumpedTo), SPARSE_WITNESSES);
+        } else if (longestJumpMs() > rule.maxJumpMs() && request.isOneLongRun(rule.maxJumpMs())) {
+            newest = median;
+        } else {
+            return;
+        }
+        jumpedRows = 0;
+        outliers = Outliers.NONE;
+        follow(request);
     }
 }

@@ -1,11 +1,12 @@
 package dev.millrace.engine.time;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.PriorityQueue;
+import java.util.stream.IntStream;
 
 /**
  * A few numbers that stand for one request's stamps, since whoever orders the log sees no rows.
@@ -20,11 +21,20 @@ public record StampSummary(List<Run> runs, int tailRows, long tailMedian) {
 
     private static final int MOST_RUNS = 16;
 
-    /** Stamps that, once sorted, are each within the longest jump of the one before. */
+    /** Stamps that, once sorted, follow each other so closely that whoever believes the first may believe the last. */
     public record Run(long from, long to, int rows) {
         /** Of equal runs the earlier weighs more, since believing it can make no row late. */
         private static final Comparator<Run> BY_WEIGHT =
                 Comparator.comparingInt(Run::rows).thenComparingLong(run -> -run.from);
+
+        private Run and(Run later) {
+            return new Run(from, later.to, rows + later.rows);
+        }
+
+        /** Such rows witness a hole before them, however few they are. */
+        private boolean isLong(long maxJumpMs) {
+            return rows >= DataClock.SPARSE_WITNESSES && to - from > maxJumpMs;
+        }
     }
 
     /** May sort the stamps, which are in the request's order. */
@@ -32,25 +42,26 @@ public record StampSummary(List<Run> runs, int tailRows, long tailMedian) {
         long[] tail = Arrays.copyOfRange(stamps, Math.max(0, count - DataClock.WITNESSES), count);
         Arrays.sort(tail);
         long median = tail[(tail.length - 1) / 2];
+
         LongSummaryStatistics all = Arrays.stream(stamps, 0, count).summaryStatistics();
-        if (all.getMax() - all.getMin() <= maxJumpMs) {
+        if (all.getMax() - all.getMin() <= Math.min(NEAR_MS, maxJumpMs)) {
             return new StampSummary(List.of(new Run(all.getMin(), all.getMax(), count)), tail.length, median);
         }
+        boolean inOrder = IntStream.range(1, count).allMatch(at -> stamps[at - 1] <= stamps[at]);
         Arrays.sort(stamps, 0, count);
-        PriorityQueue<Run> largest = new PriorityQueue<>(Run.BY_WEIGHT);
-        int first = 0;
-        for (int next = 1; next <= count; next++) {
-            if (next == count || stamps[next] - stamps[next - 1] > maxJumpMs) {
-                largest.add(new Run(stamps[first], stamps[next - 1], next - first));
-                first = next;
-                if (largest.size() > MOST_RUNS) {
-                    largest.remove();
-                }
-            }
-        }
-        List<Run> runs =
-                largest.stream().sorted(Comparator.comparingLong(Run::from)).toList();
-        return new StampSummary(runs, tail.length, median);
+        List<Run> runs = cut(stamps, count, longestStep(stamps, count, maxJumpMs, inOrder));
+        List<Run> largest = (inOrder ? overHoles(runs, maxJumpMs) : runs)
+                .stream()
+                        .sorted(Run.BY_WEIGHT.reversed())
+                        .limit(MOST_RUNS)
+                        .sorted(Comparator.comparingLong(Run::from))
+                        .toList();
+        return new StampSummary(largest, tail.length, median);
+    }
+
+    /** A step is unusual if it is longer than this, where steps usually have the given length. */
+    static long farFor(long usualStepMs) {
+        return Math.max(NEAR_MS, 4 * usualStepMs);
     }
 
     /** For a request of which only so many rows count. The rest are repeats, and must not be witnesses twice. */
@@ -60,5 +71,60 @@ public record StampSummary(List<Run> runs, int tailRows, long tailMedian) {
 
     Run largestRun() {
         return Collections.max(runs, Run.BY_WEIGHT);
+    }
+
+    /** The run at this place, together with those that follow it in jumps no longer than this. */
+    Run chainFrom(int first, long jumpMs) {
+        Run chain = runs.get(first);
+        for (int at = first + 1; at < runs.size() && runs.get(at).from - chain.to <= jumpMs; at++) {
+            chain = chain.and(runs.get(at));
+        }
+        return chain;
+    }
+
+    boolean isOneLongRun(long maxJumpMs) {
+        return runs.size() == 1 && runs.get(0).isLong(maxJumpMs);
+    }
+
+    /** Within a run. It passes {@code max_jump} only for rows that came in order, in steps about that long. */
+    private static long longestStep(long[] sorted, int count, long maxJumpMs, boolean inOrder) {
+        long[] middle = stepsOf(sorted, count / 4, 3 * count / 4, 0);
+        long usualMs = middle.length < DataClock.SPARSE_WITNESSES ? 0 : middle[(middle.length - 1) / 2];
+        long[] unusual = stepsOf(sorted, 0, count - 1, farFor(usualMs));
+        long fittingMs = unusual.length < MOST_RUNS ? farFor(usualMs) : unusual[unusual.length - MOST_RUNS];
+        return Math.max(Math.min(maxJumpMs, fittingMs), inOrder ? 2 * usualMs : 0);
+    }
+
+    /** Those between two places that are longer than this, the shortest first. */
+    private static long[] stepsOf(long[] sorted, int first, int last, long overMs) {
+        return IntStream.range(first, last)
+                .mapToLong(at -> sorted[at + 1] - sorted[at])
+                .filter(stepMs -> stepMs > overMs)
+                .sorted()
+                .toArray();
+    }
+
+    private static List<Run> cut(long[] sorted, int count, long longestStepMs) {
+        List<Run> runs = new ArrayList<>();
+        int first = 0;
+        for (int next = 1; next <= count; next++) {
+            if (next == count || sorted[next] - sorted[next - 1] > longestStepMs) {
+                runs.add(new Run(sorted[first], sorted[next - 1], next - first));
+                first = next;
+            }
+        }
+        return runs;
+    }
+
+    /** Joins the long runs of a history that came in order. */
+    private static List<Run> overHoles(List<Run> runs, long maxJumpMs) {
+        List<Run> joined = new ArrayList<>();
+        for (Run run : runs) {
+            boolean goesOn = !joined.isEmpty()
+                    && run.isLong(maxJumpMs)
+                    && joined.get(joined.size() - 1).isLong(maxJumpMs);
+            joined.add(goesOn ? joined.remove(joined.size() - 1).and(run) : run);
+        }
+        return joined;
     }
 }

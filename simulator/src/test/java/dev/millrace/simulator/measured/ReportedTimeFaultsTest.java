@@ -112,6 +112,26 @@ final class ReportedTimeFaultsTest {
     }
 
     @Test
+    void aClockThatIsHoursFastSpoilsNoReplayAndBlindsNoAlarm() {
+        Desk desk = new Desk(ON_DATA + countPer("1 h") + "CREATE ALARM high ON s RAISE WHEN kw > 1");
+        for (long quarter = 0; quarter < 10; quarter++) {
+            long stamp = HISTORY + quarter * HOUR / 4;
+            LongStream wrong = LongStream.of(stamp + 20 * HOUR).limit(quarter == 4 ? 1 : 0);
+            assertThat(desk.send(LongStream.concat(
+                                            LongStream.generate(() -> stamp).limit(100), wrong)
+                                    .toArray())
+                            .late())
+                    .isZero();
+        }
+        desk.send(null, "{\"ts\":" + (HISTORY + 9 * HOUR / 4) + ",\"kw\":2}");
+
+        assertThat(desk.windows("q"))
+                .containsExactly(seen(HISTORY, HISTORY + HOUR, 400), seen(HISTORY + HOUR, HISTORY + 2 * HOUR, 400));
+        assertThat(Desk.only(ResultLine.Window.class, desk.follow(new Cursor("high", 0L))))
+                .hasSize(1);
+    }
+
+    @Test
     void aRowCountsInAllItsHopsOrInNone() {
         Desk desk = new Desk(ON_DATA + count("q", "HOP(s, ts, INTERVAL '5 s', INTERVAL '15 s')"));
         desk.send(HISTORY + 7_000);

@@ -34,6 +34,10 @@ final class SerialRun {
     /** The newest believed stamp after each tick that took rows in, by their {@code accepted_at}. */
     private final NavigableMap<Long, Long> believed = new TreeMap<>(Map.of(0L, -1L));
 
+    private final List<Long> steps = new ArrayList<>(List.of(0L, 0L, 0L));
+    private long newest = -1;
+    private int rises;
+
     /** The holds are the end of each, by its start. */
     SerialRun(boolean followsData, List<Sent> requests, NavigableMap<Long, Long> holds) {
         this.holds = holds;
@@ -122,9 +126,11 @@ final class SerialRun {
         return row.ts == null || row.ts < watermarkAt(acceptedAt) || row.ts > acceptedAt + AHEAD_MS;
     }
 
-    /** Requests here are too small to have a tail that is not all of them, or more runs than are kept. */
+    /**
+     * Requests here are too small to have a tail that is not all of them, or more runs than are kept, and none is a sorted history. The
+     * longest jump is under a minute, so no step within it is unusual.
+     */
     private void believe() {
-        long newest = -1;
         List<Long> witnesses = new ArrayList<>();
         for (Sent sent : log) {
             long acceptedAt = sent.ack.acceptedAt();
@@ -136,30 +142,70 @@ final class SerialRun {
             if (stamps.isEmpty()) {
                 continue;
             }
-            newest = reach(newest >= 0 ? newest : mostCrowded(stamps), stamps);
-            long median = stamps.get((stamps.size() - 1) / 2);
-            if (median > newest + JUMP_MS) {
-                witnesses.addAll(Collections.nCopies(stamps.size(), median));
-            } else if (median >= watermarkAt(acceptedAt)) {
-                witnesses.clear();
+            List<List<Long>> runs = runsOf(stamps);
+            if (newest < 0) {
+                newest = Collections.max(runs, Comparator.comparingInt(List::size))
+                        .get(0);
             }
-            if (witnesses.size() >= 100) {
-                newest = reach(Math.max(newest, Collections.min(witnesses)), stamps);
+            follow(runs);
+            long median = stamps.get((stamps.size() - 1) / 2);
+            if (median > newest + longestJump()) {
+                witness(witnesses, median, stamps.size(), runs);
+            } else if (median >= watermarkAt(acceptedAt)) {
                 witnesses.clear();
             }
             believed.put(acceptedAt, newest);
         }
     }
 
-    private static long reach(long from, List<Long> sorted) {
-        return sorted.stream().reduce(from, (newest, ts) -> ts <= newest + JUMP_MS ? Math.max(newest, ts) : newest);
+    private void witness(List<Long> witnesses, long median, int rows, List<List<Long>> runs) {
+        long previous = witnesses.isEmpty() ? Long.MAX_VALUE : witnesses.get(witnesses.size() - 1);
+        rises = median > previous ? rises + 1 : 1;
+        witnesses.addAll(Collections.nCopies(rows, median));
+        long least = Collections.min(witnesses);
+        if (witnesses.size() >= 100) {
+            newest = Math.max(newest, least);
+        } else if (rises >= 3 && median - least > JUMP_MS) {
+            newest = Math.max(newest, previous);
+            steps.addAll(Collections.nCopies(3, Math.min(median - previous, previous - least)));
+        } else {
+            return;
+        }
+        witnesses.clear();
+        follow(runs);
     }
 
-    private static long mostCrowded(List<Long> sorted) {
-        return Collections.max(
-                sorted,
-                Comparator.comparingLong(from -> sorted.stream()
-                        .filter(ts -> ts >= from && ts <= reach(from, sorted))
-                        .count()));
+    private void follow(List<List<Long>> runs) {
+        for (List<Long> run : runs) {
+            long from = run.get(0);
+            long to = run.get(run.size() - 1);
+            if (from > newest + longestJump()) {
+                return;
+            }
+            if (from > newest) {
+                steps.add(from - newest);
+            }
+            if (to > Math.max(from, newest)) {
+                steps.addAll(Collections.nCopies(run.size() - 1, (to - from) / (run.size() - 1)));
+            }
+            newest = Math.max(newest, to);
+        }
+    }
+
+    private long longestJump() {
+        return Math.max(
+                JUMP_MS,
+                2 * steps.stream().skip(steps.size() - 3L).sorted().toList().get(1));
+    }
+
+    private static List<List<Long>> runsOf(List<Long> sorted) {
+        List<List<Long>> runs = new ArrayList<>();
+        for (int at = 0; at < sorted.size(); at++) {
+            if (at == 0 || sorted.get(at) - sorted.get(at - 1) > JUMP_MS) {
+                runs.add(new ArrayList<>());
+            }
+            runs.get(runs.size() - 1).add(sorted.get(at));
+        }
+        return runs;
     }
 }

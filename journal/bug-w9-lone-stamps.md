@@ -1,0 +1,30 @@
+# W9: one wrong stamp ruined a replay or blinded its key, and sparse streams stuck
+
+**How it showed.** One row 20 hours ahead made 1,300 later rows late, in unmarked windows. One row a year ahead moved no watermark, but its meter then stayed at
+150 V with no raise. Daily readings stopped the watermark for 100 days at the day of 25 hours.
+
+**Causes.** `DataClock` had one threshold, `max_jump`: anything under it was believed on one row's word, and anything over it needed 100 rows. `NewestReadings` and
+`SilenceAlarm` took any stamp for their key's newest.
+
+**Fix.** The clock learns the stream's usual step (`Habits`), and the entry node cuts a request's stamps at unusual steps too.
+
+- An unusual step within `max_jump` waits for backers (`Outliers`). Current rows that go on without it refute it.
+- Three rising requests that span `max_jump` prove a hole, and a stream's steps may be twice its usual one.
+- In an alarm, a newest stamp that is not believed gives way to the key's next believable one.
+
+The rule starts with the third edition. What is learnt is in the sequencer's snapshot.
+
+**Rejected.**
+
+| Option | Why not |
+|---|---|
+| Never believe a lone stamp | The manual says to end a replay with one later row |
+| A default `max_jump` of 26 hours | Weekly readings stick in the same way |
+| Keep an unbelieved reading from its alarm until the watermark reaches it | After a real hole, a real sag would wait for 100 rows |
+
+**What is left.** A wrong stamp that is the last thing sent before a pause cannot be told from the row that ends a replay, and is believed. A wrong stamp may still end
+a hold or a silence of its own key early.
+
+**Tests.** `DataClockTest`, `MeasuredAlarmTest` and `ReportedTimeFaultsTest`.
+
+**Cost.** The windows that a far later row closes come 2 s later. An entry node sorts each request whose stamps span over a minute, where that was a day.
