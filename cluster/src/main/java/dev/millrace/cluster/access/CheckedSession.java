@@ -53,6 +53,16 @@ final class CheckedSession implements Session {
         return caller;
     }
 
+    @Override
+    public boolean isRevoked() {
+        try {
+            pass.checkNotRevoked();
+            return false;
+        } catch (MillraceException refusal) {
+            return refusal.code() == ErrorCode.UNAUTHENTICATED;
+        }
+    }
+
     /** Once the statements have been read, any that changes something needs {@link Role#DEFINE}. */
     @Override
     public CompletableFuture<List<StatementResult>> sql(String statements, @Nullable ProducerNumber number) {

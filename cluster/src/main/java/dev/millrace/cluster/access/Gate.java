@@ -19,6 +19,9 @@ public interface Gate {
         return admit(secret);
     }
 
+    /** The listener is called on the node's loop, once {@link Session#isRevoked} may have changed. It must be brief. */
+    default void onRevocation(Runnable listener) {}
+
     /** As {@link NodeApi#isReady}. Load balancers have no token, so this needs none. */
     CompletableFuture<Boolean> isReady();
 }

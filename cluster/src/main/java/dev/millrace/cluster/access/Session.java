@@ -7,6 +7,7 @@ import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Token;
 import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +18,14 @@ import java.util.concurrent.CompletableFuture;
  * ends the session's subscriptions. Producer ids are each user's own.
  */
 public interface Session extends NodeApi {
+    static MillraceException revoked(String token) {
+        return new MillraceException(ErrorCode.UNAUTHENTICATED, "the token " + token + " has been revoked");
+    }
+
     Caller caller();
+
+    /** As far as this node knows. A protocol must then give no more of what it has fetched. See {@link Gate#onRevocation}. */
+    boolean isRevoked();
 
     /** The stream for the rows that could not be read into this one. It is created, with this retention, if need be. */
     CompletableFuture<StreamInfo> rejectedOf(Name stream, long retentionMs);

@@ -72,7 +72,11 @@ public final class JsonValues {
 
     /** Writes the next of some {@link ResultValues}. */
     public static void writeResultValue(ByteReader values, JsonGenerator out) throws IOException {
-        int tag = values.getByte();
+        writeResultValue(values.getByte(), values, out);
+    }
+
+    /** As that, for a value whose tag has been read. */
+    public static void writeResultValue(int tag, ByteReader values, JsonGenerator out) throws IOException {
         switch (tag) {
             case ResultValues.NULL -> out.writeNull();
             case ResultValues.FALSE, ResultValues.TRUE -> out.writeBoolean(tag == ResultValues.TRUE);

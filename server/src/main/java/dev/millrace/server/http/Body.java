@@ -24,13 +24,16 @@ final class Body {
     private final BodyBudget budget;
     private final int limit;
     private final boolean gzipped;
+    private final boolean wanted;
+    private long ignoredBytes;
     private long declaredLength;
     private byte[] array = Bytes.EMPTY.array();
     private int size;
 
-    Body(HttpRequest request, int limit, BodyBudget budget) {
+    Body(HttpRequest request, Call call, BodyBudget budget) {
         this.budget = budget;
-        this.limit = limit;
+        limit = call.maxBodyBytes();
+        wanted = call.wantsBody();
         declaredLength = HttpUtil.getContentLength(request, 0L);
         String encoding = request.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity");
         gzipped = encoding.equalsIgnoreCase("gzip");
@@ -42,13 +45,18 @@ final class Body {
 
     void append(ByteBuf part) {
         int count = part.readableBytes();
+        if (!wanted) {
+            ignoredBytes += count;
+            checkLimit(ignoredBytes, limit);
+            return;
+        }
         makeRoom(count);
         part.readBytes(array, size, count);
         size += count;
     }
 
     Bytes finish() {
-        if (gzipped) {
+        if (gzipped && wanted) {
             inflate();
         }
         return new Bytes(array, 0, size);
@@ -93,7 +101,7 @@ final class Body {
         array = Arrays.copyOf(array, capacity);
     }
 
-    static void checkLimit(long length, int limit) {
+    private static void checkLimit(long length, int limit) {
         if (length > limit) {
             String amount = limit >= 1 << 20 ? (limit >> 20) + " MiB" : limit + " bytes";
             throw new MillraceException(

@@ -15,16 +15,24 @@ import java.util.function.Supplier;
  */
 record Call(
         int maxBodyBytes,
+        boolean wantsBody,
         Function<Bytes, CompletableFuture<? extends Reply>> run,
         Consumer<MillraceException> onBodyRefused) {
     /** Some clients send a token body with every POST. */
     private static final int IGNORED_BODY_BYTES = 1024;
+
+    Call(
+            int maxBodyBytes,
+            Function<Bytes, CompletableFuture<? extends Reply>> run,
+            Consumer<MillraceException> onBodyRefused) {
+        this(maxBodyBytes, true, run, onBodyRefused);
+    }
 
     Call(int maxBodyBytes, Function<Bytes, CompletableFuture<? extends Reply>> run) {
         this(maxBodyBytes, run, refusal -> {});
     }
 
     static Call withoutBody(Supplier<CompletableFuture<? extends Reply>> run) {
-        return new Call(IGNORED_BODY_BYTES, body -> run.get());
+        return new Call(IGNORED_BODY_BYTES, false, body -> run.get(), refusal -> {});
     }
 }

@@ -1,7 +1,7 @@
 package dev.millrace.server.http;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import dev.millrace.cluster.view.Caller;
+import dev.millrace.cluster.access.Session;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import io.netty.channel.Channel;
@@ -24,12 +24,16 @@ final class Connections {
     private static final long RETRY_AFTER_MS = 1000;
     private static final AttributeKey<String> USER = AttributeKey.valueOf("millrace.user");
 
+    /** An event on each connection that has shown a token: some token has been revoked. */
+    static final Object REVOCATION = new Object();
+
     private final boolean needsTokens;
     private final int limit;
 
     /** Those that have yet to show a valid token, oldest first. */
     private final Set<Channel> strangers = new LinkedHashSet<>();
 
+    private final Map<Channel, Session> known = new HashMap<>();
     private final Map<String, Integer> countsByUser = new HashMap<>();
     private int count;
 
@@ -58,22 +62,39 @@ final class Connections {
     }
 
     /** A connection counts against the first user who is seen on it. Throws if that user has too many. */
-    void identify(Channel channel, Caller caller) {
-        if (caller.isNamed() && channel.attr(USER).get() == null) {
-            charge(channel, caller.user());
+    void identify(Channel channel, Session session) {
+        if (session.caller().isNamed() && isStranger(channel)) {
+            charge(channel, session);
         }
+    }
+
+    boolean isStranger(Channel channel) {
+        return needsTokens && channel.attr(USER).get() == null;
+    }
+
+    /** A connection that counted against a token which is now revoked is a stranger again. */
+    synchronized void onRevocation() {
+        Map.copyOf(known).forEach((channel, session) -> {
+            if (session.isRevoked()) {
+                discharge(channel);
+                strangers.add(channel);
+            }
+            channel.eventLoop().execute(() -> channel.pipeline().fireUserEventTriggered(REVOCATION));
+        });
     }
 
     synchronized int count() {
         return count;
     }
 
-    private synchronized void charge(Channel channel, String user) {
+    private synchronized void charge(Channel channel, Session session) {
+        String user = session.caller().user();
         if (exceeds(countsByUser.getOrDefault(user, 0) + 1, HttpLimits.USERS_SHARE)) {
             throw new MillraceException(
                     ErrorCode.OVERLOADED, "the user " + user + " has too many connections here", RETRY_AFTER_MS);
         }
         if (strangers.remove(channel)) {
+            known.put(channel, session);
             channel.attr(USER).set(user);
             countsByUser.merge(user, 1, Integer::sum);
         }
@@ -82,7 +103,12 @@ final class Connections {
     private synchronized void forget(Channel channel) {
         count--;
         strangers.remove(channel);
-        String user = channel.attr(USER).get();
+        discharge(channel);
+    }
+
+    private void discharge(Channel channel) {
+        known.remove(channel);
+        String user = channel.attr(USER).getAndSet(null);
         if (user != null) {
             countsByUser.computeIfPresent(user, (name, held) -> held == 1 ? null : held - 1);
         }

@@ -1,5 +1,6 @@
 package dev.millrace.server.http;
 
+import dev.millrace.cluster.access.Session;
 import dev.millrace.records.MillraceException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -21,18 +22,62 @@ import org.jspecify.annotations.Nullable;
 final class Exchange {
     private final HttpRequest request;
     private boolean keepsConnection;
+    private @Nullable Session session;
     private @Nullable Call call;
     private @Nullable Body body;
     private @Nullable Reply reply;
+    private boolean bringsRecords;
+    private boolean isWhole;
+    private boolean hasRun;
 
     Exchange(HttpRequest request) {
         this.request = request;
         keepsConnection = HttpUtil.isKeepAlive(request);
     }
 
-    void admit(Call admitted, BodyBudget budget) {
-        body = new Body(request, admitted.maxBodyBytes(), budget);
-        call = admitted;
+    void admit(Reception.Admitted admitted, BodyBudget budget) {
+        session = admitted.session();
+        bringsRecords = admitted.bringsRecords();
+        body = new Body(request, admitted.call(), budget);
+        call = admitted.call();
+    }
+
+    boolean awaitsAdmission() {
+        return call == null && reply == null;
+    }
+
+    @Nullable
+    Session session() {
+        return session;
+    }
+
+    boolean isRevoked() {
+        return session != null && session.isRevoked();
+    }
+
+    /** Records run as soon as they have come. Any other request waits until its reply, which may be large, can be written. */
+    boolean bringsRecords() {
+        return bringsRecords;
+    }
+
+    boolean allowsNext() {
+        return bringsRecords || hasSmallReply();
+    }
+
+    boolean hasSmallReply() {
+        return reply instanceof Reply.Whole whole && whole.body().length <= LineStream.CHUNK_BYTES;
+    }
+
+    void onWhole() {
+        isWhole = true;
+    }
+
+    boolean isReadyToRun() {
+        return isWhole && call != null && reply == null && !hasRun;
+    }
+
+    boolean hasRun() {
+        return hasRun;
     }
 
     /** Once the request has been refused, the rest of its body is thrown away. */
@@ -47,8 +92,8 @@ final class Exchange {
         }
     }
 
-    /** The whole body has come. */
     CompletableFuture<? extends Reply> run() {
+        hasRun = true;
         return Objects.requireNonNull(call)
                 .run()
                 .apply(Objects.requireNonNull(body).finish());
@@ -57,6 +102,17 @@ final class Exchange {
     void answer(Reply answer) {
         releaseBody();
         reply = answer;
+        request.headers().clear();
+    }
+
+    /** Nobody will read the reply. A request that is running keeps its body until it is answered. */
+    void abandon() {
+        if (!hasRun) {
+            releaseBody();
+        }
+        if (reply instanceof Reply.Streamed streamed) {
+            streamed.cancel();
+        }
     }
 
     void releaseBody() {
@@ -82,8 +138,18 @@ final class Exchange {
     HttpResponse response(Reply.Whole whole) {
         ByteBuf content =
                 request.method().equals(HttpMethod.HEAD) ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(whole.body());
-        HttpResponse response =
-                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(whole.status()), content);
+        return describe(
+                whole,
+                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(whole.status()), content));
+    }
+
+    /** For a body that follows in pieces. */
+    HttpResponse headOf(Reply.Whole whole) {
+        return describe(
+                whole, new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(whole.status())));
+    }
+
+    private HttpResponse describe(Reply.Whole whole, HttpResponse response) {
         response.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, whole.contentType())
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, whole.body().length);
@@ -92,7 +158,7 @@ final class Exchange {
         return withConnectionHeader(response);
     }
 
-    HttpResponse streamHead(String contentType) {
+    HttpResponse streamHead(CharSequence contentType) {
         HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
         head.headers().set(HttpHeaderNames.CONTENT_TYPE, contentType);
         if (request.protocolVersion().equals(HttpVersion.HTTP_1_0)) {

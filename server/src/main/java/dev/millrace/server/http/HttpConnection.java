@@ -1,6 +1,9 @@
 package dev.millrace.server.http;
 
+import dev.millrace.cluster.access.Session;
+import dev.millrace.records.Futures;
 import dev.millrace.records.MillraceException;
+import dev.millrace.server.runtime.Sockets;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -18,13 +21,16 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.io.IOException;
-import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One client's connection. Its requests run at the same time, and their replies go out in the order they came. */
+/**
+ * One client's connection. Requests that bring records run at the same time, any other runs by itself, and replies go out in the order
+ * of their requests. A request that could not be taken up yet stays undecoded.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, and that is handled.
 final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
@@ -34,15 +40,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final Reception reception;
     private final HttpLimits limits;
 
-    /** The requests whose replies have not been written in full, oldest first. */
-    private final ArrayDeque<Exchange> unanswered = new ArrayDeque<>();
+    private final RequestDecoder decoder = new RequestDecoder(this::wantsMore);
+    private final ThreadTurns.Taker resuming = new ThreadTurns.Taker(this::resume);
+    private final ReplyQueue replies;
 
     /** The request whose body is coming. */
     private @Nullable Exchange receiving;
 
     private boolean owesContinue;
-    private boolean inputEnded;
-    private boolean streaming;
+    private boolean resumeComing;
+    private boolean proceeding;
+    private boolean hasNews;
     private boolean takesRequests = true;
     private long deadlineMs;
     private @Nullable ScheduledFuture<?> timer;
@@ -52,6 +60,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         this.site = site;
         reception = new Reception(site, channel);
         limits = site.limits();
+        replies = new ReplyQueue(channel, site, decoder::heldBytes, this::onSent);
+    }
+
+    /** It goes before this in the pipeline. */
+    RequestDecoder decoder() {
+        return decoder;
     }
 
     @Override
@@ -86,12 +100,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        writeReplies();
-    }
-
-    @Override
-    public void channelWritabilityChanged(ChannelHandlerContext context) {
-        paceReading();
+        proceed();
     }
 
     /**
@@ -101,19 +110,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
-            inputEnded = true;
             stopReceiving("the connection closed before the body was whole");
-            writeReplies();
+            proceed();
+        } else if (event.equals(Connections.REVOCATION)) {
+            onRevocation();
         }
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        if (receiving != null) {
-            receiving.releaseBody();
-        }
-        unanswered.forEach(exchange -> abandon(exchange.reply()));
-        unanswered.clear();
+        takesRequests = false;
+        receiving = null;
+        replies.abandon();
     }
 
     /** None of the node's state lives here, so even a bug costs only this connection. */
@@ -125,32 +133,68 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         channel.close();
     }
 
+    private boolean wantsMore() {
+        if (receiving != null) {
+            return !receiving.awaitsAdmission();
+        }
+        return !takesRequests
+                || replies.hasRoom(site.connections().isStranger(channel) ? 1 : HttpLimits.PIPELINED_REQUESTS);
+    }
+
     private void begin(HttpRequest head) {
         Exchange exchange = new Exchange(head);
-        unanswered.add(exchange);
+        replies.add(exchange);
         receiving = exchange;
         allow(limits.bodyMs());
-        paceReading();
         if (head.decoderResult().isFailure()) {
             return;
         }
         owesContinue = HttpUtil.is100ContinueExpected(head);
         try {
-            exchange.admit(reception.route(head, refusal -> refuseIfReceiving(exchange, refusal)), site.budget());
-        } catch (MillraceException refusal) {
-            exchange.answer(Reply.error(refusal));
-            if (owesContinue) {
-                // The client may or may not send the body now, so there is no telling where a next request begins.
-                exchange.closeAfterwards();
+            CompletableFuture<Reception.Admitted> admission = reception.route(head);
+            if (admission.isDone()) {
+                admit(exchange, admission);
+            } else {
+                admission.whenComplete((admitted, failure) -> {
+                    admit(exchange, admission);
+                    proceed();
+                });
             }
+        } catch (MillraceException refusal) {
+            refuse(exchange, refusal);
         }
     }
 
-    private void refuseIfReceiving(Exchange exchange, MillraceException refusal) {
-        if (exchange.equals(receiving) && exchange.reply() == null) {
-            exchange.answer(Reply.error(refusal));
-            writeReplies();
+    private void admit(Exchange exchange, CompletableFuture<Reception.Admitted> admission) {
+        try {
+            if (exchange.reply() == null && channel.isActive()) {
+                exchange.admit(Futures.join(admission), site.budget());
+            }
+        } catch (MillraceException refusal) {
+            refuse(exchange, refusal);
+        } catch (RuntimeException bug) {
+            channel.pipeline().fireExceptionCaught(bug);
         }
+    }
+
+    private void refuse(Exchange exchange, MillraceException refusal) {
+        exchange.answer(Reply.error(refusal));
+        if (owesContinue && exchange.equals(receiving)) {
+            // The client may or may not send the body now, so there is no telling where a next request begins.
+            exchange.closeAfterwards();
+        }
+    }
+
+    /** A connection may carry several tokens. It stays open for a 401, unless a reply is cut off. */
+    private void onRevocation() {
+        for (Exchange exchange : replies.all()) {
+            Session session = exchange.session();
+            if (session != null && session.isRevoked() && exchange.reply() == null && !exchange.hasRun()) {
+                refuse(exchange, Session.revoked(session.caller().token()));
+            }
+        }
+        replies.cutIfRevoked();
+        proceed();
     }
 
     private void receive(Exchange exchange, HttpObject part) {
@@ -171,7 +215,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             receiving = null;
             takesRequests = exchange.keepsConnection();
             allow(limits.idleMs());
-            if (exchange.reply() == null) {
+            exchange.onWhole();
+            if (exchange.isReadyToRun() && exchange.bringsRecords()) {
                 run(exchange);
             }
         }
@@ -197,16 +242,26 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void complete(Exchange exchange, Reply reply, @Nullable Throwable failure) {
         exchange.releaseBody();
         if (failure == null) {
-            exchange.answer(reply);
+            answer(exchange, reply);
         } else {
             Reply.refusalIn(failure)
                     .map(Reply::error)
                     .ifPresentOrElse(exchange::answer, () -> channel.pipeline().fireExceptionCaught(failure));
         }
         if (channel.isActive()) {
-            writeReplies();
+            proceed();
         } else {
-            abandon(exchange.reply());
+            exchange.abandon();
+        }
+    }
+
+    private void answer(Exchange exchange, Reply reply) {
+        exchange.answer(reply);
+        try {
+            replies.checkRoomFor(reply);
+        } catch (MillraceException noRoom) {
+            exchange.abandon();
+            exchange.answer(Reply.error(noRoom));
         }
     }
 
@@ -222,56 +277,58 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private void writeReplies() {
-        while (!streaming && !unanswered.isEmpty()) {
-            Exchange first = unanswered.element();
-            if (first.reply() instanceof Reply.Whole whole) {
-                site.replies().count(whole.status());
-                channel.write(unanswered.remove().response(whole));
-            } else if (first.reply() instanceof Reply.Streamed streamed) {
-                site.replies().count(HttpResponseStatus.OK.code());
-                startStream(first, streamed);
-            } else {
-                if (first.equals(receiving) && owesContinue) {
-                    owesContinue = false;
-                    channel.write(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
-                }
-                break;
+    private void onSent() {
+        if (receiving == null) {
+            allow(limits.idleMs());
+        }
+        proceed();
+    }
+
+    /** Does all that can be done now. A request that is answered at once calls it again, from within. */
+    private void proceed() {
+        hasNews = true;
+        if (proceeding) {
+            return;
+        }
+        proceeding = true;
+        try {
+            while (hasNews && channel.isActive()) {
+                hasNews = false;
+                advance();
             }
+        } catch (RuntimeException bug) {
+            channel.pipeline().fireExceptionCaught(bug);
+        } finally {
+            proceeding = false;
+        }
+    }
+
+    private void advance() {
+        Exchange first = replies.all().peek();
+        replies.write();
+        // The head of a stream may have said that the connection ends with it.
+        takesRequests &= first == null || first.equals(receiving) || first.keepsConnection();
+        Exchange next = replies.next();
+        if (next != null && next.isReadyToRun()) {
+            run(next);
+            hasNews = true;
+        } else if (next != null && next.equals(receiving) && owesContinue) {
+            owesContinue = false;
+            channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
         }
         // Closing while a refused body still comes would reset the connection, and the client would lose the refusal.
-        if (!takesRequests && unanswered.isEmpty() && receiving == null) {
+        if (!takesRequests && replies.all().isEmpty() && receiving == null) {
             channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
-        } else {
-            channel.flush();
-            paceReading();
+        } else if (decoder.isHolding() && !resumeComing && wantsMore()) {
+            resumeComing = true;
+            ThreadTurns.forReading(channel.eventLoop()).await(resuming);
         }
+        Sockets.setReading(channel, !decoder.isHolding());
     }
 
-    private void startStream(Exchange exchange, Reply.Streamed reply) {
-        streaming = true;
-        channel.write(exchange.streamHead(reply.contentType()));
-        takesRequests &= exchange.keepsConnection();
-        try {
-            reply.start(new LineStream(channel, this::endStream));
-        } catch (IOException | RuntimeException bug) {
-            channel.pipeline().fireExceptionCaught(bug);
-        }
-    }
-
-    private void endStream() {
-        streaming = false;
-        unanswered.poll();
-        allow(limits.idleMs());
-        channel.write(LastHttpContent.EMPTY_LAST_CONTENT);
-        writeReplies();
-    }
-
-    /** A client that sends faster than it reads its replies is made to wait. */
-    private void paceReading() {
-        if (!inputEnded) {
-            channel.config().setAutoRead(unanswered.size() < HttpLimits.PIPELINED_REQUESTS && channel.isWritable());
-        }
+    private void resume() {
+        resumeComing = false;
+        decoder.resume();
     }
 
     private void allow(long spanMs) {
@@ -279,22 +336,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void checkDeadline() {
-        boolean waitsForNode = !unanswered.isEmpty() && !unanswered.element().equals(receiving);
-        if (waitsForNode && (receiving == null || !channel.config().isAutoRead())) {
-            allow(receiving == null ? limits.idleMs() : limits.bodyMs());
+        if (replies.stalledMs() > limits.idleMs()) {
+            channel.close();
+        } else if (receiving == null && !replies.all().isEmpty()) {
+            allow(limits.idleMs());
         } else if (steadyMs() > deadlineMs) {
             if (receiving == null) {
                 channel.close();
             } else {
                 stopReceiving("the body came too slowly");
-                writeReplies();
+                proceed();
             }
-        }
-    }
-
-    private static void abandon(@Nullable Reply reply) {
-        if (reply instanceof Reply.Streamed streamed) {
-            streamed.cancel();
         }
     }
 

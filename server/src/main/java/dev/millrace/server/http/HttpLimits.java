@@ -17,10 +17,14 @@ public record HttpLimits(MemoryAccount memory, long bodyMs, long idleMs, int con
     /** Connections that have yet to show a valid token. Past this, the oldest is closed. */
     static final int STRANGERS = 1024;
 
+    /** What is read from such a connection at a time. */
+    static final int STRANGERS_READ_BYTES = 8 << 10;
+
     /** The part of all connections that one user may hold. */
     static final double USERS_SHARE = 0.75;
 
     static final int PIPELINED_REQUESTS = 256;
+    static final int HEADERS = 200;
     static final int REQUEST_LINE_BYTES = 8 << 10;
     static final int HEADER_BYTES = 16 << 10;
 

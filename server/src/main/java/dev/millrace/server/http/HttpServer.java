@@ -3,22 +3,21 @@ package dev.millrace.server.http;
 import dev.millrace.cluster.access.Gate;
 import dev.millrace.server.postgres.PostgresServer;
 import dev.millrace.server.runtime.Address;
+import dev.millrace.server.runtime.ReplyBudget;
 import dev.millrace.server.runtime.Sockets;
 import dev.millrace.server.security.Tls;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.net.InetSocketAddress;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP listener. It binds first and serves later, so that a port in use is found before the node touches its data. */
 public final class HttpServer {
-    private static final int CONTENT_PIECE_BYTES = 1 << 20;
-
     private final BrowserGuard guard;
     private final HttpLimits limits;
     private final @Nullable Tls tls;
@@ -42,10 +41,12 @@ public final class HttpServer {
                 guard,
                 limits,
                 new BodyBudget(limits.memory()),
+                new ReplyBudget(limits.memory()),
                 connections,
                 new ReplyCounts(),
                 tls == null ? null : tls.expiresAt(),
                 () -> postgres(Objects.requireNonNull(site)));
+        gate.onRevocation(() -> listener.eventLoop().execute(() -> endRevoked(connections)));
         Sockets.startAccepting(listener);
     }
 
@@ -53,26 +54,30 @@ public final class HttpServer {
         if (!served.connections().accept(channel)) {
             return;
         }
-        HttpDecoderConfig decoding = new HttpDecoderConfig()
-                .setMaxInitialLineLength(HttpLimits.REQUEST_LINE_BYTES)
-                .setMaxHeaderSize(HttpLimits.HEADER_BYTES)
-                .setMaxChunkSize(CONTENT_PIECE_BYTES);
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        channel.pipeline()
-                .addLast(
-                        new HttpRequestDecoder(decoding),
-                        new HttpResponseEncoder(),
-                        new HttpConnection(channel, served));
+        HttpConnection connection = new HttpConnection(channel, served);
+        ChannelPipeline pipeline = channel.pipeline();
+        pipeline.addLast(new ProtocolSwitch(() -> postgres(served).accept(channel)));
         if (tls != null) {
-            channel.pipeline().addFirst(new TlsOnly(tls));
+            BooleanSupplier isStranger = () -> served.connections().isStranger(channel);
+            Sockets.limitReadsWhile(isStranger, HttpLimits.STRANGERS_READ_BYTES, channel);
+            pipeline.addFirst(Tls.BEFORE, new Turnstile(isStranger)).addLast(new TlsOnly(tls));
         }
-        channel.pipeline().addFirst(new ProtocolSwitch(() -> postgres(served).accept(channel)));
+        pipeline.addLast(connection.decoder(), new HttpResponseEncoder(), connection);
+    }
+
+    private synchronized void endRevoked(Connections connections) {
+        connections.onRevocation();
+        if (postgres != null) {
+            postgres.endRevokedSessions();
+        }
     }
 
     /** Made on first use, so that a node with no such client loads none of it. */
     private synchronized PostgresServer postgres(Site served) {
         if (postgres == null) {
-            postgres = new PostgresServer(served.gate(), tls, limits.memory(), served.connections()::identify);
+            postgres = new PostgresServer(
+                    served.gate(), tls, limits.memory(), served.readers(), served.connections()::identify);
         }
         return postgres;
     }

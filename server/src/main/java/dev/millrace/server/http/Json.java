@@ -47,16 +47,21 @@ final class Json {
         out.writeRaw('\n');
     }
 
+    /** Into an object that the caller has started. */
+    static void writeFields(Record record, JsonGenerator out) throws IOException {
+        for (Field field : FIELDS.get(record.getClass())) {
+            Object component = read(field, record);
+            if (component != null) {
+                out.writeFieldName(field.name());
+                write(component, out);
+            }
+        }
+    }
+
     private static void write(Object value, JsonGenerator out) throws IOException {
         if (value instanceof Record record) {
             out.writeStartObject();
-            for (Field field : FIELDS.get(record.getClass())) {
-                Object component = read(field, record);
-                if (component != null) {
-                    out.writeFieldName(field.name());
-                    write(component, out);
-                }
-            }
+            writeFields(record, out);
             out.writeEndObject();
         } else if (value instanceof Map<?, ?> map) {
             out.writeStartObject();

@@ -3,7 +3,6 @@ package dev.millrace.server.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.text.JsonValues;
-import dev.millrace.records.wire.Bytes;
 import dev.millrace.server.runtime.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -24,37 +23,40 @@ import java.util.concurrent.TimeUnit;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, and that is handled.
 final class LineStream {
-    private static final int CHUNK_BYTES = 64 << 10;
+    static final int CHUNK_BYTES = 64 << 10;
 
     /** The kernel would take megabytes for a client that does not read, and each would have to be rendered. */
     private static final int UNSENT_BYTES = 128 << 10;
 
     private static final int FIRST_CHUNK_BYTES = 1 << 10;
-    private static final long LAST_LINES_MS = 2_000;
+    private static final long LAST_LINE_MS = 1_000;
 
     /** Text that is rendered a little at a time. */
     interface Source {
-        /** Writes about one row. Returns false, having written nothing, when there is no more. */
+        /** Writes a few kB. Returns false, having written nothing, when there is no more. */
         boolean writeNext(JsonGenerator out) throws IOException;
     }
 
     private record Sending(Source source, Runnable sent) {}
 
+    private final Outlet outlet;
     private final Channel channel;
     private final Runnable onEnd;
-    private final WritingTurns turns;
-    private final WritingTurns.Writer turn = new WritingTurns.Writer(this::writeChunk);
+    private final ThreadTurns turns;
+    private final ThreadTurns.Taker turn = new ThreadTurns.Taker(this::writeChunk);
     private final Sink sink = new Sink();
     private final JsonGenerator json;
     private final ArrayDeque<Sending> waiting = new ArrayDeque<>();
     private boolean writing;
     private boolean ended;
+    private long chunksLeft = Long.MAX_VALUE;
 
-    LineStream(Channel channel, Runnable onEnd) throws IOException {
-        this.channel = channel;
+    LineStream(Outlet outlet, Runnable onEnd) throws IOException {
+        this.outlet = outlet;
+        channel = outlet.channel();
         this.onEnd = onEnd;
         json = JsonValues.newGenerator(sink);
-        turns = WritingTurns.of(channel.eventLoop());
+        turns = ThreadTurns.forWriting(channel.eventLoop());
         Sockets.limitUnsent(channel, UNSENT_BYTES);
     }
 
@@ -70,18 +72,11 @@ final class LineStream {
     /** Runs {@code sent} once the socket has taken all of the text, or never if the connection closes first. */
     void send(Source source, Runnable sent) {
         waiting.add(new Sending(source, sent));
+        outlet.account();
         if (!writing) {
             writing = true;
             turns.await(turn);
         }
-    }
-
-    /** For a source to put bytes between two lines. */
-    void writeRaw(Bytes bytes) throws IOException {
-        if (json.getOutputBuffered() > 0) {
-            json.flush();
-        }
-        sink.write(bytes.array(), bytes.offset(), bytes.length());
     }
 
     /** Marks the reply as whole. Nothing may be waiting. */
@@ -90,17 +85,14 @@ final class LineStream {
         onEnd.run();
     }
 
-    /** So that a client that does not read cannot keep what waits for it in memory. */
-    void closeUnlessEndedSoon() {
-        channel.eventLoop()
-                .schedule(
-                        () -> {
-                            if (!ended) {
-                                channel.close();
-                            }
-                        },
-                        LAST_LINES_MS,
-                        TimeUnit.MILLISECONDS);
+    /** Leaves room for a last line, and closes the connection if the reply does not end with that. */
+    void cutShort() {
+        chunksLeft = Math.min(chunksLeft, 2);
+        schedule(LAST_LINE_MS, () -> {
+            if (!ended) {
+                channel.close();
+            }
+        });
     }
 
     /** Sends a last line with the error, and closes without the final chunk, so that clients see the reply is cut. */
@@ -116,25 +108,30 @@ final class LineStream {
 
     /** Whatever is waiting shares the chunk, so a thread that falls behind makes fewer system calls. */
     private void writeChunk() {
-        ByteBuf chunk = channel.alloc().directBuffer(FIRST_CHUNK_BYTES);
+        if (chunksLeft-- <= 0 || !channel.isActive()) {
+            channel.close();
+            return;
+        }
         try {
-            List<Runnable> finished = render(chunk);
-            channel.writeAndFlush(new DefaultHttpContent(chunk.retain())).addListener(write -> {
-                if (write.isSuccess()) {
-                    onWritten(finished);
-                }
-            });
-        } catch (IOException | RuntimeException bug) {
-            fail(bug);
+            sink.chunk = channel.alloc().directBuffer(FIRST_CHUNK_BYTES);
+            List<Runnable> finished = render(sink.chunk);
+            int bytes = sink.chunk.readableBytes();
+            if (outlet.flush(
+                    channel.write(new DefaultHttpContent(sink.chunk.retain())), bytes, () -> onWritten(finished))) {
+                onWritten(finished);
+            }
+        } catch (IOException | RuntimeException | OutOfMemoryError failure) {
+            fail(failure);
         } finally {
-            chunk.release();
+            sink.chunk.release();
+            sink.chunk = Unpooled.EMPTY_BUFFER;
         }
     }
 
     private List<Runnable> render(ByteBuf chunk) throws IOException {
-        sink.chunk = chunk;
+        int mostBytes = outlet.batchBytes();
         List<Runnable> finished = new ArrayList<>();
-        while (!waiting.isEmpty() && chunk.readableBytes() < CHUNK_BYTES) {
+        while (!waiting.isEmpty() && chunk.readableBytes() < mostBytes) {
             if (!waiting.element().source().writeNext(json)) {
                 finished.add(waiting.remove().sent());
             }
@@ -150,6 +147,7 @@ final class LineStream {
         }
         try {
             finished.forEach(Runnable::run);
+            outlet.account();
         } catch (RuntimeException bug) {
             fail(bug);
         }

@@ -33,6 +33,11 @@ final class LogReply implements Reply.Streamed {
     }
 
     @Override
+    public long heldBytes() {
+        return text.heldBytes();
+    }
+
+    @Override
     public void start(LineStream out) {
         sendPage(out);
         watch(out);
@@ -56,9 +61,9 @@ final class LogReply implements Reply.Streamed {
     }
 
     private void watch(LineStream out) {
-        long before = text.offset();
+        long before = text.steps();
         out.schedule(STALL_MS, () -> {
-            if (page.bytes() > 0 && text.offset() == before && memory.isFull()) {
+            if (page.bytes() > 0 && text.steps() == before && memory.isFull()) {
                 nextOffset = text.dropPage();
                 page.resize(0);
             }

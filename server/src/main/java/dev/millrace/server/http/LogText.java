@@ -7,15 +7,16 @@ import dev.millrace.cluster.log.LogPage;
 import dev.millrace.engine.LoggedRows;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
+import dev.millrace.records.ColumnVector;
 import dev.millrace.records.Schema;
 import dev.millrace.records.Watermark;
 import dev.millrace.records.encoding.RowsReader;
-import dev.millrace.records.text.JsonValues;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Renders the records of log pages whose offsets are in a span. */
@@ -23,13 +24,18 @@ final class LogText implements LineStream.Source {
     private static final SerializableString OFFSET = new SerializedString("_offset");
     private static final SerializableString ACCEPTED_AT = new SerializedString("accepted_at");
 
-    private final SerializableString[] names;
+    private final FieldsText fields;
     private final boolean[] allColumns;
     private final List<ColumnType> types;
     private final long endOffset;
     private final @Nullable Watermark onlyLateBy;
     private RowsReader reader;
-    private ColumnBatch columns;
+
+    /** Null while there is no page. */
+    private @Nullable ColumnBatch columns;
+
+    private long decodedBytes;
+    private long steps;
     private long fromOffset;
     private long rowsLeft;
 
@@ -47,13 +53,11 @@ final class LogText implements LineStream.Source {
         rowsLeft = limit;
         this.fromOffset = fromOffset;
         this.endOffset = endOffset;
-        names = JsonValues.fieldNames(
-                schema.columns().stream().map(column -> column.name().written()).toList());
-        allColumns = new boolean[names.length];
+        fields = new FieldsText(schema.columns());
+        allColumns = new boolean[schema.columns().size()];
         Arrays.fill(allColumns, true);
         types = schema.types();
         reader = new RowsReader(types);
-        columns = new ColumnBatch(types);
     }
 
     /** The previous page must have been written out. */
@@ -62,36 +66,50 @@ final class LogText implements LineStream.Source {
     }
 
     /** Rises as it renders. */
-    long offset() {
-        return offset;
+    long steps() {
+        return steps;
+    }
+
+    /** The rows that it has decoded, beside the page. */
+    long heldBytes() {
+        return columns == null && !fields.isInRow() ? 0 : decodedBytes;
     }
 
     @Override
     public boolean writeNext(JsonGenerator out) throws IOException {
-        while (offset < endOffset && !isFull() && hasRow()) {
-            int row = rowInColumns++;
-            if (isRepeat(rowInBatch++) || offset++ < fromOffset || !isWanted(row)) {
-                continue;
-            }
-            rowsLeft--;
-            out.writeStartObject();
-            JsonValues.writeFields(names, columns, row, out);
+        steps++;
+        if (!fields.isInRow() && !beginRow(out)) {
+            return false;
+        }
+        if (fields.writeMore(out)) {
             out.writeFieldName(OFFSET);
             out.writeNumber(offset - 1);
             out.writeFieldName(ACCEPTED_AT);
             out.writeNumber(acceptedAt);
             out.writeEndObject();
             out.writeRaw('\n');
-            return true;
+        }
+        return true;
+    }
+
+    private boolean beginRow(JsonGenerator out) throws IOException {
+        while (offset < endOffset && !isFull() && hasRow()) {
+            ColumnBatch block = Objects.requireNonNull(columns);
+            int row = rowInColumns++;
+            if (!isRepeat(rowInBatch++) && offset++ >= fromOffset && isWanted(block, row)) {
+                rowsLeft--;
+                fields.begin(block, row, out);
+                return true;
+            }
         }
         return false;
     }
 
-    /** Lets go of the rest of the page, and gives the offset that the next must begin at or before. */
+    /** Lets go of the page after the row that it is in, and gives the offset that the next must begin at or before. */
     long dropPage() {
         batches = Collections.emptyIterator();
         reader = new RowsReader(types);
-        columns = new ColumnBatch(types);
+        columns = null;
         rowInColumns = 0;
         fromOffset = Math.max(fromOffset, offset);
         return fromOffset;
@@ -101,21 +119,40 @@ final class LogText implements LineStream.Source {
         return rowsLeft == 0;
     }
 
-    private boolean isWanted(int row) {
-        return onlyLateBy == null || onlyLateBy.isLate(columns, row, acceptedAt, watermark);
+    private boolean isWanted(ColumnBatch block, int row) {
+        return onlyLateBy == null || onlyLateBy.isLate(block, row, acceptedAt, watermark);
     }
 
     private boolean hasRow() {
-        while (rowInColumns == columns.rowCount()) {
+        if (columns == null && !batches.hasNext()) {
+            return false;
+        }
+        ColumnBatch block = columns == null ? new ColumnBatch(types) : columns;
+        columns = block;
+        while (rowInColumns == block.rowCount()) {
             rowInColumns = 0;
-            if (!reader.next(columns, allColumns)) {
-                if (!batches.hasNext()) {
-                    return false;
-                }
+            block.releaseTexts(block.rowCount());
+            if (reader.next(block, allColumns)) {
+                decodedBytes = bytesOf(block);
+            } else if (batches.hasNext()) {
                 begin(batches.next());
+            } else {
+                var unused = dropPage();
+                return false;
             }
         }
         return true;
+    }
+
+    private static long bytesOf(ColumnBatch block) {
+        long bytes = (1L + Long.BYTES) * block.capacity() * block.columnCount();
+        for (int column = 0; column < block.columnCount(); column++) {
+            ColumnVector values = block.column(column);
+            for (int row = 0; values.type == ColumnType.VARCHAR && row < block.rowCount(); row++) {
+                bytes += values.isNull(row) ? 0 : 2L * values.texts[row].length();
+            }
+        }
+        return bytes;
     }
 
     private void begin(LoggedRows batch) {

@@ -22,7 +22,7 @@ final class ProtocolSwitch extends ChannelInboundHandlerAdapter {
         ChannelPipeline pipeline = context.pipeline();
         pipeline.remove(this);
         if (bytes.getByte(bytes.readerIndex()) == 0) {
-            while (pipeline.last() != null) {
+            while (pipeline.last() != null && !(pipeline.last() instanceof Turnstile)) {
                 pipeline.removeLast();
             }
             speakPostgres.run();

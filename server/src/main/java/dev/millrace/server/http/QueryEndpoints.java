@@ -19,7 +19,7 @@ final class QueryEndpoints {
         ProducerNumber number = Requests.producerNumber(request.headers());
         return new Call(
                 Limits.SQL_REQUEST_BYTES,
-                body -> request.reply(run(Requests.utf8(body), number, request), SqlReply::of));
+                body -> run(Requests.utf8(body), number, request).thenApplyAsync(ListingsReply::of, request.thread()));
     }
 
     /** A SELECT is alone in its request, so a long request is not looked into here. */

@@ -11,5 +11,7 @@ record RaisedReply(List<ResultLine> lines) implements Reply.Streamed {
     }
 
     @Override
-    public void cancel() {}
+    public long heldBytes() {
+        return ResultText.bytesOf(lines, line -> true);
+    }
 }

@@ -1,10 +1,9 @@
 package dev.millrace.server.http;
 
 import dev.millrace.cluster.access.Session;
-import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Role;
 import dev.millrace.records.ErrorCode;
-import dev.millrace.records.Limits;
+import dev.millrace.records.Futures;
 import dev.millrace.records.MillraceException;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -15,14 +14,14 @@ import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the route and the caller of each request on one connection. */
 final class Reception {
+    /** A request that may go ahead. It has no session if its route needs no token. */
+    record Admitted(Call call, @Nullable Session session, boolean bringsRecords) {}
+
     private final Site site;
     private final Channel channel;
 
@@ -32,11 +31,10 @@ final class Reception {
     }
 
     /**
-     * Throws {@link MillraceException} if the head alone is reason to refuse.
-     *
-     * @param refuse called on a later turn of the connection's thread, if a token that had to be looked up is no good
+     * Throws or fails with {@link MillraceException} if the head alone is reason to refuse. The future is complete, unless a token has to
+     * be looked up. Then it completes on the connection's thread, and the body must not be read before.
      */
-    Call route(HttpRequest head, Consumer<MillraceException> refuse) {
+    CompletableFuture<Admitted> route(HttpRequest head) {
         site.guard().check(head.headers());
         QueryStringDecoder url = new QueryStringDecoder(head.uri());
         String[] parts = Route.split(url.rawPath());
@@ -44,46 +42,36 @@ final class Reception {
             List<String> names = route.match(head.method(), parts);
             if (names != null) {
                 Request request = new Request(head.headers(), url, names, channel.eventLoop(), site, null);
-                return route.roles().isEmpty() ? route.handler().apply(request) : admit(route, request, refuse);
+                return route.roles().isEmpty()
+                        ? CompletableFuture.completedFuture(
+                                new Admitted(route.handler().apply(request), null, false))
+                        : admit(route, request);
             }
         }
         throw new MillraceException(
                 ErrorCode.UNKNOWN_PATH, "there is no endpoint " + head.method() + " " + url.rawPath());
     }
 
-    private Call admit(Route route, Request request, Consumer<MillraceException> refuse) {
+    private CompletableFuture<Admitted> admit(Route route, Request request) {
         String secret = secretIn(request.headers());
-        CompletableFuture<Session> admission = route.roles().equals(List.of(Role.INGEST))
+        CompletableFuture<Session> admission = bringsRecords(route)
                 ? site.gate().admitProducer(secret)
                 : site.gate().admit(secret);
-        if (admission.isDone()) {
-            return open(route, request.by(resultOf(admission)));
-        }
-        // The body keeps coming during the tick that this takes, and is held to its route's limit afterwards.
-        CompletableFuture<Call> call =
-                admission.thenApplyAsync(session -> open(route, request.by(session)), request.thread());
-        var unused = call.whenCompleteAsync(
-                (opened, failure) ->
-                        Optional.ofNullable(failure).flatMap(Reply::refusalIn).ifPresent(refuse),
-                request.thread());
-        return new Call(
-                Limits.SQL_REQUEST_BYTES,
-                body -> call.thenCompose(opened -> {
-                    Body.checkLimit(body.length(), opened.maxBodyBytes());
-                    return opened.run().apply(body);
-                }),
-                refusal -> {
-                    var unusedToo =
-                            call.thenAccept(opened -> opened.onBodyRefused().accept(refusal));
-                });
+        return admission.isDone()
+                ? admission.thenApply(session -> open(route, request.by(session)))
+                : admission.handleAsync(
+                        (session, failure) -> open(route, request.by(Futures.join(admission))), request.thread());
     }
 
     /** The session checks each call too. This spares reading the body of a request that it would refuse. */
-    private Call open(Route route, Request request) {
-        Caller caller = request.node().caller();
-        site.connections().identify(channel, caller);
-        caller.require(route.roles().toArray(Role[]::new));
-        return route.handler().apply(request);
+    private Admitted open(Route route, Request request) {
+        site.connections().identify(channel, request.node());
+        request.node().caller().require(route.roles().toArray(Role[]::new));
+        return new Admitted(route.handler().apply(request), request.node(), bringsRecords(route));
+    }
+
+    private static boolean bringsRecords(Route route) {
+        return route.roles().equals(List.of(Role.INGEST));
     }
 
     /** InfluxDB's clients say {@code Token}, or give the token as the password of any user. */
@@ -104,14 +92,6 @@ final class Reception {
             return pair.substring(pair.indexOf(':') + 1);
         } catch (IllegalArgumentException e) {
             throw Requests.bad("the Authorization header is not valid base64");
-        }
-    }
-
-    private static Session resultOf(CompletableFuture<Session> done) {
-        try {
-            return done.join();
-        } catch (CompletionException failure) {
-            throw Reply.refusalIn(failure).orElseThrow(() -> failure);
         }
     }
 }

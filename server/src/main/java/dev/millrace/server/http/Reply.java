@@ -1,5 +1,6 @@
 package dev.millrace.server.http;
 
+import dev.millrace.cluster.tables.TableVersion;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Futures;
 import dev.millrace.records.MillraceException;
@@ -10,11 +11,20 @@ import io.netty.util.AsciiString;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The answer to one request. */
 sealed interface Reply {
+    /** What it keeps in memory now, that is in no other account. */
+    long heldBytes();
+
     /** A document, with any headers beyond the usual ones. */
     record Whole(int status, CharSequence contentType, byte[] body, Map<AsciiString, Object> headers) implements Reply {
+        @Override
+        public long heldBytes() {
+            return body.length;
+        }
+
         Whole with(AsciiString header, Object value) {
             Map<AsciiString, Object> all = new HashMap<>(headers);
             all.put(header, value);
@@ -22,17 +32,27 @@ sealed interface Reply {
         }
     }
 
-    /** NDJSON of unknown length, with status 200. Both methods are called on the connection's thread. */
+    /** Of unknown length, with status 200, for a request that changed nothing. Every method is called on the connection's thread. */
     non-sealed interface Streamed extends Reply {
-        default String contentType() {
+        default CharSequence contentType() {
             return RecordFormat.NDJSON.mediaType();
+        }
+
+        /** The version of a table that it reads from. */
+        default @Nullable TableVersion table() {
+            return null;
+        }
+
+        /** Whether its client may pause for as long as it likes, while memory lasts. */
+        default boolean isEndless() {
+            return false;
         }
 
         /** The head has been written. */
         void start(LineStream out);
 
         /** The connection has closed, before or after the start. */
-        void cancel();
+        default void cancel() {}
     }
 
     /** The error for the client in a future's failure. Any other failure is a bug. */

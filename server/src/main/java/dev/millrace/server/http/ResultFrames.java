@@ -1,31 +1,35 @@
 package dev.millrace.server.http;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.records.WindowFrames;
 import dev.millrace.records.wire.ByteWriter;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a subscription's windows as {@link WindowFrames}, and leaves its other lines to {@link ResultText}. */
 final class ResultFrames {
-    private final LineStream stream;
     private final Map<Long, Integer> numbers = new HashMap<>();
     private final ByteWriter head = new ByteWriter();
     private long bytesToCome;
+    private @Nullable RawText rows;
 
-    ResultFrames(LineStream stream) {
-        this.stream = stream;
+    /** False, having written nothing, if the last line is out. */
+    boolean writeMore(JsonGenerator out) throws IOException {
+        rows = rows != null && rows.writeNext(out) ? rows : null;
+        return rows != null;
     }
 
     /** False if the line must be written as text. */
-    boolean write(ResultLine line) throws IOException {
+    boolean begin(ResultLine line, JsonGenerator out) throws IOException {
         if (bytesToCome > 0) {
             if (!(line instanceof ResultLine.MoreRows more)) {
                 throw ResultText.cutOff();
             }
             bytesToCome -= more.rows().length();
-            stream.writeRaw(more.rows());
+            rows = new RawText(more.rows());
             return true;
         }
         if (!(line instanceof ResultLine.Window window)
@@ -44,8 +48,8 @@ final class ResultFrames {
         bytesToCome = window.moreBytes();
         new WindowFrames.Head(number, window.start(), window.end(), window.isPartial(), window.gap(), window.rowCount())
                 .write((int) (window.rows().length() + bytesToCome), head);
-        stream.writeRaw(head.view());
-        stream.writeRaw(window.rows());
+        RawText.write(head.view(), out);
+        rows = new RawText(window.rows());
         return true;
     }
 }

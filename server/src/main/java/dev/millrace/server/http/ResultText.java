@@ -7,10 +7,8 @@ import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
-import dev.millrace.records.RowPieces;
 import dev.millrace.records.text.JsonValues;
 import dev.millrace.records.text.WindowJson;
-import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import java.io.IOException;
 import java.util.HashMap;
@@ -19,10 +17,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Renders the lines of a subscription. A window is written row by row, as it may hold millions, and may come in several deliveries. */
+/** Renders the lines of a subscription. A window is written a little at a time, as it may hold millions of rows, and may come in several deliveries. */
 final class ResultText {
     private static final SerializableString ROWS = new SerializedString("rows");
     private static final SerializableString PROGRESS = new SerializedString("progress");
@@ -35,11 +34,9 @@ final class ResultText {
     record EndLine(String query, long endsAt) {}
 
     private final Map<List<String>, SerializableString[]> escapedNames = new HashMap<>();
-    private SerializableString[] columns = {};
-    private ByteReader values = new ByteReader(Bytes.EMPTY);
 
     /** Null between lines. */
-    private @Nullable RowPieces pieces;
+    private @Nullable ValuesText rows;
 
     private final @Nullable ResultFrames frames;
 
@@ -53,6 +50,26 @@ final class ResultText {
         return new IOException("the subscription failed in the middle of a window");
     }
 
+    /** What those of the lines that count keep in memory. */
+    static long bytesOf(List<ResultLine> lines, Predicate<ResultLine> counts) {
+        long bytes = 0;
+        for (ResultLine line : lines) {
+            bytes += counts.test(line) ? bytesOf(line) : 0;
+        }
+        return bytes;
+    }
+
+    private static long bytesOf(ResultLine line) {
+        if (line instanceof ResultLine.Raised raised) {
+            // Rows that have been handled are copied, to join them with that.
+            int handling = raised.keys().handling().length();
+            return (handling == 0 ? 1L : 2L) * (raised.keys().rows().length() + handling);
+        } else if (line instanceof ResultLine.Window window) {
+            return window.rows().length();
+        }
+        return line instanceof ResultLine.MoreRows more ? more.rows().length() : 0;
+    }
+
     /** The sources must be written in the order in which they were made. */
     LineStream.Source sourceOf(List<ResultLine> lines) {
         Iterator<ResultLine> next = lines.iterator();
@@ -60,18 +77,18 @@ final class ResultText {
     }
 
     private boolean writeNext(Iterator<ResultLine> lines, JsonGenerator out) throws IOException {
-        if (values.remaining() > 0) {
-            JsonValues.writeResultRow(columns, values, out);
-        } else if (lines.hasNext()) {
+        boolean wrote = rows != null ? rows.writeNext(out) : frames != null && frames.writeMore(out);
+        if (!wrote) {
+            if (!lines.hasNext()) {
+                return false;
+            }
             ResultLine line = lines.next();
-            if (frames == null || pieces != null || !frames.write(line)) {
+            if (frames == null || rows != null || !frames.begin(line, out)) {
                 begin(line, out);
             }
-        } else {
-            return false;
         }
-        if (pieces != null && pieces.isComplete() && values.remaining() == 0) {
-            pieces = null;
+        if (rows != null && rows.isComplete()) {
+            rows = null;
             out.writeEndArray();
             out.writeEndObject();
             out.writeRaw('\n');
@@ -81,8 +98,8 @@ final class ResultText {
 
     private void begin(ResultLine line, JsonGenerator out) throws IOException {
         if (line instanceof ResultLine.MoreRows more) {
-            values = new ByteReader(Objects.requireNonNull(pieces).add(more.rows()));
-        } else if (pieces != null) {
+            Objects.requireNonNull(rows).add(more.rows());
+        } else if (rows != null) {
             throw cutOff();
         } else if (line instanceof ResultLine.Window window) {
             WindowJson.startWindow(
@@ -130,11 +147,9 @@ final class ResultText {
         }
     }
 
-    private void beginRows(List<String> names, Bytes rows, long moreBytes, JsonGenerator out) throws IOException {
+    private void beginRows(List<String> names, Bytes first, long moreBytes, JsonGenerator out) throws IOException {
         out.writeStartArray();
-        columns = escapedNames.computeIfAbsent(names, JsonValues::fieldNames);
-        pieces = new RowPieces(columns.length, rows.length() + moreBytes);
-        values = new ByteReader(pieces.add(rows));
+        rows = new ValuesText(escapedNames.computeIfAbsent(names, JsonValues::fieldNames), first, moreBytes);
     }
 
     private static Record documentOf(ResultLine line) {

@@ -2,6 +2,7 @@ package dev.millrace.server.http;
 
 import dev.millrace.cluster.access.Gate;
 import dev.millrace.server.postgres.PostgresServer;
+import dev.millrace.server.runtime.ReplyBudget;
 import java.time.Instant;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ record Site(
         BrowserGuard guard,
         HttpLimits limits,
         BodyBudget budget,
+        ReplyBudget readers,
         Connections connections,
         ReplyCounts replies,
         @Nullable Instant certificateExpiresAt,

@@ -10,11 +10,22 @@ record SqlReply(List<Record> results) {
     record Table(
             List<String> columns,
             List<String> types,
-            List<List<@Nullable Object>> rows,
+            @Nullable List<List<@Nullable Object>> rows,
             @Nullable String notice) {}
 
     static SqlReply of(List<StatementResult> results) {
         return new SqlReply(results.stream().map(SqlReply::entryOf).toList());
+    }
+
+    /** The fields before its rows. */
+    static Table headOf(Listing listing) {
+        return new Table(
+                listing.columns().stream()
+                        .map(column -> column.name().written())
+                        .toList(),
+                listing.columns().stream().map(column -> column.type().name()).toList(),
+                null,
+                null);
     }
 
     private static Record entryOf(StatementResult result) {
@@ -22,12 +33,7 @@ record SqlReply(List<Record> results) {
         if (listing == null) {
             return result;
         }
-        return new Table(
-                listing.columns().stream()
-                        .map(column -> column.name().written())
-                        .toList(),
-                listing.columns().stream().map(column -> column.type().name()).toList(),
-                listing.rows(),
-                result.notice());
+        Table head = headOf(listing);
+        return new Table(head.columns(), head.types(), listing.rows(), result.notice());
     }
 }

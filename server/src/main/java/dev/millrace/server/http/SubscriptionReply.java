@@ -20,6 +20,12 @@ final class SubscriptionReply implements Reply.Streamed, Subscriber {
     private @Nullable Subscription subscription;
     private @Nullable LineStream stream;
 
+    /** Of the lines that wait here. What is raised is in no other account, and the rest only while the subscription lasts. */
+    private long raisedBytes;
+
+    private long otherBytes;
+    private boolean failed;
+
     private SubscriptionReply(Executor thread, boolean framed) {
         this.framed = framed;
         this.thread = thread;
@@ -32,13 +38,23 @@ final class SubscriptionReply implements Reply.Streamed, Subscriber {
     }
 
     @Override
-    public String contentType() {
+    public CharSequence contentType() {
         return framed ? WindowFrames.MEDIA_TYPE : Reply.Streamed.super.contentType();
     }
 
     @Override
+    public long heldBytes() {
+        return raisedBytes + (failed ? otherBytes : 0);
+    }
+
+    @Override
+    public boolean isEndless() {
+        return !failed;
+    }
+
+    @Override
     public void start(LineStream out) {
-        text = new ResultText(framed ? new ResultFrames(out) : null);
+        text = new ResultText(framed ? new ResultFrames() : null);
         stream = out;
         Objects.requireNonNull(subscription).start();
     }
@@ -53,10 +69,14 @@ final class SubscriptionReply implements Reply.Streamed, Subscriber {
         boolean isLast = !lines.isEmpty() && lines.get(lines.size() - 1) instanceof ResultLine.Failed;
         thread.execute(() -> {
             LineStream out = Objects.requireNonNull(stream);
-            if (isLast) {
-                out.closeUnlessEndedSoon();
-            }
+            long raised = ResultText.bytesOf(lines, ResultLine.Raised.class::isInstance);
+            long other = ResultText.bytesOf(lines, line -> true) - raised;
+            raisedBytes += raised;
+            otherBytes += other;
+            failed |= isLast;
             out.send(Objects.requireNonNull(text).sourceOf(lines), () -> {
+                raisedBytes -= raised;
+                otherBytes -= other;
                 sent.run();
                 if (isLast) {
                     out.end();

@@ -1,26 +1,35 @@
 package dev.millrace.server.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.SerializableString;
 import dev.millrace.cluster.tables.TableVersion;
 import dev.millrace.engine.table.TableCursor;
 import dev.millrace.records.ColumnBatch;
-import dev.millrace.records.text.JsonValues;
 import java.io.IOException;
 
 /** Streams a table's rows as they were at one instant. */
 final class TableReply implements Reply.Streamed, LineStream.Source {
-    private final SerializableString[] names;
+    private final TableVersion version;
+    private final FieldsText fields;
     private final TableCursor cursor;
     private ColumnBatch block;
     private int nextRow;
 
     TableReply(TableVersion version) {
-        names = JsonValues.fieldNames(version.table().schema().declaredColumns().stream()
-                .map(column -> column.name().written())
-                .toList());
-        cursor = version.table().rowsAt(version.time());
+        this.version = version;
+        fields = new FieldsText(version.table().schema().declaredColumns());
+        cursor = version.rows();
         block = cursor.next();
+    }
+
+    /** Its cursor is counted with its table. */
+    @Override
+    public long heldBytes() {
+        return 0;
+    }
+
+    @Override
+    public TableVersion table() {
+        return version;
     }
 
     @Override
@@ -28,23 +37,22 @@ final class TableReply implements Reply.Streamed, LineStream.Source {
         out.send(this, out::end);
     }
 
-    /** Nothing to do: rows are rendered only as the socket takes them. */
-    @Override
-    public void cancel() {}
-
     @Override
     public boolean writeNext(JsonGenerator out) throws IOException {
-        if (nextRow == block.rowCount()) {
-            block = cursor.next();
-            nextRow = 0;
+        if (!fields.isInRow()) {
+            if (nextRow == block.rowCount()) {
+                block = cursor.next();
+                nextRow = 0;
+            }
+            if (block.rowCount() == 0) {
+                return false;
+            }
+            fields.begin(block, nextRow++, out);
         }
-        if (block.rowCount() == 0) {
-            return false;
+        if (fields.writeMore(out)) {
+            out.writeEndObject();
+            out.writeRaw('\n');
         }
-        out.writeStartObject();
-        JsonValues.writeFields(names, block, nextRow++, out);
-        out.writeEndObject();
-        out.writeRaw('\n');
         return true;
     }
 }

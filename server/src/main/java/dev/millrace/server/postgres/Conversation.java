@@ -71,7 +71,8 @@ final class Conversation {
     }
 
     private Framer.Frame receive() {
-        return link.receive(ready && transaction.isIdle() ? IDLE_MINUTES : IDLE_IN_TRANSACTION_MINUTES);
+        return link.receive(
+                ready && transaction.isIdle() ? IDLE_MINUTES : IDLE_IN_TRANSACTION_MINUTES, held.hasPortals());
     }
 
     private void take(Framer.Frame frame) {

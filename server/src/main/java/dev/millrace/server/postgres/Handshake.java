@@ -129,10 +129,16 @@ final class Handshake extends SimpleChannelInboundHandler<Framer.Frame> {
         if (admission.isDone()) {
             begin(Interruption.outcomeOf(admission));
         } else {
-            admission.thenAcceptAsync(this::begin, channel.eventLoop()).exceptionally(failure -> {
-                channel.pipeline().fireExceptionCaught(failure);
-                return null;
-            });
+            admission
+                    .thenAcceptAsync(this::begin, channel.eventLoop())
+                    .exceptionallyAsync(
+                            failure -> {
+                                if (channel.isActive()) {
+                                    channel.pipeline().fireExceptionCaught(failure);
+                                }
+                                return null;
+                            },
+                            channel.eventLoop());
         }
     }
 

@@ -69,6 +69,10 @@ final class Holdings {
         }
     }
 
+    boolean hasPortals() {
+        return !portals.isEmpty();
+    }
+
     void closePortals() {
         List.copyOf(portals.keySet()).forEach(name -> close(true, name));
     }

@@ -6,6 +6,8 @@ import dev.millrace.server.postgres.wire.Framer;
 import dev.millrace.server.postgres.wire.PgException;
 import dev.millrace.server.postgres.wire.Replies;
 import dev.millrace.server.postgres.wire.SqlState;
+import dev.millrace.server.runtime.ReplyBudget;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -26,6 +28,7 @@ final class Link extends SimpleChannelInboundHandler<Framer.Frame> {
     private static final int CHUNK_BYTES = 64 << 10;
     private static final int BYTES_PER_FRAME = 64;
     private static final long WRITE_PATIENCE_MINUTES = 5;
+    private static final long LAST_WORDS_MS = 1000;
     private static final Framer.Frame TERMINATE = new Framer.Frame('X', new byte[0]);
 
     private final Channel channel;
@@ -34,9 +37,15 @@ final class Link extends SimpleChannelInboundHandler<Framer.Frame> {
     private final BlockingQueue<Framer.Frame> frames = new LinkedBlockingQueue<>();
     private final AtomicLong waitingBytes = new AtomicLong();
     private volatile @Nullable PgException fault;
+    private volatile @Nullable PgException ended;
+    private final ReplyBudget.Reader reader;
+    private final ReplyBudget.Part unsent;
     private ChannelFuture lastWrite;
+    private int lastBytes;
 
-    Link(Channel channel, Replies replies, Interruption interruption) {
+    Link(Channel channel, Replies replies, Interruption interruption, ReplyBudget.Reader reader) {
+        this.reader = reader;
+        unsent = reader.newPart();
         this.channel = channel;
         this.replies = replies;
         this.interruption = interruption;
@@ -83,14 +92,38 @@ final class Link extends SimpleChannelInboundHandler<Framer.Frame> {
         frames.add(TERMINATE);
     }
 
-    /** Waits for the client's next frame. What this throws ends the session. */
-    Framer.Frame receive(long patienceMinutes) {
+    /** Ends the session with an error that is fatal, or by closing its socket if that does not get through. Safe from any thread. */
+    void end(PgException reason) {
+        ended = reason;
+        interruption.disconnect();
+        frames.add(TERMINATE);
+        channel.eventLoop().schedule(() -> channel.close(), LAST_WORDS_MS, TimeUnit.MILLISECONDS);
+    }
+
+    void checkNotEnded() {
+        PgException reason = ended;
+        if (reason != null) {
+            throw reason;
+        }
+    }
+
+    /**
+     * Waits for the client's next frame. What this throws ends the session.
+     *
+     * @param hasRowsToRead if so, a client that is slow to ask for them is a reader that stalls
+     */
+    Framer.Frame receive(long patienceMinutes, boolean hasRowsToRead) {
+        if (hasRowsToRead || !lastWrite.isDone()) {
+            reader.awaitClient();
+        }
         Framer.Frame frame;
         try {
             frame = frames.poll(patienceMinutes, TimeUnit.MINUTES);
         } catch (InterruptedException e) {
             throw new IllegalStateException("nothing interrupts a session's thread", e);
         }
+        reader.onTaken(hasRowsToRead ? 0 : Integer.MAX_VALUE);
+        checkNotEnded();
         PgException unreadable = fault;
         if (frame == null) {
             throw SqlState.IDLE_SESSION_TIMEOUT.because("the session was idle for " + patienceMinutes + " minutes");
@@ -113,13 +146,23 @@ final class Link extends SimpleChannelInboundHandler<Framer.Frame> {
     /** One chunk is on its way while the next is made. */
     void flush() {
         awaitWritten();
-        lastWrite = channel.writeAndFlush(replies.take());
+        ByteBuf chunk = replies.take();
+        lastBytes = chunk.readableBytes();
+        // The next is gathered meanwhile.
+        unsent.resize(2L * lastBytes);
+        lastWrite = channel.writeAndFlush(chunk);
+        if (channel.isActive()) {
+            lastWrite.addListener(write -> unsent.resize(0));
+        }
     }
 
     void awaitWritten() {
+        reader.awaitClient();
         if (!lastWrite.awaitUninterruptibly(WRITE_PATIENCE_MINUTES, TimeUnit.MINUTES)) {
             channel.close();
         }
+        reader.onTaken(lastBytes);
+        lastBytes = 0;
     }
 
     private void paceReading() {

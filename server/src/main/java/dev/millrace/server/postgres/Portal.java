@@ -6,6 +6,7 @@ import dev.millrace.server.postgres.wire.ClientMessage.Formats;
 import dev.millrace.server.postgres.wire.Replies;
 import dev.millrace.server.postgres.wire.Replies.Mark;
 import dev.millrace.server.postgres.wire.SqlState;
+import dev.millrace.server.runtime.ReplyBudget;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ final class Portal {
     private final List<Column> columns;
     private final Formats formats;
     private Rows rows;
+    private ReplyBudget.@Nullable Pin table;
 
     /** Does what the statement does, and gives its tag. It is null for a statement with rows. */
     private @Nullable Supplier<String> action;
@@ -35,6 +37,12 @@ final class Portal {
     /** The tag of an empty statement is empty. */
     static Portal ofAction(Supplier<String> action) {
         return new Portal(List.of(), Formats.TEXT, NO_ROWS, action);
+    }
+
+    /** It is released with the rows. */
+    Portal holding(ReplyBudget.@Nullable Pin pin) {
+        table = pin;
+        return this;
     }
 
     boolean hasRows() {
@@ -65,6 +73,10 @@ final class Portal {
     void close() {
         rows.close();
         rows = NO_ROWS;
+        if (table != null) {
+            table.release();
+            table = null;
+        }
     }
 
     private String act() {
@@ -83,7 +95,8 @@ final class Portal {
                 close();
                 return "SELECT " + sent;
             }
-            replies.row(row, columns, formats);
+            link.checkNotEnded();
+            replies.row(row, columns, formats, link::flushIfFull);
             link.flushIfFull();
         }
         return null;

@@ -20,6 +20,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.NetUtil;
@@ -28,6 +29,7 @@ import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Netty's event loops and channels: epoll where it is available, and NIO elsewhere. */
@@ -120,6 +122,19 @@ public final class Sockets {
                 .option(ChannelOption.TCP_NODELAY, true)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, patienceMs);
         return EPOLL ? dialer.option(EpollChannelOption.TCP_USER_TIMEOUT, patienceMs) : dialer;
+    }
+
+    /** Once the far side has closed, epoll no longer knows the socket, and would fail. */
+    public static void setReading(Channel channel, boolean isReading) {
+        if (channel.config().isAutoRead() != isReading
+                && !(channel instanceof DuplexChannel duplex && duplex.isInputShutdown())) {
+            channel.config().setAutoRead(isReading);
+        }
+    }
+
+    /** Call it before the channel's first read. */
+    public static void limitReadsWhile(BooleanSupplier isLimited, int bytes, Channel channel) {
+        channel.config().setRecvByteBufAllocator(() -> new LimitedReads(isLimited, bytes, READ_SIZES));
     }
 
     /** Keeps the kernel from taking much more than it can send at once. It does nothing with NIO. */

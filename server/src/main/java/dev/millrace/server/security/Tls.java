@@ -18,6 +18,9 @@ import javax.net.ssl.SSLException;
 /** A node's TLS. Clients check its certificate. Nodes also show theirs, and each checks the other's. */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for a close.
 public final class Tls {
+    /** The name of the one handler that comes before a client's TLS. */
+    public static final String BEFORE = "before-tls";
+
     /** Past this many unfinished handshakes on the nodes' port, the oldest is ended. */
     private static final int MOST_HANDSHAKES = 1024;
 
@@ -61,11 +64,11 @@ public final class Tls {
         return expiresAt;
     }
 
-    /** Puts TLS at the head of a client's pipeline, whatever protocol it speaks. Any failure of it closes the channel. */
+    /** Puts TLS after {@link #BEFORE} in a client's pipeline, whatever protocol it speaks. Any failure of it closes the channel. */
     public void acceptClient(Channel channel) {
         SslHandler handler = forClients.newHandler(channel.alloc());
         handler.setHandshakeTimeoutMillis(0); // Each protocol has its own deadline, which Netty's would cut short.
-        channel.pipeline().addFirst(handler, clientFailures);
+        channel.pipeline().addAfter(BEFORE, null, clientFailures).addAfter(BEFORE, null, handler);
     }
 
     /** Call it on the node's loop. Nothing reaches the later handlers unless it comes from a node. */

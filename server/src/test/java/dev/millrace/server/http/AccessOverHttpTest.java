@@ -85,7 +85,9 @@ class AccessOverHttpTest extends HttpFixture {
     @Test
     void neitherStrangersNorOneUserCanTakeEveryConnection() {
         Connections connections = new Connections(true, 4);
-        Caller ana = new Caller("ana", "a", List.of(Role.READ));
+        FakeNode ana = new FakeNode();
+        ana.caller = new Caller("ana", "a", List.of(Role.READ));
+        node.caller = new Caller("bob", "b", List.of(Role.READ));
         List<EmbeddedChannel> channels =
                 Stream.generate(EmbeddedChannel::new).limit(7).toList();
         channels.subList(0, 3).forEach(channel -> {
@@ -97,7 +99,7 @@ class AccessOverHttpTest extends HttpFixture {
 
         assertThat(connections.accept(channels.get(4))).isTrue();
         assertThat(channels.get(3).isOpen()).as("the stranger made way").isFalse();
-        connections.identify(channels.get(4), new Caller("bob", "b", List.of(Role.READ)));
+        connections.identify(channels.get(4), node);
         assertThat(connections.accept(channels.get(5))).isFalse();
 
         channels.get(0).finishAndReleaseAll();

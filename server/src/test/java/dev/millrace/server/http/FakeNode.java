@@ -82,17 +82,22 @@ final class FakeNode implements Session, Gate {
     final Queue<Token> tokens = new ConcurrentLinkedQueue<>();
 
     volatile Schema schema = SCHEMA;
+    volatile List<StatementResult> results = List.of(
+            new StatementResult("s", null, null),
+            new StatementResult("q", 5L, null),
+            new StatementResult("p", null, 9L));
+    volatile List<ResultLine> raised = List.of();
+    volatile @Nullable TableVersion table;
     volatile boolean ready = true;
+    private volatile boolean revoked;
+    private volatile Runnable revocationListener = () -> {};
     volatile Caller caller = Caller.ANYONE;
     volatile CompletableFuture<Session> admission = completedFuture(this);
 
     @Override
     public CompletableFuture<List<StatementResult>> sql(String statements, ProducerNumber number) {
         calls.add(statements);
-        return completedFuture(List.of(
-                new StatementResult("s", null, null),
-                new StatementResult("q", 5L, null),
-                new StatementResult("p", null, 9L)));
+        return completedFuture(results);
     }
 
     @Override
@@ -137,7 +142,9 @@ final class FakeNode implements Session, Gate {
 
     @Override
     public CompletableFuture<TableVersion> table(String name) {
-        return CompletableFuture.failedFuture(new MillraceException(ErrorCode.UNKNOWN_STREAM, "no table"));
+        return table != null
+                ? completedFuture(table)
+                : failedFuture(new MillraceException(ErrorCode.UNKNOWN_STREAM, "no table"));
     }
 
     @Override
@@ -149,7 +156,7 @@ final class FakeNode implements Session, Gate {
 
     @Override
     public CompletableFuture<List<ResultLine>> raised(List<String> alarms) {
-        return CompletableFuture.completedFuture(List.of());
+        return completedFuture(raised);
     }
 
     @Override
@@ -220,6 +227,21 @@ final class FakeNode implements Session, Gate {
     @Override
     public CompletableFuture<Session> admit(String secret) {
         return admission;
+    }
+
+    @Override
+    public void onRevocation(Runnable listener) {
+        revocationListener = listener;
+    }
+
+    void revoke() {
+        revoked = true;
+        revocationListener.run();
+    }
+
+    @Override
+    public boolean isRevoked() {
+        return revoked;
     }
 
     @Override

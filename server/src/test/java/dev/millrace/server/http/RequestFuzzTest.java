@@ -1,8 +1,10 @@
 package dev.millrace.server.http;
 
 import dev.millrace.fuzz.Fuzzer;
+import dev.millrace.records.Futures;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.server.runtime.ReplyBudget;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
@@ -23,6 +25,7 @@ class RequestFuzzTest {
                 new BrowserGuard("localhost", true, false),
                 limits,
                 new BodyBudget(limits.memory()),
+                new ReplyBudget(limits.memory()),
                 new Connections(false, limits.connections()),
                 new ReplyCounts(),
                 null,
@@ -31,7 +34,7 @@ class RequestFuzzTest {
                 });
         Reception reception = new Reception(site, new EmbeddedChannel());
         byte[] url = utf8("/v1/streams/caf%C3%A9%20au%20lait/records?from=12&limit=345");
-        FUZZER.run(10_000, random -> new Fuzzer.Case(url, input -> reception.route(get(input), refusal -> {})));
+        FUZZER.run(10_000, random -> new Fuzzer.Case(url, input -> Futures.join(reception.route(get(input)))));
     }
 
     @Test

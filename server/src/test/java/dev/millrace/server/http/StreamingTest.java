@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.log.LogPage;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.LoggedRows;
@@ -61,6 +63,7 @@ class StreamingTest extends HttpFixture {
 
     @Test
     void aHugeWindowCountsAsSentOnlyOnceTheClientReadsIt() throws Exception {
+        serve(HttpLimits.within(new MemoryAccount(8L << 30)));
         FakeNode.Feed feed = subscribe("{'queries':[{'name':'q'}]}");
         AtomicBoolean sent = new AtomicBoolean();
         ResultLine huge = window(300, Limits.WINDOW_ROWS);
@@ -72,6 +75,24 @@ class StreamingTest extends HttpFixture {
         assertThat(line.chars().filter(character -> character == '{').count()).isEqualTo(1 + Limits.WINDOW_ROWS);
         assertThat(line.substring(line.lastIndexOf('{'))).isEqualTo(json("{'n':999999,'a\\'b':0.5}]}"));
         assertThat(sent).isTrue();
+    }
+
+    @Test
+    void aSubscriptionThatHasFailedStillGivesItsLastLinesToASlowReader() throws Exception {
+        FakeNode.Feed feed = subscribe("{'queries':[{'name':'q'}]}");
+        feed.subscriber().deliver(List.of(window(300, 300_000), CUT_OFF), () -> {});
+        Thread.sleep(2500);
+        assertThat(client.readChunks()).hasSize(2).last().asString().contains("cut off");
+    }
+
+    @Test
+    void oneThatDoesNotReadThemIsEndedOnceMemoryIsShort() throws Exception {
+        MemoryAccount memory = new MemoryAccount(100 << 20);
+        serve(HttpLimits.within(memory));
+        FakeNode.Feed feed = subscribe("{'queries':[{'name':'q'}]}");
+        feed.subscriber().deliver(List.of(window(300, Limits.WINDOW_ROWS), CUT_OFF), () -> {});
+        feed.cancelled().await();
+        await(() -> memory.share(MemoryUse.REPLIES).usedBytes() == 0);
     }
 
     @Test

@@ -82,6 +82,7 @@ final class GroupScan implements Source {
         graph.add(query);
         WindowShard shard = Engine.newShard(lane);
         shard.limitTo(room, room);
+        shard.limitWork(Long.MAX_VALUE, unused -> context.interruption().isDue());
         shard.add(query);
 
         ColumnBatch batch = new ColumnBatch(groups.rows().types());
@@ -90,6 +91,7 @@ final class GroupScan implements Source {
         long offset = 0;
         int count;
         do {
+            batch.releaseTexts(batch.rowCount());
             batch.clear();
             count = source.fill(batch);
             batch.setRowCount(count);

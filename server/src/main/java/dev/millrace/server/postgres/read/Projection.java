@@ -6,6 +6,7 @@ import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.Limits;
+import dev.millrace.server.runtime.ReplyBudget;
 import dev.millrace.sql.plan.Expr;
 import java.util.Arrays;
 import java.util.List;
@@ -25,12 +26,16 @@ final class Projection implements Rows {
     private final Expr filter;
     private final List<Expr> outputs;
     private final MemoryBudget.Lease lease;
+    private final ReplyBudget.Part longTexts;
+    private final Effort effort = new Effort();
     private final Evaluator evaluator;
     private final ColumnVector[] values;
     private @Nullable ColumnBatch batch;
     private int[] passed = {};
     private int passedCount;
     private int given;
+    private long leasedTextBytes;
+    private long reservedTextBytes;
 
     Projection(Context context, Source source, List<ColumnType> types, Expr filter, List<Expr> outputs) {
         this.context = context;
@@ -40,8 +45,8 @@ final class Projection implements Rows {
         this.outputs = outputs;
         lease = context.memory().lease("another SELECT");
         values = new ColumnVector[outputs.size()];
-        Effort effort = new Effort();
-        effort.begin(0, Long.MAX_VALUE, context.interruption()::isDue);
+        longTexts = context.reader().newPart();
+        effort.begin(0, Long.MAX_VALUE, this::mustStop);
         evaluator = new Evaluator(effort);
     }
 
@@ -64,6 +69,7 @@ final class Projection implements Rows {
     public void close() {
         source.close();
         lease.release();
+        longTexts.resize(0);
     }
 
     private boolean evaluateBatch() {
@@ -72,7 +78,10 @@ final class Projection implements Rows {
             passed = new int[batch.capacity()];
         }
         evaluator.release();
+        batch.releaseTexts(batch.rowCount());
         batch.clear();
+        reservedTextBytes = 0;
+        longTexts.resize(0);
         int count = source.fill(batch);
         batch.setRowCount(count);
         Arrays.setAll(passed, position -> position);
@@ -81,16 +90,33 @@ final class Projection implements Rows {
         for (int column = 0; column < values.length; column++) {
             values[column] = evaluator.evaluate(outputs.get(column), batch, passed, passedCount);
         }
+        reserveTexts();
         // Values that were interrupted mean nothing.
         context.interruption().check();
         return count > 0;
+    }
+
+    /** The evaluator asks before each operation, so text is accounted for as it is made. */
+    private boolean mustStop() {
+        reserveTexts();
+        return context.interruption().isDue();
+    }
+
+    /** A stored text may be far longer than any that was allowed for, and so may what is computed from it. */
+    private void reserveTexts() {
+        long bytes = 2 * (Long.MAX_VALUE - effort.roomBytes()) - leasedTextBytes;
+        if (bytes > reservedTextBytes) {
+            longTexts.reserve(bytes);
+            reservedTextBytes = bytes;
+        }
     }
 
     private ColumnBatch newBatch() {
         int texts = computedTexts(filter)
                 + outputs.stream().mapToInt(Projection::computedTexts).sum();
         int rows = texts == 0 ? ColumnBatch.MAX_ROWS : Math.max(1, TEXTS_IN_BATCH / texts);
-        lease.grow(VECTOR_BYTES * (types.size() + outputs.size()) + TEXT_BYTES * texts * rows);
+        leasedTextBytes = TEXT_BYTES * texts * rows;
+        lease.grow(VECTOR_BYTES * (types.size() + outputs.size()) + leasedTextBytes);
         return new ColumnBatch(types, rows);
     }
 

@@ -19,7 +19,7 @@ final class RowsScan implements Source {
     }
 
     static RowsScan of(TableVersion version) {
-        TableCursor cursor = version.table().rowsAt(version.time());
+        TableCursor cursor = version.rows();
         return new RowsScan(new Rows() {
             private ColumnBatch block = cursor.next();
             private int given;

@@ -1,11 +1,11 @@
 package dev.millrace.server.postgres.read;
 
-import dev.millrace.cluster.access.Session;
 import dev.millrace.cluster.view.Listing;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.server.postgres.wire.PgException;
+import dev.millrace.server.postgres.wire.Replies;
 import dev.millrace.sql.plan.ReadPlan;
 import dev.millrace.sql.plan.SessionFacts;
 import dev.millrace.sql.planner.ReadPlanner;
@@ -24,21 +24,34 @@ public final class SelectOnce {
 
     private SelectOnce() {}
 
-    public static StatementResult answer(String request, Session node, MemoryBudget memory, Interruption interruption) {
+    /** The notices go into the answer, not to the context. */
+    public static StatementResult answer(String request, Context context) {
         List<String> notices = new ArrayList<>();
-        interruption.restart(TIMEOUT_MS);
+        context.interruption().restart(TIMEOUT_MS);
         try {
             Outline.Reader statements = new Outline.Reader(request);
             statements.next();
             if (!statements.next().isEmpty()) {
                 throw new MillraceException(ErrorCode.BAD_SQL, "a SELECT cannot share a request; send it by itself");
             }
-            Select select = new Select(new ReadPlanner(request), new Context(node, memory, interruption, notices::add));
+            Select select = new Select(
+                    new ReadPlanner(request),
+                    new Context(
+                            context.node(), context.memory(), context.reader(), context.interruption(), notices::add));
             ReadPlan plan = select.plan(List.of(), SessionFacts.NONE);
-            Listing listing = collect(plan, select.rows(plan), memory.lease("this answer; add a LIMIT"));
+            Listing listing = collect(plan, select.rows(plan), context.memory().lease("this answer; add a LIMIT"));
             return StatementResult.of(listing).withNotice(notices.isEmpty() ? null : String.join("; ", notices));
         } catch (PgException refusal) {
             throw refusal.toError();
+        }
+    }
+
+    private static void checkSize(long bytes) {
+        if (bytes > MOST_BYTES) {
+            throw new MillraceException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the answer is over the limit of " + MOST_BYTES
+                            + " bytes; add a LIMIT, or use a PostgreSQL client");
         }
     }
 
@@ -48,13 +61,9 @@ public final class SelectOnce {
                 .forEach(column -> listing.columns(column.type(), column.name().written()));
         try {
             for (@Nullable Object[] row = rows.next(); row != null; row = rows.next()) {
+                checkSize(listing.bytes() + Replies.charsIn(row, plan.outputs().size()));
                 listing.add(Arrays.copyOf(row, plan.outputs().size()));
-                if (listing.bytes() > MOST_BYTES) {
-                    throw new MillraceException(
-                            ErrorCode.LIMIT_EXCEEDED,
-                            "the answer is over the limit of " + MOST_BYTES
-                                    + " bytes; add a LIMIT, or use a PostgreSQL client");
-                }
+                checkSize(listing.bytes());
                 lease.resize((long) REPLY_BYTES_PER_BYTE * listing.bytes());
             }
             return listing.build();

@@ -14,6 +14,7 @@ import dev.millrace.records.wire.Bytes;
 import dev.millrace.server.postgres.wire.PgException;
 import dev.millrace.server.postgres.wire.SqlState;
 import dev.millrace.server.postgres.wire.Values;
+import dev.millrace.server.runtime.ReplyBudget;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -48,6 +49,11 @@ final class WindowScan implements Source, Subscriber {
     /** Every window through this has come. */
     private long reached;
 
+    private final ReplyBudget.Part longRow;
+
+    /** Of the row whose pieces are being gathered. */
+    private long gatheredBytes;
+
     private long waitedNanos;
     private boolean toldOfLoss;
 
@@ -56,6 +62,7 @@ final class WindowScan implements Source, Subscriber {
         this.kept = kept;
         this.range = range;
         reached = range.after();
+        longRow = context.reader().newPart();
     }
 
     @Override
@@ -86,6 +93,7 @@ final class WindowScan implements Source, Subscriber {
 
     @Override
     public void close() {
+        longRow.resize(0);
         if (subscription != null) {
             var unused = subscription.thenAccept(Subscription::cancel);
         }
@@ -128,7 +136,10 @@ final class WindowScan implements Source, Subscriber {
 
     private void takeRows(Bytes piece) {
         if (pieces != null) {
+            // A row that spans deliveries is in no other account. It is held as bytes, and then as text too.
+            longRow.reserve(3 * gatheredBytes);
             values = new ByteReader(pieces.add(piece));
+            gatheredBytes += piece.length() - values.remaining();
             pieces = pieces.isComplete() ? null : pieces;
         }
     }

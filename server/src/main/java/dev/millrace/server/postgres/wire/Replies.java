@@ -2,7 +2,9 @@ package dev.millrace.server.postgres.wire;
 
 import dev.millrace.records.Column;
 import dev.millrace.server.postgres.wire.ClientMessage.Formats;
+import dev.millrace.server.runtime.Utf8Pieces;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -26,6 +28,11 @@ public final class Replies {
             this.type = type;
         }
     }
+
+    private static final int PIECE_CHARS = 16 << 10;
+
+    /** As in PostgreSQL. */
+    private static final int MOST_ROW_BYTES = 1 << 30;
 
     private final Values speller = new Values();
     private ByteBuf out = Unpooled.buffer();
@@ -104,20 +111,69 @@ public final class Replies {
         });
     }
 
-    /** Values past the last column are left out. */
-    public void row(@Nullable Object[] values, List<Column> columns, Formats formats) {
+    /** The characters of text among a row's first values. */
+    public static long charsIn(@Nullable Object[] values, int count) {
+        long chars = 0;
+        for (int index = 0; index < count; index++) {
+            chars += values[index] instanceof String text ? text.length() : 0;
+        }
+        return chars;
+    }
+
+    /**
+     * Values past the last column are left out.
+     *
+     * @param drain called between the pieces of a long row, which is never gathered whole. It must not throw
+     */
+    public void row(@Nullable Object[] values, List<Column> columns, Formats formats, Runnable drain) {
+        if (charsIn(values, columns.size()) > PIECE_CHARS) {
+            longRow(values, columns, formats, drain);
+            return;
+        }
         message('D', () -> {
             out.writeShort(columns.size());
             for (int index = 0; index < columns.size(); index++) {
-                Object value = values[index];
-                int lengthAt = out.writerIndex();
-                out.writeInt(-1);
-                if (value != null) {
-                    speller.write(value, columns.get(index).type(), formats.isBinary(index), out);
-                    out.setInt(lengthAt, out.writerIndex() - lengthAt - Integer.BYTES);
-                }
+                value(values[index], columns.get(index), formats.isBinary(index), out);
             }
         });
+    }
+
+    /** Whatever could fail has been tried by the time that the row's length is known. */
+    private void longRow(@Nullable Object[] values, List<Column> columns, Formats formats, Runnable drain) {
+        ByteBuf others = Unpooled.buffer();
+        long length = Integer.BYTES + Short.BYTES;
+        for (int index = 0; index < columns.size() && length <= MOST_ROW_BYTES; index++) {
+            if (values[index] instanceof String text) {
+                length += Integer.BYTES + ByteBufUtil.utf8Bytes(text);
+            } else {
+                value(values[index], columns.get(index), formats.isBinary(index), others);
+            }
+        }
+        if (length > MOST_ROW_BYTES) {
+            throw SqlState.PROGRAM_LIMIT_EXCEEDED.because("a row is over the limit of " + MOST_ROW_BYTES + " bytes");
+        }
+        out.writeByte('D').writeInt((int) length + others.readableBytes()).writeShort(columns.size());
+        for (int index = 0; index < columns.size(); index++) {
+            if (values[index] instanceof String text) {
+                out.writeInt(ByteBufUtil.utf8Bytes(text));
+                for (int from = 0; from < text.length(); drain.run()) {
+                    int end = Utf8Pieces.endOfPiece(text, from, PIECE_CHARS);
+                    ByteBufUtil.writeUtf8(out, text, from, end);
+                    from = end;
+                }
+            } else {
+                value(values[index], columns.get(index), formats.isBinary(index), out);
+            }
+        }
+    }
+
+    private void value(@Nullable Object value, Column column, boolean binary, ByteBuf into) {
+        int lengthAt = into.writerIndex();
+        into.writeInt(-1);
+        if (value != null) {
+            speller.write(value, column.type(), binary, into);
+            into.setInt(lengthAt, into.writerIndex() - lengthAt - Integer.BYTES);
+        }
     }
 
     public void notice(String message) {
