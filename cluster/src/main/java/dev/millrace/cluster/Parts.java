@@ -81,7 +81,7 @@ final class Parts {
         ticks = new TickLink(environment, messenger, sequencer, options.join());
         log = new Log(environment, messenger, ticks);
         Transfers transfers = new Transfers(environment, messenger);
-        tables = new TableHost(environment, ticks, log, transfers);
+        tables = new TableHost(environment, ticks, log, messenger);
 
         ShardMail mail = new ShardMail(environment.loop(), messenger, ticks.view());
 

@@ -7,6 +7,7 @@ import dev.millrace.engine.table.Table;
 import dev.millrace.engine.table.TableChange;
 import dev.millrace.engine.table.Tables;
 import dev.millrace.records.Schema;
+import dev.millrace.records.wire.ByteReader;
 import dev.millrace.sql.SqlCompiler;
 import dev.millrace.sql.Statement;
 import java.sql.Connection;
@@ -201,7 +202,7 @@ class JoinTest {
         graph.forgetEndedBy(batch.acceptedAt());
         tables.replaceAll((name, table) -> table.forgettingBefore(batch.acceptedAt()));
         if (random.nextInt(12) == 0) {
-            tables.replaceAll((name, table) -> Table.decode(table.schema(), Saved.bytesOf(table)));
+            tables.replaceAll((name, table) -> Table.decode(table.schema(), new ByteReader(Saved.bytesOf(table))));
         }
         shards.forEach((lane, shard) -> {
             long end = lane.epochEnd(batch.acceptedAt());

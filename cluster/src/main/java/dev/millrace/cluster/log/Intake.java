@@ -7,6 +7,7 @@ import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
+import dev.millrace.engine.table.TableSizes;
 import dev.millrace.engine.time.StampSummary;
 import dev.millrace.engine.time.Stamps;
 import dev.millrace.records.Ack;
@@ -35,6 +36,7 @@ final class Intake {
     private final Packer packer;
     private final HoldUps holdUps;
     private final MemoryAccount.Share memory;
+    private final MemoryAccount.Share tables;
     private long recordsEntered;
     private long recordsLate;
     private long requestsRefused;
@@ -49,6 +51,7 @@ final class Intake {
         this.parsing = new Parsers(environment);
         this.packer = new Packer(environment, ticks, copier);
         this.memory = environment.memory().share(MemoryUse.INGEST);
+        this.tables = environment.memory().share(MemoryUse.TABLES);
     }
 
     static MillraceException notJoined() {
@@ -147,7 +150,14 @@ final class Intake {
             StampSummary summary = stamps == null ? null : stamps.summarize(now);
             ParsedRequest parcel = new ParsedRequest(
                     rows.bytes(), new Submission.Request(rows.rowCount(), number, digest, summary), ticket);
+            long tableBytes = stream.schema().isTable() ? TableSizes.bytesOf(stream.schema(), rows) : 0;
             return () -> {
+                MillraceException noRoom = tableBytes == 0 ? null : TableRoom.refusalOf(tableBytes, tables);
+                if (noRoom != null) {
+                    ticket.fail(noRoom);
+                    return;
+                }
+                ticket.tableRoom.resize(tableBytes);
                 ticket.streamId = stream.id();
                 ticket.stamps = stamps;
                 ticket.memory.resize(
@@ -180,6 +190,7 @@ final class Intake {
         private final Consumer<Bytes> onParsed;
         private final CompletableFuture<Ack> reply;
         private final MemoryAccount.Share.Holding memory = Intake.this.memory.newHolding();
+        private final MemoryAccount.Share.Holding tableRoom = tables.newHolding();
         private int streamId;
         private @Nullable Stamps stamps;
 
@@ -190,7 +201,7 @@ final class Intake {
 
         @Override
         public void acknowledge(Ack ack, long watermark, BitSet repeats) {
-            memory.resize(0);
+            release();
 
             recordsEntered += ack.duplicate() ? 0 : ack.accepted();
             if (stamps == null) {
@@ -207,8 +218,13 @@ final class Intake {
 
         @Override
         public void fail(MillraceException error) {
-            memory.resize(0);
+            release();
             refuse(reply, error);
+        }
+
+        private void release() {
+            memory.resize(0);
+            tableRoom.resize(0);
         }
     }
 }

@@ -1,5 +1,7 @@
 package dev.millrace.cluster.log;
 
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.Charges;
 import dev.millrace.cluster.view.Tick;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +12,7 @@ record TickPage(List<Tick> ticks) {
     static final class Builder {
         private static final int FULL_WEIGHT = 8_000;
         private static final int CHANGE_WEIGHT = 8;
+        private static final int BYTES_PER_WEIGHT = 400;
 
         private final List<Tick> ticks = new ArrayList<>();
         private long nextIndex;
@@ -33,9 +36,17 @@ record TickPage(List<Tick> ticks) {
                 ticks.add(tick.withoutReceipts());
                 weight += 1
                         + tick.batches().size()
-                        + (long) CHANGE_WEIGHT * tick.changes().size();
+                        + tick.changes().stream().mapToLong(Builder::weightOf).sum();
                 nextIndex++;
             }
+        }
+
+        /** A few large changes fill a page too. */
+        private static long weightOf(Change change) {
+            long bytes = change instanceof Change.RowsWritten written
+                    ? written.rows().length()
+                    : Charges.of(change);
+            return Math.max(CHANGE_WEIGHT, bytes / BYTES_PER_WEIGHT);
         }
 
         List<Tick> ticks() {

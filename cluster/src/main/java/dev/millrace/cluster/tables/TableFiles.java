@@ -1,22 +1,24 @@
 package dev.millrace.cluster.tables;
 
 import dev.millrace.cluster.runtime.Disk;
+import dev.millrace.cluster.storage.FileFetch;
 import dev.millrace.cluster.storage.SealedFile;
 import dev.millrace.engine.table.Table;
+import dev.millrace.records.Schema;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
+import dev.millrace.records.wire.MalformedBytesException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One table's copy on this disk. While the table does not change, only a small mark is rewritten. Calls block. */
 final class TableFiles {
     private static final int FORMAT_VERSION = 2;
 
-    /** A table as {@link Table#encode} gives it, and how far it is known to be right. */
-    record SavedTable(Position through, Bytes table) {
-        static final Codec<SavedTable> CODEC = Codec.of(SavedTable.class);
-    }
+    /** A table, and how far it is known to be right. */
+    record SavedTable(Position through, Table table) {}
 
     /** The table did not change after one tick and through another, which is true whatever the other file holds. */
     record Mark(long sinceTick, Position through) {}
@@ -29,24 +31,36 @@ final class TableFiles {
         mark = new SealedFile(disk, "tables/" + tableId + ".mark", FORMAT_VERSION);
     }
 
+    /** Reads a file of rows. The mark is the content of the other file, or empty. */
+    static SavedTable decode(Schema schema, ByteReader in, Bytes mark) {
+        return new SavedTable(readHead(in, mark), Table.decode(schema, in));
+    }
+
     @Nullable
-    SavedTable read() {
-        Bytes bytes = rows.readIfIntact();
-        if (bytes == null) {
-            return null;
+    SavedTable read(Schema schema) {
+        rows.spool().delete();
+        Bytes markBytes = readMark();
+        return rows.check().isIntact() ? rows.readWith(in -> decode(schema, in, markBytes)) : null;
+    }
+
+    /** The asker checks the file, and is spared one that does not reach far enough. */
+    FileFetch.Reply serve(TableReplica.TableRequest request) {
+        SealedFile.Piece piece = rows.pieceAt(request.offset());
+        if (piece == null || request.offset() > 0) {
+            return new FileFetch.Reply(piece, Bytes.EMPTY);
         }
-        ByteReader in = new ByteReader(bytes);
-        Position through = Codec.of(Position.class).read(in);
-        in.getUnsigned();
-        SavedTable saved = new SavedTable(through, in.getRaw(in.remaining()));
-        Bytes markBytes = mark.readIfIntact();
-        Mark quiet = markBytes == null ? null : Codec.of(Mark.class).decode(markBytes);
-        long tickIndex = saved.through().tickIndex();
-        return quiet != null
-                        && quiet.sinceTick() <= tickIndex
-                        && tickIndex < quiet.through().tickIndex()
-                ? new SavedTable(quiet.through(), saved.table())
-                : saved;
+        Bytes markBytes = readMark();
+        try {
+            return rows.readWith(in -> readHead(in, markBytes)).time() < request.through()
+                    ? FileFetch.Reply.NONE
+                    : new FileFetch.Reply(piece, markBytes);
+        } catch (MalformedBytesException damaged) {
+            return FileFetch.Reply.NONE;
+        }
+    }
+
+    SealedFile spool() {
+        return rows.spool();
     }
 
     /** A second copy of a table might not fit in memory, so it is encoded as it is written. Gives its size. */
@@ -68,5 +82,20 @@ final class TableFiles {
     void delete() {
         rows.delete();
         mark.delete();
+    }
+
+    private Bytes readMark() {
+        return Objects.requireNonNullElse(mark.readIfIntact(), Bytes.EMPTY);
+    }
+
+    private static Position readHead(ByteReader in, Bytes mark) {
+        Position through = Codec.of(Position.class).read(in);
+        in.getUnsigned();
+        Mark quiet = mark.length() == 0 ? null : Codec.of(Mark.class).decode(mark);
+        return quiet != null
+                        && quiet.sinceTick() <= through.tickIndex()
+                        && through.tickIndex() < quiet.through().tickIndex()
+                ? quiet.through()
+                : through;
     }
 }

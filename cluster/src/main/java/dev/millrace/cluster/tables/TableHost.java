@@ -3,10 +3,12 @@ package dev.millrace.cluster.tables;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.fold.TableSource;
 import dev.millrace.cluster.log.Log;
+import dev.millrace.cluster.log.TableRoom;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
-import dev.millrace.cluster.runtime.Transfers;
+import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.storage.FileFetch;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.StreamInfo;
@@ -41,22 +43,19 @@ public final class TableHost implements Ticks.Listener, TableSource {
     private final Map<Integer, TableReplica> replicas = new TreeMap<>();
     private final List<Runnable> listeners = new ArrayList<>();
 
-    public TableHost(Environment environment, Ticks ticks, Log log, Transfers transfers) {
+    public TableHost(Environment environment, Ticks ticks, Log log, Messenger messenger) {
         this.ticks = ticks;
         view = ticks.view();
         memory = environment.memory().share(MemoryUse.TABLES);
         held = memory.newHolding();
-        context = new TableReplica.Context(
-                environment,
-                ticks,
-                log.history(),
-                log.batches(),
-                transfers,
-                () -> List.copyOf(listeners).forEach(Runnable::run));
-        transfers.serve(TableReplica.TableRequest.class, (request, reply) -> {
+        context = new TableReplica.Context(environment, ticks, log.history(), log.batches(), messenger, () -> {
+            measure();
+            List.copyOf(listeners).forEach(Runnable::run);
+        });
+        messenger.answer(TableReplica.TableRequest.class, FileFetch.Reply.class, (from, request, reply) -> {
             TableReplica replica = replicas.get(request.tableId());
             if (replica == null) {
-                reply.accept(null);
+                reply.accept(FileFetch.Reply.NONE);
             } else {
                 replica.serve(request, reply);
             }
@@ -65,11 +64,11 @@ public final class TableHost implements Ticks.Listener, TableSource {
 
     @Override
     public void onTick(Tick tick) {
-        measure();
         if (!tick.changes().isEmpty()) {
             followCatalog();
         }
         replicas.values().forEach(TableReplica::run);
+        measure();
     }
 
     @Override
@@ -78,21 +77,27 @@ public final class TableHost implements Ticks.Listener, TableSource {
         replicas.values().forEach(TableReplica::run);
         // Some may have been dropped while this node was down.
         view.catalog().streams().stream()
-                .filter(stream -> stream.schema().isTable() && view.catalog().table(stream.id()) == null)
+                .filter(stream -> stream.schema().isTable() && !replicas.containsKey(stream.id()))
                 .forEach(gone -> context.environment()
                         .io()
                         .execute(new TableFiles(context.environment().disk(), gone.id())::delete));
     }
 
+    /** Nothing will read a dropped table that no query ever joined. */
+    private static boolean isNeeded(TableInfo table) {
+        return !table.givenUp()
+                && (table.droppedAt() == Long.MAX_VALUE || !table.joinedBy().isEmpty());
+    }
+
     private void followCatalog() {
         for (int id : List.copyOf(replicas.keySet())) {
             TableInfo table = view.catalog().table(id);
-            if (table == null || table.givenUp()) {
+            if (table == null || !isNeeded(table)) {
                 Objects.requireNonNull(replicas.remove(id)).discard();
             }
         }
         for (TableInfo table : view.catalog().tables()) {
-            if (!table.givenUp()) {
+            if (isNeeded(table)) {
                 replicas.computeIfAbsent(table.id(), id -> new TableReplica(context, table));
             }
         }
@@ -147,18 +152,17 @@ public final class TableHost implements Ticks.Listener, TableSource {
             return new MillraceException(
                     ErrorCode.OVERLOADED, "this node is still applying earlier changes to the table", MOST_LAG_MS);
         }
-        return memoryRefusal();
+        return null;
     }
 
     /** Why no more rows can be added to any table. */
     public @Nullable MillraceException memoryRefusal() {
-        measure();
-        return !memory.isFull()
-                ? null
-                : new MillraceException(
-                        ErrorCode.LIMIT_EXCEEDED,
-                        "tables take " + (held.bytes() >> 20) + " MiB, past the limit of " + (memory.limitBytes() >> 20)
-                                + " MiB that this node's heap has for them; delete rows with SQL, or give the nodes more memory");
+        return TableRoom.refusalOf(1, memory);
+    }
+
+    /** About what the tables will take once they have every change that is in the log. */
+    public long loggedBytes() {
+        return replicas.values().stream().mapToLong(TableReplica::loggedBytes).sum();
     }
 
     private void measure() {

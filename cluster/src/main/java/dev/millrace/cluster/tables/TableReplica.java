@@ -3,8 +3,11 @@ package dev.millrace.cluster.tables;
 import dev.millrace.cluster.log.BatchSource;
 import dev.millrace.cluster.log.TickHistory;
 import dev.millrace.cluster.runtime.Environment;
-import dev.millrace.cluster.runtime.Transfers;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.WorkQueue;
+import dev.millrace.cluster.storage.FileFetch;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
@@ -14,7 +17,7 @@ import dev.millrace.cluster.view.Tick;
 import dev.millrace.engine.table.JoinTimes;
 import dev.millrace.engine.table.Table;
 import dev.millrace.engine.table.TableChange;
-import dev.millrace.records.wire.Bytes;
+import dev.millrace.engine.table.TableSizes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -33,10 +36,11 @@ final class TableReplica {
     /** So many rows are fetched and applied in a step, unless one tick has more. */
     private static final int ROWS_IN_STEP = 100_000;
 
-    private static final int MOST_TICKS_IN_STEP = 4096;
+    private static final long BYTES_IN_STEP = 8 << 20;
+    private static final int MOST_TICKS_IN_STEP = 1024;
 
-    /** Asks for a saved copy that reaches this time. */
-    record TableRequest(int tableId, long through) {}
+    /** Asks for a piece of a saved copy that reaches this time. */
+    record TableRequest(int tableId, long through, long offset) {}
 
     /** What all the replicas of a node share. {@code onProgress} is told when one has moved on other than with a tick. */
     record Context(
@@ -44,7 +48,7 @@ final class TableReplica {
             Ticks ticks,
             TickHistory history,
             BatchSource batches,
-            Transfers transfers,
+            Messenger messenger,
             Runnable onProgress) {}
 
     private final Context node;
@@ -52,6 +56,7 @@ final class TableReplica {
     private final StreamInfo stream;
     private final TableSaver saver;
     private final WorkQueue writer;
+    private final long rowBytes;
     private volatile Table table;
     private Position through;
     private boolean busy = true;
@@ -62,6 +67,12 @@ final class TableReplica {
 
     private long movedAtMs;
 
+    /** What the step under way may add. */
+    private long growingBytes;
+
+    /** What the next step would add, if the heap has no room for that. */
+    private long unfitBytes;
+
     TableReplica(Context node, TableInfo info) {
         this.node = node;
         view = node.ticks().view();
@@ -71,7 +82,8 @@ final class TableReplica {
         saver = new TableSaver(node.environment(), info.id(), through.time());
         writer = node.environment().newCpuQueue();
         movedAtMs = nowMs();
-        saver.read(saved -> {
+        rowBytes = TableSizes.rowBytes(stream.schema());
+        saver.read(stream.schema(), saved -> {
             if (saved == null) {
                 resume();
             } else {
@@ -96,7 +108,14 @@ final class TableReplica {
     }
 
     long retainedBytes() {
-        return table.retainedBytes();
+        return table.retainedBytes() + growingBytes;
+    }
+
+    /** With the rows that it has yet to apply, as far as this node has their ticks. */
+    long loggedBytes() {
+        TableStep rest = new TableStep(stream.id());
+        recentTicks().forEach(rest::add);
+        return table.retainedBytes() + rest.rowCount() * rowBytes;
     }
 
     long savedThrough() {
@@ -105,6 +124,10 @@ final class TableReplica {
 
     @Nullable
     String problem() {
+        if (unfitBytes > 0) {
+            return node.environment().address() + " has no room for a change of " + (unfitBytes >> 20)
+                    + " MiB to table " + stream.name().written() + "; drop the table, or give the nodes more memory";
+        }
         return lagMs() <= 0 || nowMs() - movedAtMs < REPORT_AFTER_MS
                 ? null
                 : node.environment().address() + " cannot bring table "
@@ -112,15 +135,8 @@ final class TableReplica {
                         + " up to date: no node that answers has a saved copy, or its changes";
     }
 
-    void serve(TableRequest request, Consumer<@Nullable Bytes> then) {
-        if (saver.isBusy()) {
-            then.accept(null);
-            return;
-        }
-        saver.read(saved -> then.accept(
-                saved == null || saved.through().time() < request.through()
-                        ? null
-                        : TableFiles.SavedTable.CODEC.encode(saved)));
+    void serve(TableRequest request, Consumer<FileFetch.Reply> then) {
+        saver.serve(request, then);
     }
 
     /** Stops for good, and deletes its files. */
@@ -149,27 +165,39 @@ final class TableReplica {
         view.members().stream().filter(Member::up).map(Member::address).forEach(peers::add);
         peers.remove(node.environment().address());
         Collections.rotate(peers, node.environment().random().nextInt(Math.max(1, peers.size())));
-        TableRequest request = new TableRequest(stream.id(), view.cut().time());
-        node.transfers().search(peers.subList(0, Math.min(PEERS_TO_ASK, peers.size())), request, outcome -> {
-            if (outcome instanceof Transfers.Search.Found found) {
-                restore(TableFiles.SavedTable.CODEC.decode(found.value()));
-            } else {
-                peersLackIt = true;
-                rest();
-            }
-        });
+        ask(peers.subList(0, Math.min(PEERS_TO_ASK, peers.size())), view.cut().time());
+    }
+
+    private void ask(List<String> peers, long cutTime) {
+        if (peers.isEmpty()) {
+            peersLackIt = true;
+            rest();
+            return;
+        }
+        FileFetch.fetch(
+                node.environment(),
+                node.messenger(),
+                peers.get(0),
+                saver.orderFor(
+                        stream.schema(), offset -> new TableRequest(stream.id(), cutTime, offset), () -> !stopped),
+                saved -> {
+                    if (saved == null) {
+                        ask(peers.subList(1, peers.size()), cutTime);
+                    } else {
+                        restore(saved);
+                    }
+                });
     }
 
     private void restore(TableFiles.SavedTable saved) {
-        writer.submit(() -> Table.decode(stream.schema(), saved.table()), restored -> {
-            table = restored;
-            saver.noteChange();
-            moveTo(saved.through());
-            resume();
-        });
+        table = saved.table();
+        unfitBytes = 0;
+        saver.noteChange();
+        moveTo(saved.through());
+        resume();
     }
 
-    private void readTicks() {
+    private List<Tick> recentTicks() {
         List<Tick> recent = new ArrayList<>();
         for (long index = through.tickIndex() + 1;
                 index <= view.tickIndex() && recent.size() < MOST_TICKS_IN_STEP;
@@ -180,6 +208,11 @@ final class TableReplica {
             }
             recent.add(tick);
         }
+        return recent;
+    }
+
+    private void readTicks() {
+        List<Tick> recent = recentTicks();
         if (!recent.isEmpty()) {
             follow(recent);
             return;
@@ -200,7 +233,8 @@ final class TableReplica {
         TableStep step = new TableStep(stream.id());
         for (Tick tick : ticks) {
             // History may run ahead of the view, which then does not know the holders of its batches.
-            if (step.rowCount() < ROWS_IN_STEP && tick.index() <= view.tickIndex()) {
+            if (step.rowCount() < Math.min(ROWS_IN_STEP, BYTES_IN_STEP / rowBytes)
+                    && tick.index() <= view.tickIndex()) {
                 step.add(tick);
             }
         }
@@ -210,16 +244,35 @@ final class TableReplica {
             return;
         }
         busy = true;
+        long bytes = step.rowCount() * rowBytes;
+        unfitBytes = wouldEndNode(bytes) ? bytes : 0;
+        if (unfitBytes > 0) {
+            rest();
+            return;
+        }
+        growingBytes = bytes;
+        step.load(node.batches(), loaded -> apply(loaded, horizon), this::onLogFailed);
+    }
+
+    /**
+     * Only what fits is let in, but this heap may be smaller than it was, and release 0.2.0 let in anything. The table then waits,
+     * and the node goes on.
+     */
+    private boolean wouldEndNode(long bytes) {
+        MemoryAccount.Share memory = node.environment().memory().share(MemoryUse.TABLES);
+        return bytes > Math.max(2 * BYTES_IN_STEP, memory.mostBytes() / 4)
+                && memory.usedBytes() + bytes > memory.mostBytes() * 3 / 2;
+    }
+
+    private void apply(TableStep.Loaded loaded, long horizon) {
         Table before = table;
-        step.load(
-                node.batches(),
-                changes -> writer.submit(() -> applied(before, horizon, changes), changed -> {
-                    table = changed;
-                    saver.noteChange();
-                    moveTo(step.through());
-                    resume();
-                }),
-                this::onLogFailed);
+        growingBytes += loaded.bytes();
+        writer.submit(() -> applied(before, horizon, loaded.changes()), changed -> {
+            table = changed;
+            saver.noteChange();
+            moveTo(loaded.through());
+            resume();
+        });
     }
 
     private boolean isJoinedToResults() {
@@ -253,6 +306,7 @@ final class TableReplica {
 
     private void resume() {
         busy = false;
+        growingBytes = 0;
         afterStep();
     }
 

@@ -3,8 +3,12 @@ package dev.millrace.cluster.tables;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.WorkQueue;
+import dev.millrace.cluster.storage.FileFetch;
 import dev.millrace.engine.table.Table;
+import dev.millrace.records.Schema;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when one table is saved, and knows how far the disk has it. */
@@ -17,9 +21,12 @@ final class TableSaver {
     /** A table that never changes is still rewritten, since nothing else would find that its file had rotted. */
     private static final long REWRITE_AFTER_MS = 3_600_000;
 
+    private static final int MOST_ASKERS = 16;
+
     private final Clock clock;
     private final TableFiles files;
     private final WorkQueue io;
+    private final WorkQueue serving;
     private long savedThrough;
     private long dueAtMs = Long.MIN_VALUE;
     private long rowsDueAtMs = Long.MIN_VALUE;
@@ -32,6 +39,7 @@ final class TableSaver {
         clock = environment.clock();
         files = new TableFiles(environment.disk(), tableId);
         io = environment.newBackgroundIoQueue();
+        serving = environment.newIoQueue();
         savedThrough = emptyThrough;
     }
 
@@ -39,12 +47,22 @@ final class TableSaver {
         return savedThrough;
     }
 
-    boolean isBusy() {
-        return io.size() > 2;
+    void read(Schema schema, Consumer<TableFiles.@Nullable SavedTable> then) {
+        io.<TableFiles.@Nullable SavedTable>submit(() -> files.read(schema), then);
     }
 
-    void read(Consumer<TableFiles.@Nullable SavedTable> then) {
-        io.<TableFiles.@Nullable SavedTable>submit(files::read, then);
+    /** Beside the saves, since one may take minutes. */
+    void serve(TableReplica.TableRequest request, Consumer<FileFetch.Reply> then) {
+        if (serving.size() < MOST_ASKERS) {
+            serving.submit(() -> files.serve(request), then);
+        }
+    }
+
+    /** For a copy from another node, which comes by way of this disk. */
+    FileFetch.Order<TableFiles.SavedTable> orderFor(
+            Schema schema, LongFunction<Record> requestAt, BooleanSupplier isWanted) {
+        return new FileFetch.Order<>(
+                files.spool(), io, requestAt, (in, mark) -> TableFiles.decode(schema, in, mark), isWanted);
     }
 
     /** Call when the table has changed, or was replaced. */

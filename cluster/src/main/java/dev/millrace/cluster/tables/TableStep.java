@@ -19,11 +19,23 @@ import org.jspecify.annotations.Nullable;
 final class TableStep {
     private static final int[] NONE = {};
 
+    /** A batch's size shows only once it has been fetched, so they are fetched a few at a time until there are so many bytes. */
+    private static final long MOST_LOADED_BYTES = 8 << 20;
+
+    private static final int CHANGES_IN_WAVE = 4;
+
     /** A change whose rows are in its tick, or else in a batch that has yet to be fetched. */
     private record Entry(TableChange change, @Nullable BatchRef batch) {}
 
+    /** Ticks that are fetched together, and where they end. */
+    private record Wave(List<Entry> entries, Position through) {}
+
+    /** The changes of its first ticks, if not of all. */
+    record Loaded(List<TableChange> changes, long bytes, Position through) {}
+
     private final int tableId;
-    private final List<Entry> entries = new ArrayList<>();
+    private final List<Wave> waves = new ArrayList<>();
+    private List<Entry> entries = new ArrayList<>();
     private Position through = new Position(0, 0);
     private long rowCount;
 
@@ -47,10 +59,14 @@ final class TableStep {
             }
         }
         through = new Position(tick.index(), tick.time());
+        if (entries.size() >= CHANGES_IN_WAVE) {
+            waves.add(new Wave(entries, through));
+            entries = new ArrayList<>();
+        }
     }
 
     boolean isEmpty() {
-        return entries.isEmpty();
+        return waves.isEmpty() && entries.isEmpty();
     }
 
     /** In its batches. */
@@ -62,15 +78,38 @@ final class TableStep {
         return through;
     }
 
-    /** Gives every change in order, or none. */
-    void load(BatchSource source, Consumer<List<TableChange>> then, Runnable otherwise) {
-        List<BatchRef> batches =
-                entries.stream().map(Entry::batch).filter(Objects::nonNull).toList();
-        LoadedBatch.loadAll(
-                batches, source, loaded -> then.accept(changesWith(loaded)), (batch, fetched) -> otherwise.run());
+    /** Call it once, after the last {@link #add}. */
+    void load(BatchSource source, Consumer<Loaded> then, Runnable otherwise) {
+        waves.add(new Wave(entries, through));
+        load(waves.iterator(), new Loaded(new ArrayList<>(), 0, through), source, then, otherwise);
     }
 
-    private List<TableChange> changesWith(List<LoadedBatch> loaded) {
+    private static void load(
+            Iterator<Wave> waves, Loaded before, BatchSource source, Consumer<Loaded> then, Runnable otherwise) {
+        Wave wave = waves.next();
+        LoadedBatch.loadAll(
+                wave.entries().stream()
+                        .map(Entry::batch)
+                        .filter(Objects::nonNull)
+                        .toList(),
+                source,
+                batches -> {
+                    List<TableChange> changes = changesOf(wave.entries(), batches);
+                    before.changes().addAll(changes);
+                    long bytes = changes.stream()
+                            .mapToLong(change -> change.rows().length())
+                            .sum();
+                    Loaded loaded = new Loaded(before.changes(), before.bytes() + bytes, wave.through());
+                    if (waves.hasNext() && loaded.bytes() < MOST_LOADED_BYTES) {
+                        load(waves, loaded, source, then, otherwise);
+                    } else {
+                        then.accept(loaded);
+                    }
+                },
+                (batch, fetched) -> otherwise.run());
+    }
+
+    private static List<TableChange> changesOf(List<Entry> entries, List<LoadedBatch> loaded) {
         Iterator<LoadedBatch> batches = loaded.iterator();
         List<TableChange> changes = new ArrayList<>();
         for (Entry entry : entries) {

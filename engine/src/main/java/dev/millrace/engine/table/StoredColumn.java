@@ -2,6 +2,7 @@ package dev.millrace.engine.table;
 
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
+import dev.millrace.records.Texts;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -9,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One column of a {@link RowStore}, in the narrowest array that holds its type. */
 final class StoredColumn {
+    /** A column shares one text for so many rows of its capacity. */
+    static final int ROWS_PER_COMMON_TEXT = 16;
+
     /** What a Java string takes besides its characters. */
     private static final int STRING_BYTES = 44;
 
@@ -32,6 +36,21 @@ final class StoredColumn {
         ints = new int[type == ColumnType.INT ? capacity : 0];
         texts = new String[type == ColumnType.VARCHAR ? capacity : 0];
         longs = new long[capacity - flags.length - ints.length - texts.length];
+    }
+
+    /** What each row takes, apart from its text. */
+    static int rowBytes(ColumnType type) {
+        int nullBytes = 1;
+        return nullBytes
+                + switch (type) {
+                    case BOOLEAN -> 1;
+                    case INT, VARCHAR -> Integer.BYTES;
+                    case BIGINT, TIMESTAMP, DOUBLE -> Long.BYTES;
+                };
+    }
+
+    static long bytesOf(String text) {
+        return STRING_BYTES + Texts.heapBytes(text);
     }
 
     /** A copy with more room. */
@@ -162,10 +181,10 @@ final class StoredColumn {
         if (common != null) {
             return common;
         }
-        if (commonTexts.size() <= capacity / 16) {
+        if (commonTexts.size() <= capacity / ROWS_PER_COMMON_TEXT) {
             commonTexts.put(text, text);
         }
-        textBytes += STRING_BYTES + text.length();
+        textBytes += bytesOf(text);
         return text;
     }
 }

@@ -25,6 +25,9 @@ public final class Table {
     /** Fewer replaced rows than this are not worth a rebuild. */
     private static final int LEAST_GARBAGE = 256;
 
+    /** A larger store grows by less, since nobody has allowed for its spare room. */
+    private static final long LARGE_BYTES = 16 << 20;
+
     private static final int PART_BYTES = 256 << 10;
     private static final Codec<TableChange> CHANGE = Codec.of(TableChange.class);
 
@@ -141,18 +144,21 @@ public final class Table {
         ByteWriter part = new ByteWriter().putUnsigned(rows).putSigned(horizon).putUnsigned(0);
         RowsWriter writer = new RowsWriter(schema.types());
         forEachBlock((batch, since) -> {
-            writer.write(batch);
-            CHANGE.write(TableChange.of(since, writer.finish().bytes()), part);
-            if (part.size() >= PART_BYTES) {
-                sink.accept(part.view());
-                part.truncate(0);
+            for (int from = 0; from < batch.rowCount(); ) {
+                int count = TableSizes.rowsInBlock(batch, from);
+                writer.write(batch, from, count);
+                CHANGE.write(TableChange.of(since, writer.finish().bytes()), part);
+                if (part.size() >= PART_BYTES) {
+                    sink.accept(part.view());
+                    part.truncate(0);
+                }
+                from += count;
             }
         });
         sink.accept(part.view());
     }
 
-    public static Table decode(Schema schema, Bytes encoded) {
-        ByteReader in = new ByteReader(encoded);
+    public static Table decode(Schema schema, ByteReader in) {
         Table table = withRoomFor((int) in.getUnsigned(), schema, in.getSigned());
         in.getUnsigned();
         while (in.remaining() > 0) {
@@ -171,11 +177,11 @@ public final class Table {
     }
 
     private static Table withRoomFor(int rows, Schema schema, long horizon) {
-        return new Table(schema, new RowStore(schema, capacityFor(rows)), Versions.empty(), horizon);
+        return new Table(schema, new RowStore(schema, capacityFor(rows, schema)), Versions.empty(), horizon);
     }
 
-    private static int capacityFor(int rows) {
-        return LEAST_CAPACITY + rows + rows / 2;
+    private static int capacityFor(int rows, Schema schema) {
+        return LEAST_CAPACITY + rows + rows / (rows * TableSizes.rowBytes(schema) > LARGE_BYTES ? 5 : 2);
     }
 
     private Table with(long since, ColumnBatch batch, int[] positions, int count) {
@@ -184,7 +190,7 @@ public final class Table {
         if (store.room() < count) {
             Table roomier = garbage() > before / 8
                     ? rebuilt(count)
-                    : new Table(schema, store.grownTo(capacityFor(before + count)), versions, horizon);
+                    : new Table(schema, store.grownTo(capacityFor(before + count, schema)), versions, horizon);
             return roomier.with(since, batch, positions, count);
         }
         store.append(batch, positions, count);

@@ -6,6 +6,7 @@ import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.Schema;
 import dev.millrace.records.encoding.RowsWriter;
+import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.SqlCompiler;
 import dev.millrace.sql.Statement;
@@ -60,8 +61,11 @@ public final class TableBenchmark {
                 "  heap %.0f MB, estimated %.0f MB%n", (LiveHeap.bytes() - before) / 1e6, table.retainedBytes() / 1e6);
         timed("  look up", wanted.length, "ns a key", () -> lookUp(table, wanted));
         Bytes saved = timed("  encode", 1e6, "ms", () -> Saved.bytesOf(table));
-        Table restored =
-                timed("  decode " + saved.length() / 1000 + " kB", 1e6, "ms", () -> Table.decode(METERS, saved));
+        Table restored = timed(
+                "  decode " + saved.length() / 1000 + " kB",
+                1e6,
+                "ms",
+                () -> Table.decode(METERS, new ByteReader(saved)));
         timed("  move 100 meters", 1e6, "us a change", () -> change(restored, idOf));
         measureMap("ConcurrentHashMap", new ConcurrentHashMap<>(), idOf, wanted);
         measureMap("fastutil, which would need a lock", new Long2ObjectOpenHashMap<>(), idOf, wanted);

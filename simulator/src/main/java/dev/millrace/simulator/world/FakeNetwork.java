@@ -40,6 +40,7 @@ public final class FakeNetwork {
     private long maxReorderNanos;
     private long framesSent;
     private long bytesSent;
+    private int largestFrameBytes;
 
     FakeNetwork(World world, RandomGenerator random) {
         this.world = world;
@@ -124,10 +125,15 @@ public final class FakeNetwork {
         return bytesSent;
     }
 
+    public int largestFrameBytes() {
+        return largestFrameBytes;
+    }
+
     void send(String from, String to, Bytes frame, boolean bulk) {
         Invariants.check(frame.length() <= Network.MAX_FRAME_BYTES, "a frame is within the limit");
         framesSent++;
         bytesSent += frame.length();
+        largestFrameBytes = Math.max(largestFrameBytes, frame.length());
         Link link = new Link(from, to);
         if (cutLinks.contains(link) || happens(lossRate)) {
             return;

@@ -1,0 +1,24 @@
+package dev.millrace.cluster.log;
+
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import org.jspecify.annotations.Nullable;
+
+/** Every node must apply what is in the log, so a table's rows get in only if the tables have room for them. */
+public final class TableRoom {
+    private TableRoom() {}
+
+    /** Null if so many more bytes fit. */
+    public static @Nullable MillraceException refusalOf(long bytes, MemoryAccount.Share tables) {
+        if (tables.usedBytes() + bytes <= tables.limitBytes()) {
+            return null;
+        }
+        return new MillraceException(
+                ErrorCode.LIMIT_EXCEEDED,
+                "tables take " + (tables.usedBytes() >> 20) + " MiB and these rows need " + ((bytes >> 20) + 1)
+                        + " at most, past the limit of " + (tables.limitBytes() >> 20)
+                        + " MiB that this node's heap has for them; send fewer at once, delete rows with SQL,"
+                        + " or give the nodes more memory");
+    }
+}

@@ -1,0 +1,132 @@
+package dev.millrace.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.cluster.tables.TableVersion;
+import dev.millrace.records.Ack;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.testkit.KnownBug;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Whatever a cluster accepts, it can hand to a node that has nothing. */
+class LargeStateTest {
+    private static final int PIECE_BYTES = 1_200_000;
+    private static final String WIDE =
+            "CREATE TABLE t (k BIGINT PRIMARY KEY" + each(0, 250, n -> ", c" + n + " DOUBLE") + ")";
+
+    @Test
+    void aVoterGetsItsSnapshotAndAnotherNodeItsViewInPieces() {
+        Scene scene = new Scene(4, "SELECT id FROM s");
+        String columns = each(0, 100, n -> ", id AS c" + n + "x".repeat(200));
+        for (int from = 0; from < 200; from += 10) {
+            scene.sql(0, each(from, from + 10, n -> "CREATE QUERY big" + n + " AS SELECT id" + columns + " FROM s;"));
+        }
+        // So many ticks that the voters take snapshots, and trim their logs.
+        scene.world.runFor(330_000);
+
+        for (int node = 0; node < 4; node++) {
+            replaceDisk(scene, node);
+        }
+
+        assertThat(scene.rows(3, "SHOW CREATE QUERY big199").get(0).toString()).contains(columns);
+        assertThat(scene.world.network().largestFrameBytes()).isLessThan(2 * PIECE_BYTES);
+    }
+
+    @Test
+    void aTableIsHandedOnInPiecesThoughOneCopyHasRotted() {
+        Scene scene = new Scene(3, "SELECT id FROM s");
+        scene.sql(0, "CREATE TABLE t (k BIGINT PRIMARY KEY, note VARCHAR) WITH (retention = '1 second')");
+        for (int from = 0; from < 600; from += 20) {
+            scene.await(load(
+                    scene, 0, "k,note\n" + each(from, from + 20, k -> k + "," + k + "\u7535".repeat(4000) + "\n")));
+            scene.world.runFor(200);
+        }
+        assertThat(tables(scene, 0).usedBytes()).as("two bytes a character").isGreaterThan(600 * 8000L);
+        scene.world.runFor(90_000);
+        scene.machine(0).disk().corruptFile("tables/1.rows");
+
+        replaceDisk(scene, 2);
+
+        TableVersion copy = scene.await(scene.node(2).table("t"));
+        assertThat(copy.table().rowCountAt(copy.time())).isEqualTo(600);
+        assertThat(scene.world.network().largestFrameBytes()).isLessThan(PIECE_BYTES);
+        assertThat(scene.machine(2).disk().paths()).noneMatch(path -> path.contains("fetched"));
+    }
+
+    @Test
+    void rowsThatAreSmallOnlyUntilTheyAreInTheirTableAreRefused() {
+        Scene scene = new Scene(Shape.ofNodes(3).withHeap(64 << 20), "SELECT id FROM s");
+        scene.sql(0, WIDE);
+
+        assertThatThrownBy(() -> scene.await(load(scene, 0, keys(0, 10_000)))).hasMessageContaining("these rows need");
+        assertThat(scene.await(load(scene, 0, keys(0, 1000))).accepted()).isEqualTo(1000);
+    }
+
+    @Test
+    @KnownBug("L5")
+    void loadsThatEachFitAreNotAllTakenAtOnce() {
+        Scene scene = new Scene(Shape.ofNodes(5).withHeap(64 << 20), "SELECT id FROM s");
+        scene.sql(0, WIDE);
+        scene.world.runFor(1000);
+
+        List<CompletableFuture<Ack>> replies = IntStream.range(0, 5)
+                .mapToObj(node -> load(scene, node, keys(node * 4500, (node + 1) * 4500)))
+                .toList();
+        scene.world.runFor(5000);
+
+        assertThat(replies)
+                .filteredOn(reply -> !reply.isCompletedExceptionally())
+                .hasSize(1);
+    }
+
+    @Test
+    void aNodeWhoseHeapHasNoRoomForALoggedChangeStaysUpUntilTheTableIsDropped() {
+        Scene scene = new Scene(1, "SELECT id FROM s");
+        scene.sql(0, WIDE);
+        scene.await(load(scene, 0, keys(0, 20_000)));
+        scene.machine(0).kill();
+        scene.machine(0).disk().deleteAll("tables/");
+        scene.machine(0).setMemory(64 << 20, 64 << 20);
+        scene.world.runFor(10_000);
+
+        assertThat(scene.await(scene.node(0).status()).problems()).anyMatch(text -> text.contains("has no room"));
+        assertThat(tables(scene, 0).usedBytes()).isLessThan(1 << 20);
+
+        scene.sql(0, "DROP TABLE t");
+        scene.awaitReady();
+    }
+
+    private static void replaceDisk(Scene scene, int node) {
+        scene.machine(node).kill();
+        scene.machine(node).disk().wipe();
+        scene.world.runFor(8000);
+        scene.awaitReady();
+    }
+
+    private static MemoryAccount.Share tables(Scene scene, int node) {
+        return scene.machine(node).memory().share(MemoryUse.TABLES);
+    }
+
+    private static CompletableFuture<Ack> load(Scene scene, int node, String csv) {
+        return scene.node(node).ingest("t", RecordFormat.CSV, Bytes.of(csv.getBytes(StandardCharsets.UTF_8)), null);
+    }
+
+    private static String keys(int from, int to) {
+        return "k\n" + each(from, to, k -> k + "\n");
+    }
+
+    static String each(int from, int to, IntFunction<String> text) {
+        return IntStream.range(from, to).mapToObj(text).collect(Collectors.joining());
+    }
+}
