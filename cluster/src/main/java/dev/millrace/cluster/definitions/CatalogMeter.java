@@ -2,7 +2,7 @@ package dev.millrace.cluster.definitions;
 
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.ticks.Ticks;
-import dev.millrace.cluster.view.Catalog;
+import dev.millrace.cluster.view.Charges;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.QueryInfo;
@@ -31,7 +31,7 @@ final class CatalogMeter implements Ticks.Listener {
     long bytesOf(List<Definition> definitions) {
         return definitions.stream()
                         .mapToLong(each -> each instanceof Definition.OfQuery query && isNew(query)
-                                ? Catalog.bytesOfLive(query.encodedPlan())
+                                ? Charges.ofPlan(query.encodedPlan())
                                 : 0)
                         .sum()
                 * 3
@@ -76,6 +76,6 @@ final class CatalogMeter implements Ticks.Listener {
 
     @Override
     public void onViewReplaced() {
-        defined.resize(view.catalog().queryBytes());
+        defined.resize(view.catalog().bytes());
     }
 }

@@ -2,6 +2,7 @@ package dev.millrace.cluster.sequencer;
 
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.view.Catalog;
+import dev.millrace.cluster.view.Charges;
 import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.StatementResult;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * and then applied an instalment at a time. Whatever could make the rest fail waits meanwhile, so it is still applied all or none.
  */
 public final class Instalments {
-    /** As {@link Catalog#bytesOfLive} counts: some 500 short queries. */
+    /** As {@link Charges.ofPlan} counts: some 500 short queries. */
     private static final long INSTALMENT_BYTES = 1_500_000;
 
     /** Learning them at full pace takes several cores. So they are smaller, if the request still needs no more than so many. */
@@ -193,7 +194,7 @@ public final class Instalments {
     }
 
     private static long bytesOf(Definition statement) {
-        return statement instanceof Definition.OfQuery query ? Catalog.bytesOfLive(query.encodedPlan()) : 0;
+        return statement instanceof Definition.OfQuery query ? Charges.ofPlan(query.encodedPlan()) : 0;
     }
 
     private static List<Definition> open(Definition instalment) {

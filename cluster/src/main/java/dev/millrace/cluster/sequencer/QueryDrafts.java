@@ -27,6 +27,7 @@ import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.ResultSchema;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,7 @@ final class QueryDrafts {
     private final long time;
     private final Consumer<Step> steps;
     private final Map<String, Standing> touched = new LinkedHashMap<>();
+    private final Set<String> purged = new HashSet<>();
     private long nextId;
     private int liveCount;
     private int suspects;
@@ -184,8 +186,11 @@ final class QueryDrafts {
                     purge.line(),
                     "no such query: " + purge.name().written());
         }
-        catalog.lives(purge.name())
-                .forEach(life -> steps.accept(new Step(new Change.ResultsPurged(life.id(), time), "")));
+        // To purge twice in a tick changes nothing, so no edition is needed to leave the second out.
+        if (purged.add(purge.name().key())) {
+            catalog.lives(purge.name())
+                    .forEach(life -> steps.accept(new Step(new Change.ResultsPurged(life.id(), time), "")));
+        }
         return existing.life().definition().name();
     }
 

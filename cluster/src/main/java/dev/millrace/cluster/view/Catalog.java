@@ -51,6 +51,7 @@ public final class Catalog {
     private int liveQueryCount;
     private long queryVersion;
     private long queryBytes;
+    private long streamBytes;
 
     /** By id, from 0. Dropped ones are among them. */
     public List<StreamInfo> streams() {
@@ -119,22 +120,13 @@ public final class Catalog {
         return !queries.containsKey(query.id());
     }
 
-    /** About what a node spends on {@link #queries}, apart from their windows. */
-    public long queryBytes() {
-        return queryBytes + replacedRules.bytes();
-    }
-
-    /** A live query's plan is also held as text, decoded and indexed, and it has entries in the sequencer, a graph and a shard. */
-    public static long bytesOfLive(byte[] encodedPlan) {
-        return 2000 + 8L * encodedPlan.length;
+    /** The {@link Charges} for its streams and {@link #queries}. */
+    public long bytes() {
+        return streamBytes + queryBytes + replacedRules.bytes();
     }
 
     private static long bytesOf(@Nullable QueryInfo query) {
-        if (query == null) {
-            return 0;
-        }
-        long liveBytes = bytesOfLive(query.registration().encodedPlan());
-        return query.isDropped() ? liveBytes / 3 : liveBytes;
+        return query == null ? 0 : Charges.of(query);
     }
 
     /** Changes whenever a query is created, replaced, moved, stopped or dropped. It is not the same on every node. */
@@ -236,12 +228,14 @@ public final class Catalog {
         Invariants.check(stream.id() == streams.size(), "streams come in order of id");
         derivedEver += stream.schema().isDerived() ? 1 : 0;
         streams.add(stream);
+        streamBytes += Charges.of(stream.schema());
         streamsByKey.put(stream.name().key(), stream);
     }
 
     void alter(Change.StreamAltered change) {
         StreamInfo stream = streams.get(change.streamId()).withSchema(change.schema());
-        streams.set(stream.id(), stream);
+        streamBytes += Charges.of(stream.schema())
+                - Charges.of(streams.set(stream.id(), stream).schema());
         streamsByKey.put(stream.name().key(), stream);
     }
 

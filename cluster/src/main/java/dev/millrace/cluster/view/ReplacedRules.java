@@ -28,7 +28,7 @@ public final class ReplacedRules {
 
     void add(Change.RuleReplaced rule) {
         byAlarm.computeIfAbsent(rule.queryId(), id -> new ArrayList<>()).add(rule);
-        bytes += Catalog.bytesOfLive(rule.encodedPlan());
+        bytes += Charges.ofPlan(rule.encodedPlan());
     }
 
     void forgetBefore(long cutTime, Catalog catalog) {
@@ -38,7 +38,7 @@ public final class ReplacedRules {
             rules.subList(0, (int) Math.max(0, inForce - 1)).clear();
         });
         bytes = all().stream()
-                .mapToLong(rule -> Catalog.bytesOfLive(rule.encodedPlan()))
+                .mapToLong(rule -> Charges.ofPlan(rule.encodedPlan()))
                 .sum();
     }
 
