@@ -18,7 +18,7 @@ clock died with its derived stream.
 
 ## Fix
 
-- Results skip the check of units, and the writer's subscriptions are not counted as users'.
+- Results skip the check of units, and the writer's subscriptions are not counted as users'. `CREATE` is refused past 10,000 inputs in all.
 - An error that is neither retryable nor a sign of another writer ends the stream, and so its readers. `data_lost` is waited out, since a node may
   return or the loss be accepted.
 - Large windows are read ahead only into half of the room. The rest wait until they are next. If those of one end pass half of the room and it is full, the readers stop.
@@ -35,6 +35,8 @@ clock died with its derived stream.
 - Leaving an ended reader's clock out of `progress`. The name may be used again on a slower clock, and a cursor would then skip its first windows.
 - Capping `log_progress` at the derived stream's watermark. An idle stream is written once a second, so it would have moved in steps.
 - Writing a union input by input, with one window in memory. A join could not do the same, and a writer that takes over must walk the rows again.
+
+The first version looked at every input on each delivery, and had no limit on inputs. With 170 wide unions it kept the node's loop busy for minutes.
 
 ## Cost
 

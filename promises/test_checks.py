@@ -105,7 +105,7 @@ def _add_stories(add):
         "copied": "by_feeder",
         "joined_at": 2000,
     }
-    add("story", rows=rows, late=[], drop_ms=0, readings=[lines, lines], reads=[read], **story)
+    add("story", rows=rows, late=[], readings=[lines, lines], reads=[read], **story)
     raised = [{"k": 1, "v": 9, "_acknowledged_at": 1100, "_shelved_until": None}]
     steps = [{"verb": verb, "key": 1, "value": 9} for verb in ("reading", "ACKNOWLEDGE", "CLEAR")]
     steps[1]["raised"] = raised
@@ -119,10 +119,6 @@ def _in_story(query, change):
             change(reading, next(line for line in reading if line["query"] == query))
 
     return forge
-
-
-def _give_up(lines, line):
-    lines[lines.index(line)] = {"query": line["query"], "error": {"message": "it was dropped"}}
 
 
 def _adding(kind, **fields):
@@ -260,7 +256,6 @@ FORGERIES = [
     ("layers_equal_the_serial_run", _in_story("sessions", list.remove)),
     ("layers_equal_the_serial_run", _in_story("overload", list.append)),
     ("crowds_equal_the_serial_run", _adding("crowd", prefix="", until=crowd.UNTIL, lines=[])),
-    ("layers_equal_the_serial_run", _in_story("peak", _give_up)),
     ("a_new_reader_sees_later_windows", _in_story("newcomer", list.remove)),
     ("marks_reach_readers", _in_story("by_meter", lambda lines, line: line.update(gap=True))),
     ("our_delays_mark_every_layer", _set("story", 0, late=[{"ts": 5600, "attempts": [{"sent": 5700}]}])),
@@ -332,11 +327,6 @@ class ChecksTest(unittest.TestCase):
         events = sound_history()
         _all(_ticked_at(1500, term=2), _set_line(1, gap=True, window_start=1300, window_end=1400))(events)
         self.assertNotIn("only_gaps_mark_windows", violated(events))
-
-    def test_only_a_drop_that_waited_may_give_windows_up(self):
-        events = sound_history()
-        _all(_in_story("peak", _give_up), _set("story", 0, drop_ms=3000))(events)
-        self.assertEqual(violated(events), set())
 
     def test_every_check_has_a_forgery(self):
         self.assertEqual({check for check, _ in FORGERIES}, {check.__name__ for check in CHECKS})

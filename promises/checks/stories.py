@@ -8,8 +8,6 @@ from .evidence import exactly, unless
 from .ticks import overlapping
 from .timing import NOTICE_MS
 
-_DROP_WAITS_MS = 3000
-
 
 def _by_query(story, reading):
     lines = defaultdict(list)
@@ -33,11 +31,7 @@ def _serial_runs(evidence):
     return runs
 
 
-def _compare(what, lines, results, until, drop_ms=0):
-    """A DROP that has waited its time for a reader may give up the rest of its windows, with an error."""
-    if drop_ms >= _DROP_WAITS_MS and lines and "dropped" in lines[-1].get("error", {}).get("message", ""):
-        lines = lines[:-1]
-        until = lines[-1]["window_end"] if lines else 0
+def _compare(what, lines, results, until):
     got = [(line.get("window_end"), line.get("rows", line)) for line in lines]
     wanted = [(end, rows) for end, rows in results.items() if end <= until]
     for one, other in zip([*got, "no more"], [*wanted, "no more"]):
@@ -53,9 +47,7 @@ def layers_equal_the_serial_run(evidence):
         for reading in story.readings:
             lines = _by_query(story, reading)
             for name in results:
-                yield from _compare(
-                    f"{story.prefix}{name} on {story.clock}", lines[name], results[name], story.until, story.drop_ms
-                )
+                yield from _compare(f"{story.prefix}{name} on {story.clock}", lines[name], results[name], story.until)
 
 
 def crowds_equal_the_serial_run(evidence):
@@ -71,7 +63,7 @@ def a_new_reader_sees_later_windows(evidence):
             lines = _by_query(story, reading)["newcomer"]
             first = min([story.joined_at + 1, *(line["window_end"] for line in lines if "rows" in line)])
             later = {end: rows for end, rows in results[story.copied].items() if end >= first}
-            yield from _compare(f"{story.prefix}newcomer on {story.copied}", lines, later, story.until, story.drop_ms)
+            yield from _compare(f"{story.prefix}newcomer on {story.copied}", lines, later, story.until)
 
 
 def marks_reach_readers(evidence):

@@ -27,7 +27,6 @@ class Story:
         self._cursors = {self._prefix + name: 0 for name in self._layers}
         self._heard = []
         self._starts_at = 0
-        self._drop_ms = 0
 
     def tell(self):
         """Half way, a copy of one query is created, and another that shared a subquery is dropped."""
@@ -57,7 +56,6 @@ class Story:
             rows=self._rows,
             late=self._late,
             until=until,
-            drop_ms=self._drop_ms,
             readings=[self._heard, afresh],
             reads=self._reads,
             copied=copied,
@@ -67,11 +65,9 @@ class Story:
             self._drop(self._layers | {"newcomer": newcomer})
 
     def _end_abruptly(self):
-        """The DROP must give every window that had closed, or say that it has not."""
+        """The DROP must give every window that had closed, however far the layers lag."""
         self._send()
-        sent = api.now()
         self._apply(f"DROP STREAM {self._prefix}s CASCADE")
-        self._drop_ms = api.now() - sent
         return self._closed_through()
 
     def _let_all_close(self):

@@ -262,7 +262,11 @@ class PostgresClientsTest {
             assertThat(rows(select.executeQuery())).containsExactly("k3");
             assertThat(select.getWarnings().getNextWarning().getMessage()).contains("was dropped");
             execute(jdbc, "CREATE QUERY r_q AS SELECT 'new' AS x FROM r");
+            cluster.ingest("r", "k\n4\n");
+            assertThat(rows(select.executeQuery())).containsExactly("k3", "new");
+            execute(jdbc, "DROP QUERY r_q; CREATE QUERY r_q AS SELECT 'newer' AS x, k FROM r");
             assertThat(rows(select.executeQuery())).isEmpty();
+            assertThat(select.getWarnings().getMessage()).contains("had other columns");
         }
     }
 

@@ -18,6 +18,7 @@ import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -50,7 +51,14 @@ final class Deriver {
     /** The bytes of the inputs' windows that are in memory, by their ends. */
     private final NavigableMap<Long, Long> heldBytes = new TreeMap<>();
 
+    /** Those with lines that have yet to be taken. */
+    private final Set<InputReader> unread = new LinkedHashSet<>();
+
     private Place place;
+
+    /** No input has a window that ends between the place and this. */
+    private long nextEnd;
+
     private long cutThrough;
     private long cutAtMs;
     private long piecesSent;
@@ -70,6 +78,7 @@ final class Deriver {
         for (int input = 0; input < derived.lives().length; input++) {
             inputs.add(new InputReader(this, host, derived, input, alignment));
         }
+        moveTo(place);
         for (int input = 0; input < inputs.size(); input++) {
             long after = Math.max(place.through(), host.view().derived().startOf(stream.id(), input));
             alignment.reach(input, after);
@@ -117,13 +126,18 @@ final class Deriver {
         return alignment.through() >= end - 1 && heldBytes.lowerKey(end) == null;
     }
 
-    /** Call it when an input has moved. */
-    void proceed() {
-        for (boolean moved = true; moved; ) {
+    void onLines(InputReader input) {
+        unread.add(input);
+        proceed();
+    }
+
+    private void proceed() {
+        for (boolean moved = true; moved && !unread.isEmpty(); ) {
             moved = false;
-            for (InputReader input : inputs) {
+            for (InputReader input : List.copyOf(unread)) {
                 moved |= input.takeLines();
             }
+            unread.removeIf(input -> !input.hasLines());
         }
         if (busy || closed || !isPieceDue()) {
             return;
@@ -165,7 +179,15 @@ final class Deriver {
                 || alignment.hasReady()
                 || (through > place.through() && host.environment().clock().steadyMs() - cutAtMs >= BEAT_MS)
                 || through / BEAT_MS > place.through() / BEAT_MS
-                || inputs.stream().anyMatch(input -> input.hasEndIn(place.through(), through));
+                || through >= nextEnd;
+    }
+
+    private void moveTo(Place to) {
+        place = to;
+        nextEnd = inputs.stream()
+                .mapToLong(input -> input.firstEndAfter(to.through()))
+                .min()
+                .orElseThrow();
     }
 
     private void end(MillraceException cause) {
@@ -194,7 +216,7 @@ final class Deriver {
 
     private void onReply(DerivedRows.Piece piece, @Nullable String ending, @Nullable MillraceException error) {
         if (error == null && ending == null) {
-            place = piece.to();
+            moveTo(piece.to());
             marks = marks.endingAfter(place.through());
             busy = false;
             piece.spent().forEach(window -> inputs.get(window.input()).release(window));

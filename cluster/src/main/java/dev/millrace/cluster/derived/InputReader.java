@@ -76,8 +76,8 @@ final class InputReader implements Subscriber {
         host.delivery().subscribe(List.of(new Cursor(name.key(), after)), this, reply);
     }
 
-    boolean hasEndIn(long after, long through) {
-        return grid.firstEndAfter(after) <= through;
+    long firstEndAfter(long time) {
+        return grid.firstEndAfter(time);
     }
 
     void release(InputWindow window) {
@@ -101,7 +101,7 @@ final class InputReader implements Subscriber {
     public void deliver(List<ResultLine> lines, Runnable sent) {
         waiting.addAll(lines);
         unanswered.add(sent);
-        deriver.proceed();
+        deriver.onLines(this);
     }
 
     @Override
@@ -109,11 +109,15 @@ final class InputReader implements Subscriber {
         return false;
     }
 
+    boolean hasLines() {
+        return !ended && !waiting.isEmpty();
+    }
+
     /** Returns whether it has come any further. */
     boolean takeLines() {
         long before = alignment.through();
         boolean took = false;
-        while (!ended && !waiting.isEmpty() && mayTake(waiting.element())) {
+        while (hasLines() && mayTake(waiting.element())) {
             take(waiting.remove());
             took = true;
         }

@@ -74,6 +74,7 @@ final class DerivedDrafts {
                     create.line(),
                     "past the limit of " + Limits.LAYERS + " layers of queries");
         }
+        checkRoomForInputs(inputs.size(), create.line());
         long[] starts =
                 inputs.stream().mapToLong(query -> query.passedEnd(view)).toArray();
         boolean beginApart =
@@ -139,6 +140,20 @@ final class DerivedDrafts {
     void drop(StreamInfo stream) {
         if (dropped.add(stream.id())) {
             streams.drop(stream);
+        }
+    }
+
+    /** Each input is followed by a subscription of the writer's own, and one node may have to write them all. */
+    private void checkRoomForInputs(int more, int line) {
+        int inUse = Stream.concat(view.derived().all().stream(), created.all().stream())
+                .filter(stream -> !dropped.contains(stream.streamId()))
+                .mapToInt(stream -> stream.lives().length)
+                .sum();
+        if (view.follows(Edition.THIRD) && inUse + more > DerivedStreams.MOST_INPUTS) {
+            throw Draft.refusal(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    line,
+                    "past the limit of " + DerivedStreams.MOST_INPUTS + " inputs of derived streams");
         }
     }
 

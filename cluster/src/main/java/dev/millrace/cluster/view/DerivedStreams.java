@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The live derived streams. */
 public final class DerivedStreams {
+    /** Of all of them together. */
+    public static final int MOST_INPUTS = 10_000;
+
     private final Map<Integer, DerivedStream> byId = new TreeMap<>();
     private final Map<Integer, DerivedStream.State> states = new TreeMap<>();
     private final Map<Integer, Change.InputsBegun> starts = new TreeMap<>();

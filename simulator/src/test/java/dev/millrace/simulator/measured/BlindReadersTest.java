@@ -1,10 +1,12 @@
 package dev.millrace.simulator.measured;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.cluster.view.DerivedStreams;
 import dev.millrace.records.Limits;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.measured.Desk.Seen;
@@ -38,7 +40,7 @@ final class BlindReadersTest {
 
     @Test
     void writersTakeNoneOfTheUsersSubscriptions() {
-        int unions = Limits.SUBSCRIPTIONS_PER_NODE / Limits.UNION_BRANCHES + 1;
+        int unions = DerivedStreams.MOST_INPUTS / Limits.UNION_BRANCHES;
         String branch =
                 "SELECT COUNT(*) AS n FROM TUMBLE(s, accepted_at, INTERVAL '1' HOUR) WHERE kw = %d GROUP BY window_end";
         Desk desk = new Desk(
@@ -53,8 +55,15 @@ final class BlindReadersTest {
         desk.world.runFor(300);
         desk.sql("CREATE QUERY reader AS SELECT kw FROM alert");
         desk.send(0);
+        for (int user = unions * Limits.UNION_BRANCHES; user < Limits.SUBSCRIPTIONS_PER_NODE; user++) {
+            desk.await(desk.nextNode().subscribe(List.of(new Cursor("alert", 0L)), (lines, sent) -> sent.run()))
+                    .start();
+        }
 
         assertThat(desk.windows("reader")).hasSize(1);
+        assertThatThrownBy(() -> desk.sql("CREATE QUERY more AS "
+                        + String.join(" UNION ALL ", Collections.nCopies(20, branch.formatted(0)))))
+                .hasMessageContaining("inputs of derived streams");
     }
 
     @Test

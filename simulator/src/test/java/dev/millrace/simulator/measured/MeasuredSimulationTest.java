@@ -26,7 +26,6 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -48,7 +47,6 @@ final class MeasuredSimulationTest {
     private long nextNumber;
     private boolean defining;
     private boolean stopped;
-    private boolean filledDisks;
 
     static LongStream seeds() {
         return LongStream.rangeClosed(Long.getLong("firstMeasuredSeed", 1), Long.getLong("measuredSeeds", 6));
@@ -97,14 +95,14 @@ final class MeasuredSimulationTest {
         }
         History history = new History();
         Nemesis nemesis = new Nemesis(fleet, operator, history);
-        world.every(100, () -> filledDisks |= history.diskFillings > 0);
+
         startClients(feeds);
         world.runFor(dice.between(15_000, 30_000));
         nemesis.heal();
         world.runFor(100);
         stopped = true;
         await(() -> nemesis.isMended() && !defining && feeds.stream().allMatch(Feed::isAnswered));
-        watchers.add(new Watcher(fleet, List.copyOf(lives.keySet()), false, () -> filledDisks));
+        watchers.add(new Watcher(fleet, List.copyOf(lives.keySet()), false));
         // By then every window of a row that is not absurdly early has closed, even if the only clock was fast.
         long end = 10_000
                 + feeds.stream()
@@ -126,9 +124,7 @@ final class MeasuredSimulationTest {
         });
         for (int i = 0; i < 4; i++) {
             List<String> names = dice.someOf(List.copyOf(lives.keySet()), 0.3);
-            world.after(
-                    dice.between(0, 10_000),
-                    () -> watchers.add(new Watcher(fleet, names, dice.chance(0.5), () -> filledDisks)));
+            world.after(dice.between(0, 10_000), () -> watchers.add(new Watcher(fleet, names, dice.chance(0.5))));
         }
     }
 
@@ -138,7 +134,7 @@ final class MeasuredSimulationTest {
         lives.forEach((name, queries) -> {
             if (feedsByQuery.get(name).equals(feed)) {
                 List<Result> all = queries.stream()
-                        .flatMap(query -> serial.results(query, now).stream().filter(upToAnyStop(name, query)))
+                        .flatMap(query -> serial.results(query, now).stream())
                         .toList();
                 watchers.stream()
                         .filter(watcher -> watcher.results.containsKey(name))
@@ -149,17 +145,6 @@ final class MeasuredSimulationTest {
                                         .toList()));
             }
         });
-    }
-
-    /** A life that was stopped owes every window up to the last that anybody got. */
-    private Predicate<Result> upToAnyStop(String name, Query query) {
-        Map.Entry<String, Long> life = Map.entry(name, query.startsAt());
-        long last = watchers.stream().anyMatch(watcher -> watcher.stopped.contains(life))
-                ? watchers.stream()
-                        .mapToLong(watcher -> watcher.lastEnds.getOrDefault(life, 0L))
-                        .reduce(0, Math::max)
-                : Long.MAX_VALUE;
-        return result -> result.end() <= last;
     }
 
     /** Windows over shorter windows, which must equal the same windows over the rows. It is never dropped. */

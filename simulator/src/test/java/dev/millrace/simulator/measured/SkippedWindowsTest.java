@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.cluster.view.Arrears;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.measured.Desk.Seen;
@@ -12,6 +13,7 @@ import dev.millrace.simulator.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,19 +31,24 @@ final class SkippedWindowsTest {
 
     @Test
     void aReaderThatIsReplacedWhileItIsBehindSkipsNothing() {
-        Desk desk = new Desk(
-                Shape.ofNodes(1),
-                REPLAY + "CREATE " + SUMS.formatted("seconds", "s, ts", "1 s") + "CREATE "
-                        + SUMS.formatted("total", "seconds, window_end", "1 s"));
+        Desk desk = new Desk(Shape.ofNodes(1), REPLAY + """
+CREATE QUERY wide AS SELECT kw, REPEAT('x', 200) || kw AS note FROM TUMBLE(s, ts, INTERVAL '1 s') GROUP BY window_end, kw;
+CREATE QUERY total AS SELECT COUNT(*) AS n FROM wide GROUP BY window_end""");
         desk.send(T);
         desk.sql(
-                "CREATE OR REPLACE QUERY total AS SELECT MAX(kw) AS kw FROM HOP(seconds, window_end, INTERVAL '1 s', INTERVAL '5 s') GROUP BY window_end");
+                "CREATE OR REPLACE QUERY total AS SELECT COUNT(*) AS n FROM HOP(wide, window_end, INTERVAL '1 s', INTERVAL '3 s') GROUP BY window_end");
         desk.send(
-                LongStream.rangeClosed(1, 20).map(second -> T + 1_000 * second).toArray());
+                null,
+                LongStream.range(1_000, 20_001)
+                        .mapToObj(ms -> "{\"ts\":%d,\"kw\":%d}\n".formatted(T + ms, ms))
+                        .collect(Collectors.joining()));
         desk.writer().pause();
-        desk.world.runFor(3_000);
+        desk.world.runFor(Arrears.FORGIVEN_MS + 1_000);
         desk.writer().resume();
-        desk.world.runFor(2_000);
+        desk.world.runFor(3_000);
+
+        assertThat(Desk.only(ResultLine.Stopped.class, desk.follow(new Cursor("total", 0L))))
+                .isEmpty();
 
         assertThat(desk.windows("total"))
                 .extracting(Seen::end)

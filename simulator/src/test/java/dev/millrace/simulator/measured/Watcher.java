@@ -6,19 +6,14 @@ import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
-import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.simulator.fleet.Fleet;
 import dev.millrace.simulator.measured.SerialRun.Result;
 import dev.millrace.simulator.workload.WholeWindows;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Follows some names in one subscription, and keeps moving to other nodes with the cursors that the reference describes. */
@@ -31,18 +26,12 @@ final class Watcher {
 
     final Map<String, List<Result>> results = new TreeMap<>();
 
-    /** Both go by a life's name and start. */
-    final Set<Map.Entry<String, Long>> stopped = new HashSet<>();
-
-    final Map<Map.Entry<String, Long>, Long> lastEnds = new HashMap<>();
-    private final BooleanSupplier mayFillDisks;
     private final Map<String, Long> cursors = new TreeMap<>();
     private @Nullable Subscription subscription;
     private int connection;
     long logTime;
 
-    Watcher(Fleet fleet, List<String> names, boolean fromNow, BooleanSupplier mayFillDisks) {
-        this.mayFillDisks = mayFillDisks;
+    Watcher(Fleet fleet, List<String> names, boolean fromNow) {
         this.fleet = fleet;
         this.names = names;
         for (String name : names) {
@@ -86,20 +75,9 @@ final class Watcher {
         fleet.world().after(fleet.dice().anyScale(50, 4_000), this::reconnect);
     }
 
-    private static Map.Entry<String, Long> lifeOf(QueryInfo query) {
-        return Map.entry(query.name().written(), query.startsAt());
-    }
-
     private void take(ResultLine line) {
-        if (line instanceof ResultLine.Stopped stop) {
-            assertThat(stop.message())
-                    .containsPattern(
-                            mayFillDisks.getAsBoolean()
-                                    ? "was dropped while it was behind|filling the disks"
-                                    : "was dropped while it was behind");
-            stopped.add(lifeOf(stop.query()));
-        } else if (line instanceof ResultLine.Window window) {
-            lastEnds.put(lifeOf(window.query()), window.end());
+        assertThat(line).isNotInstanceOf(ResultLine.Stopped.class);
+        if (line instanceof ResultLine.Window window) {
             String name = window.query().name().written();
             assertThat(window.end()).isGreaterThan(cursors.get(name));
             cursors.put(name, window.end());
