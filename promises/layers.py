@@ -157,8 +157,15 @@ def _swings(known):
 
 def _energy(known):
     def increase(rows):
-        steps = [(row["previous"]["reg"], row["reg"]) for row in rows if row["previous"]]
-        return sum(now if now < before else now - before for before, now in steps) if steps else None
+        """The register wobbles as it rises, so each fall is a dip."""
+        steps = [max(0, row["reg"] - row["peak"]) for row in rows if row["previous"]]
+        return sum(steps) if steps else None
+
+    def with_peaks(rows):
+        peaks = {}
+        for row in rows:
+            yield row | {"peak": peaks.get(row["meter"])}
+            peaks[row["meter"]] = max(row["reg"], peaks.get(row["meter"], 0))
 
     def weighted(rows, end):
         points = [(end - 2000, rows[0]["previous"]["reg"])] if rows[0]["previous"] else []
@@ -170,7 +177,7 @@ def _energy(known):
             {"meter": meter, "used": increase(group), "mean": weighted(group, end)}
             for (meter,), group in _groups(rows, ["meter"])
         ]
-        for end, rows in _windows(_with_previous(known.rows, "meter"), 2000).items()
+        for end, rows in _windows(with_peaks(_with_previous(known.rows, "meter")), 2000).items()
     }
 
 

@@ -130,7 +130,7 @@ class Story:
             "feeder": meter % 3,
             "meter": meter,
             "kw": random.uniform(-9, 9),
-            "reg": random.randrange(999),
+            "reg": stamp // 100 + random.randrange(50),
         }
 
     def _follow(self, seconds, until=None):

@@ -31,7 +31,9 @@ public enum ErrorCode {
     /** See {@link Condition.Move}. */
     POSITION_MOVED(409, false),
     /** A binary body was encoded for other columns than the stream now has. */
-    COLUMNS_CHANGED(409, false);
+    COLUMNS_CHANGED(409, false),
+    /** A bug. Nothing was applied. */
+    INTERNAL(500, false);
 
     private final int httpStatus;
     private final boolean retryable;

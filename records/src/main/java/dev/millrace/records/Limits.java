@@ -24,6 +24,9 @@ public final class Limits {
     public static final int SORT_KEYS = 16;
     public static final int CONCATENATED_CHARS = 64 << 10;
     public static final int COLUMNS = 256;
+    /** In a SELECT that is answered once, which reads a result with its bounds and marks. */
+    public static final int SELECT_COLUMNS = 2 * COLUMNS;
+
     public static final int NAME_CHARS = 256;
     public static final int STREAMS = 10_000;
 

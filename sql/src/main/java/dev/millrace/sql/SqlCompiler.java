@@ -33,7 +33,7 @@ public final class SqlCompiler {
      */
     public static List<Statement> compile(
             String request, Function<Name, @Nullable Schema> streams, Function<Name, @Nullable ResultSchema> queries) {
-        return compile(request, streams, queries, statement -> {});
+        return compile(request, streams, queries, Cohorts.ALONE, statement -> {});
     }
 
     /** Shows each statement as soon as it is planned, to a listener who may end the compilation by throwing. */
@@ -41,9 +41,10 @@ public final class SqlCompiler {
             String request,
             Function<Name, @Nullable Schema> streams,
             Function<Name, @Nullable ResultSchema> queries,
+            Cohorts cohorts,
             Consumer<Statement> onEach) {
         StatementReader reader = new StatementReader(request);
-        RequestPlanner planner = new RequestPlanner(streams, queries);
+        RequestPlanner planner = new RequestPlanner(streams, queries, cohorts);
         List<Statement> statements = new ArrayList<>();
         for (StatementContext parsed = reader.next(); parsed != null; parsed = reader.next()) {
             Statement statement = planner.plan(parsed, reader.text());

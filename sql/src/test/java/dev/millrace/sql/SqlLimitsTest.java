@@ -20,6 +20,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class SqlLimitsTest {
     @Test
@@ -68,6 +69,26 @@ class SqlLimitsTest {
         assertRefused(
                 "terms in one request's plans",
                 () -> compile(("CREATE QUERY q AS SELECT " + doubling + " FROM readings;").repeat(1000)));
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aHugeExpressionIsRefusedBeforeAnythingWalksOrCopiesIt() {
+        String tripling = "CASE ".repeat(30) + "k" + " WHEN 1 THEN 1 WHEN 2 THEN 2 WHEN 3 THEN 3 END".repeat(30);
+        String windowed = " FROM TUMBLE(m, ts, INTERVAL '1' HOUR) GROUP BY window_end";
+        List<String> selects = List.of(
+                "INCREASE(" + tripling + ")" + windowed,
+                "TIME_WEIGHTED_AVG(" + tripling + ")" + windowed,
+                "LAG(k) OVER (PARTITION BY " + tripling + " ORDER BY ts) FROM m",
+                "CONCAT_WS(1" + "||1".repeat(10_000) + ",1".repeat(16_000) + ") FROM m",
+                "CASE '" + "x".repeat(30_000) + "'" + " WHEN '' THEN 1".repeat(2000) + " END FROM m");
+        for (String select : selects) {
+            assertRefused(
+                    "terms in a query's plan",
+                    () -> compile(
+                            "CREATE STREAM m (ts TIMESTAMP, k INT, WATERMARK FOR ts AS ts); CREATE QUERY q AS SELECT "
+                                    + select));
+        }
     }
 
     @Test

@@ -108,8 +108,9 @@ final class Inquiries {
                         try {
                             T value = step.get();
                             return () -> then.accept(value);
-                        } catch (MillraceException unknownName) {
-                            return () -> fail(unknownName);
+                        } catch (RuntimeException | StackOverflowError thrown) {
+                            MillraceException failure = Contained.failureOf(thrown);
+                            return () -> fail(failure);
                         }
                     },
                     Runnable::run);

@@ -2,28 +2,43 @@ package dev.millrace.cluster.definitions;
 
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
+import dev.millrace.sql.Cohorts;
 import dev.millrace.sql.plan.ResultSchema;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What a request is compiled against. Make it on the loop; it may then be read on any thread. */
-final class Known {
+final class Known implements Cohorts {
     private final Map<String, Schema> streams = new HashMap<>();
     private final Catalog catalog;
     private final long queryVersion;
+    private final Map<Integer, Name> derivedNames = new HashMap<>();
+    private final Set<Long> stopped = new HashSet<>();
+    private final String occasion;
+    private boolean readCohorts;
     private boolean readStreams;
     private boolean readQueries;
 
-    Known(Catalog catalog) {
+    /** @param occasion tells this request from every other */
+    Known(Catalog catalog, String occasion) {
+        this.occasion = occasion;
+        catalog.stops().forEach(stop -> stopped.add(stop.queryId()));
         this.catalog = catalog;
         queryVersion = catalog.queryVersion();
-        catalog.liveStreams().stream()
-                .filter(stream -> !stream.schema().isDerived())
-                .forEach(stream -> streams.put(stream.name().key(), stream.schema()));
+        for (StreamInfo stream : catalog.liveStreams()) {
+            if (stream.schema().isDerived()) {
+                derivedNames.put(stream.id(), stream.name());
+            } else {
+                streams.put(stream.name().key(), stream.schema());
+            }
+        }
     }
 
     @Nullable
@@ -35,12 +50,36 @@ final class Known {
     /** There are too many queries to copy, so this sees later changes. The sequencer checks whatever was planned on it. */
     @Nullable
     ResultSchema results(Name name) {
-        readQueries = true;
-        List<QueryInfo> lives = catalog.lives(name);
-        QueryInfo newest = lives.isEmpty() ? null : lives.get(lives.size() - 1);
+        QueryInfo newest = newestOf(name);
         return newest == null || (newest.isDropped() && newest.ending() == QueryInfo.Ending.DROPPED)
                 ? null
                 : ResultSchema.of(newest.registration().wholePlan(), newest.columnNames());
+    }
+
+    @Override
+    public String fresh() {
+        return occasion;
+    }
+
+    @Override
+    public @Nullable String ofRunning(Name query) {
+        readCohorts = true;
+        QueryInfo newest = newestOf(query);
+        Name stream = newest == null || newest.isDropped() || stopped.contains(newest.id())
+                ? null
+                : derivedNames.get(newest.registration().streamId());
+        return stream == null ? null : Cohorts.labelOf(stream);
+    }
+
+    /** The sequencer cannot check a cohort, so this must be shown to have been up to date. */
+    boolean gaveCohorts() {
+        return readCohorts;
+    }
+
+    private @Nullable QueryInfo newestOf(Name name) {
+        readQueries = true;
+        List<QueryInfo> lives = catalog.lives(name);
+        return lives.isEmpty() ? null : lives.get(lives.size() - 1);
     }
 
     boolean wasRead() {
@@ -48,7 +87,9 @@ final class Known {
     }
 
     boolean isStillSo(Catalog now) {
-        return new Known(now).streams.equals(streams)
+        Known again = new Known(now, occasion);
+        return again.streams.equals(streams)
+                && (!readCohorts || again.stopped.equals(stopped))
                 && (!readQueries || (now.equals(catalog) && now.queryVersion() == queryVersion));
     }
 }

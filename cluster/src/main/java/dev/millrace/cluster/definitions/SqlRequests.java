@@ -51,7 +51,9 @@ public final class SqlRequests {
     private final CatalogMeter meter;
     private final WorkQueue shortRequests;
     private final WorkQueue longRequests;
+    private final String address;
     private long waitingChars;
+    private long compilations;
 
     public SqlRequests(
             Environment environment,
@@ -59,6 +61,7 @@ public final class SqlRequests {
             Supplier<@Nullable MillraceException> tablesFull,
             DefinitionTexts texts) {
         this.ticks = ticks;
+        address = environment.address();
         this.tablesFull = tablesFull;
         inquiries = new Inquiries(environment, ticks, texts);
         meter = new CatalogMeter(ticks.view(), environment.memory().share(MemoryUse.CATALOG));
@@ -81,13 +84,36 @@ public final class SqlRequests {
     }
 
     private void compile(Request request, boolean viewIsFresh) {
-        Known known = new Known(ticks.view().catalog());
+        Known known =
+                new Known(ticks.view().catalog(), address + " " + ticks.view().time() + " " + compilations++);
         waitingChars += request.text().length();
         WorkQueue queue = request.text().length() <= SHORT_REQUEST_CHARS ? shortRequests : longRequests;
-        queue.submit(() -> compileNow(request, known, viewIsFresh), rest -> {
+        queue.submit(() -> tryToCompile(request, known, viewIsFresh), rest -> {
             waitingChars -= request.text().length();
-            rest.run();
+            if (known.gaveCohorts() && !viewIsFresh) {
+                ticks.afterFreshTick(
+                        () -> goOnUnlessChanged(request, known, rest), request.reply()::completeExceptionally);
+            } else {
+                rest.run();
+            }
         });
+    }
+
+    private void goOnUnlessChanged(Request request, Known known, Runnable rest) {
+        if (known.isStillSo(ticks.view().catalog())) {
+            rest.run();
+        } else {
+            compile(request, true);
+        }
+    }
+
+    private Runnable tryToCompile(Request request, Known known, boolean viewIsFresh) {
+        try {
+            return compileNow(request, known, viewIsFresh);
+        } catch (RuntimeException | StackOverflowError thrown) {
+            MillraceException failure = Contained.failureOf(thrown);
+            return () -> request.reply().completeExceptionally(failure);
+        }
     }
 
     /** Safe on any thread. Gives what is left to do on the loop. */
@@ -95,7 +121,8 @@ public final class SqlRequests {
         List<Statement> statements;
         Definitions defined = new Definitions();
         try {
-            statements = SqlCompiler.compile(request.text(), known::stream, known::results, whileThereIsRoom(defined));
+            statements = SqlCompiler.compile(
+                    request.text(), known::stream, known::results, known, whileThereIsRoom(defined));
             if (!(statements.get(0) instanceof Statement.Ask)) {
                 request.caller().require(Role.DEFINE);
             }
@@ -182,13 +209,7 @@ public final class SqlRequests {
     private void refuseUnlessChanged(Request request, Known known, MillraceException error) {
         boolean lacksName = error.code() == ErrorCode.UNKNOWN_STREAM || error.code() == ErrorCode.UNKNOWN_QUERY;
         ticks.afterFreshTick(
-                () -> {
-                    if (known.isStillSo(ticks.view().catalog())) {
-                        request.reply().completeExceptionally(error);
-                    } else {
-                        compile(request, true);
-                    }
-                },
+                () -> goOnUnlessChanged(request, known, () -> request.reply().completeExceptionally(error)),
                 noTick -> request.reply().completeExceptionally(lacksName ? noTick : error));
     }
 

@@ -42,6 +42,7 @@ final class Draft {
     private final QueryDrafts queries;
     private final TableDrafts tables;
     private final DerivedDrafts derived;
+    private final LateStarts lateStarts;
     /** How many more definitions belong to a statement that its guard has stopped. */
     private int skipping;
 
@@ -51,6 +52,7 @@ final class Draft {
         streams = new StreamDrafts(view, registry, time, steps::add);
         derived = new DerivedDrafts(view, streams, steps::add);
         queries = new QueryDrafts(view, registry, streams, derived, time, steps::add);
+        lateStarts = new LateStarts(view);
         tables = new TableDrafts(view, streams, steps::add);
     }
 
@@ -73,11 +75,12 @@ final class Draft {
         } else if (definition instanceof Definition.OfStreamDrop drop) {
             results.add(dropStream(drop.statement()));
         } else if (definition instanceof Definition.OfQuery query) {
-            QueryInfo created = queries.create(query);
+            QueryInfo created = queries.create(lateStarts.told(query));
             if (!query.name().isInternal()) {
                 results.add(resultOf(created));
             }
         } else if (definition instanceof Definition.OfDerived stream) {
+            lateStarts.note(stream);
             derived.create(stream, input -> queries.asRead(input, stream.line()));
         } else if (definition instanceof Definition.OfDropWithReaders drop) {
             results.add(dropQuery(drop.statement().name(), drop.statement().line(), true));

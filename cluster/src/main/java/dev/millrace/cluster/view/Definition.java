@@ -47,7 +47,24 @@ public sealed interface Definition
             boolean onMeasuredTime,
             long retentionMs,
             boolean replaces)
-            implements Definition {}
+            implements Definition {
+        public OfQuery withPlan(byte[] other) {
+            return new OfQuery(
+                    name,
+                    line,
+                    text,
+                    stream,
+                    schemaChecksum,
+                    lane,
+                    partition,
+                    other,
+                    columnNames,
+                    sizeMs,
+                    onMeasuredTime,
+                    retentionMs,
+                    replaces);
+        }
+    }
 
     record OfDrop(Statement.DropQuery statement) implements Definition {}
 

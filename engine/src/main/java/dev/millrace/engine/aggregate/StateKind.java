@@ -16,13 +16,15 @@ public enum StateKind {
     NUMBER_FIRST,
     NUMBER_LAST,
     TEXT_FIRST,
-    TEXT_LAST;
+    TEXT_LAST,
+    LATER_SUM;
 
     /** SUM and AVG of one argument share a state, and so do its variances and standard deviations. */
     public static StateKind of(Aggregate aggregate) {
         ColumnType argument = aggregate.argument().type();
         return switch (aggregate.kind()) {
             case COUNT -> COUNT;
+            case LATER_SUM -> LATER_SUM;
             case SUM, AVG -> argument == ColumnType.DOUBLE ? DOUBLE_SUM : INTEGER_SUM;
             case MIN -> argument == ColumnType.VARCHAR ? TEXT_MIN : NUMBER_MIN;
             case MAX -> argument == ColumnType.VARCHAR ? TEXT_MAX : NUMBER_MAX;
@@ -35,7 +37,11 @@ public enum StateKind {
     }
 
     public boolean dependsOnOrder() {
-        return this == NUMBER_FIRST || this == NUMBER_LAST || this == TEXT_FIRST || this == TEXT_LAST;
+        return this == NUMBER_FIRST
+                || this == NUMBER_LAST
+                || this == TEXT_FIRST
+                || this == TEXT_LAST
+                || this == LATER_SUM;
     }
 
     AggregateState newState() {
@@ -46,6 +52,7 @@ public enum StateKind {
             case NUMBER_MIN, NUMBER_MAX -> new NumberExtreme(this == NUMBER_MAX);
             case TEXT_MIN, TEXT_MAX -> new TextExtreme(this == TEXT_MAX);
             case MOMENTS -> new Moments();
+            case LATER_SUM -> new LaterSum();
             case NUMBER_FIRST, NUMBER_LAST -> new EdgeValue(this == NUMBER_LAST, false);
             case TEXT_FIRST, TEXT_LAST -> new EdgeValue(this == TEXT_LAST, true);
         };

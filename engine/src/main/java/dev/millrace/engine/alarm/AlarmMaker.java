@@ -38,6 +38,9 @@ public final class AlarmMaker {
 
     public Alarm make(QueryPlan.Sequence plan, RegisteredQuery query) {
         KeyFormat keys = readingsFor(plan.source(), plan.keyCount()).keys;
+        if (plan.addition() instanceof QueryPlan.Sequence.Lookbacks lookbacks) {
+            return new Lookbacks(plan, lookbacks, query.completeFrom(), keys, log.gaps());
+        }
         return plan.addition() instanceof QueryPlan.Sequence.Sessions sessions
                 ? new Sessions(plan, sessions.gapMs(), query.completeFrom(), keys, log.gaps())
                 : new Lags(plan, (QueryPlan.Sequence.Lags) plan.addition(), keys, log.gaps());

@@ -7,18 +7,16 @@ import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.QueryPlan;
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.List;
-import java.util.Map;
 
-/** Gives each record with some values of its key's previous one. A line has the mark if a gap lies between the two. */
-final class Lags extends Sequence {
+/**
+ * What {@link Lookbacks} is to a query of release 0.2.0. It keeps each key's previous stamp and values, and a line has the mark if a gap lies
+ * between the two records.
+ */
+final class Lags extends KeptByKey {
     private final List<QueryPlan.Sequence.Lag> lags;
     private final byte[] none;
     private final ByteWriter next = new ByteWriter();
-
-    /** The previous record's stamp, and then the values. */
-    private final Map<Key, byte[]> previous = new Object2ObjectOpenHashMap<>();
 
     Lags(QueryPlan.Sequence plan, QueryPlan.Sequence.Lags addition, KeyFormat keys, Gaps gaps) {
         super(plan, keys, gaps);
@@ -30,7 +28,7 @@ final class Lags extends Sequence {
 
     @Override
     void take(Key key, long stamp, Readings readings, int position) {
-        byte[] before = previous.getOrDefault(key, none);
+        byte[] before = keptFor(key, none);
         ByteReader in = new ByteReader(Bytes.of(before));
         if (gaps.overlap(Math.min(in.getUnsigned(), stamp), readings.end())) {
             given.markGap();
@@ -51,32 +49,5 @@ final class Lags extends Sequence {
             }
         }
         keep(key, next.view().toArray());
-    }
-
-    @Override
-    public long nextEnd() {
-        return NEVER;
-    }
-
-    @Override
-    public int keyCount() {
-        return previous.size();
-    }
-
-    @Override
-    public void write(ByteWriter out) {
-        previous.forEach((key, values) -> out.putBytes(Bytes.of(key.bytes)).putBytes(Bytes.of(values)));
-    }
-
-    @Override
-    public void read(ByteReader in) {
-        while (in.remaining() > 0) {
-            keep(new Key(in.getBytes().toArray()), in.getBytes().toArray());
-        }
-    }
-
-    private void keep(Key key, byte[] values) {
-        byte[] old = previous.put(key, values);
-        keptBytes += values.length + (old == null ? BYTES_BESIDE_A_KEY + key.bytes.length : -old.length);
     }
 }

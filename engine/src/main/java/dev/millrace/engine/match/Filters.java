@@ -119,11 +119,11 @@ final class Filters {
         return constant && isCheap(call) ? literalOf(folded) : folded;
     }
 
-    /** Text that is made could be far longer than the filter, and a search far costlier. */
+    /** Text that is made could be far longer than the filter, and a search far costlier. A table's value is no constant. */
     private static boolean isCheap(Expr.Call call) {
         Scalar function = Scalar.calledBy(call);
         return function == null
-                ? call.operator() != Operator.CONCAT
+                ? call.operator() != Operator.CONCAT && call.operator() != Operator.LOOKUP
                 : function.family != Scalar.Family.TEXT && function.family != Scalar.Family.REGEX;
     }
 

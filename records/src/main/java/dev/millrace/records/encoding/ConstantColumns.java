@@ -17,7 +17,7 @@ public final class ConstantColumns {
             return 0;
         }
         ByteReader in = new ByteReader(checkedRows);
-        int width = ChunkFormat.readColumnCount(in, 0, Limits.COLUMNS);
+        int width = ChunkFormat.readColumnCount(in, 0, Limits.SELECT_COLUMNS);
         int rows = ChunkFormat.readRowCount(in);
         EncodedColumn column = new EncodedColumn();
         long hash = 0;

@@ -16,6 +16,7 @@ import dev.millrace.server.postgres.wire.PgType;
 import dev.millrace.server.postgres.wire.Replies;
 import dev.millrace.sql.catalog.CatalogQuery;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Flavour;
 import dev.millrace.sql.plan.ReadPlan;
 import dev.millrace.sql.plan.SessionFacts;
 import dev.millrace.sql.planner.ReadPlanner;
@@ -112,10 +113,11 @@ class WireFuzzTest {
             Outline outline = Prepared.of(new String(input, StandardCharsets.UTF_8), List.of())
                     .outline();
             List<Expr> values = Collections.nCopies(outline.parameters(), Parameters.sample(PgType.INT4));
+            List<Flavour> flavours = Collections.nCopies(values.size(), Flavour.PLAIN);
             switch (outline.keyword(0)) {
                 case "SELECT" -> {
                     if (Sandbox.answers(outline)) {
-                        CatalogQuery.translate(outline.with(values), Set.of("pg_class"), SessionFacts.NONE);
+                        CatalogQuery.translate(outline.with(values, flavours), Set.of("pg_class"), SessionFacts.NONE);
                         return;
                     }
                     ReadPlanner planner = new ReadPlanner(outline.text());
@@ -129,7 +131,7 @@ class WireFuzzTest {
                             new ReadPlanner.Constants(values, SessionFacts.NONE, 0));
                 }
                 case "SET" -> new Settings(Map.of(), Caller.ANYONE, new Replies()).set(outline);
-                default -> Outline.insertedRows(outline.with(values));
+                default -> Outline.insertedRows(outline.with(values, flavours));
             }
         } catch (MillraceException refusal) {
             throw PgException.of(refusal);

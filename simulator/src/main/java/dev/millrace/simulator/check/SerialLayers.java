@@ -9,8 +9,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.LongBinaryOperator;
 import java.util.stream.LongStream;
@@ -22,6 +24,11 @@ final class SerialLayers {
 
     private final Reference reference;
     private final long startsAt;
+
+    /** The ends of the input's windows that hold a step which cannot be known. */
+    final NavigableSet<Long> unknownSteps = new TreeSet<>();
+    /** Those that hold a step which may come from a partial window, or from before the tree began. */
+    final NavigableSet<Long> earlySteps = new TreeSet<>();
 
     SerialLayers(Reference reference, long startsAt) {
         this.reference = reference;
@@ -52,6 +59,7 @@ final class SerialLayers {
                 out.replaceAll((end, rows) -> byKey(rows, (earlier, later) -> later));
             }
             case LAG -> {
+                noteEarlySteps(layer, inputs.get(0));
                 Map<Long, Long> before = new HashMap<>();
                 inputs.get(0)
                         .forEach((end, rows) -> rows.forEach(row -> add(
@@ -103,20 +111,35 @@ final class SerialLayers {
         return out;
     }
 
-    private static void increase(
-            Layer layer, NavigableMap<Long, List<Tally>> input, NavigableMap<Long, List<Tally>> out) {
-        Map<Long, Long> before = new HashMap<>();
+    private void noteEarlySteps(Layer layer, NavigableMap<Long, List<Tally>> input) {
+        long wholeAfter = startsAt + reachOf(layer.inputs().get(0));
+        Map<Long, Long> lastEnds = new HashMap<>();
+        input.forEach((end, rows) -> rows.forEach(row -> {
+            Long last = lastEnds.put(row.k, end);
+            if (last == null ? layer.kind() == Layer.Kind.INCREASE : last <= wholeAfter) {
+                earlySteps.add(end);
+            }
+        }));
+    }
+
+    private void increase(Layer layer, NavigableMap<Long, List<Tally>> input, NavigableMap<Long, List<Tally>> out) {
+        noteEarlySteps(layer, input);
+        Map<Long, SerialCounter> counters = new HashMap<>();
         NavigableMap<Long, List<Tally>> rowsByEnd = new TreeMap<>();
         input.forEach((end, rows) -> rows.forEach(row -> {
-            Long last = before.put(row.k, row.n);
-            addToWindows(
-                    layer, end - 1, new Tally(row.k, last == null ? 0 : row.n >= last ? row.n - last : row.n, 0), out);
+            SerialCounter counter = counters.putIfAbsent(row.k, new SerialCounter(row.n));
+            Long step = counter == null ? Long.valueOf(0) : counter.stepTo(row.n);
+            if (step == null) {
+                unknownSteps.add(end);
+            }
+            // Here ids counts the steps that cannot be known.
+            addToWindows(layer, end - 1, step == null ? new Tally(row.k, 0, 1) : new Tally(row.k, step, 0), out);
             addToWindows(layer, end - 1, row, rowsByEnd);
         }));
         out.replaceAll((end, steps) -> byKey(steps, Long::sum).stream()
                 .map(sum -> new Tally(
                         sum.k,
-                        sum.n,
+                        sum.ids > 0 ? 0 : sum.n,
                         Objects.requireNonNull(rowsByEnd.get(end)).stream()
                                 .filter(row -> row.k == sum.k)
                                 .reduce((best, row) -> row.n > best.n ? row : best)

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -26,12 +27,13 @@ final class Stacked implements Promise {
     public void check(History history, Reference reference) {
         for (History.Layered query : history.layered) {
             require(query.heard().refusals.isEmpty(), () -> "results were withheld: " + query.heard().refusals);
-            check(query, history, new SerialLayers(reference, query.treeStartsAt()).run(query.layer()));
+            check(query, history, new SerialLayers(reference, query.treeStartsAt()));
         }
     }
 
-    private void check(History.Layered query, History history, NavigableMap<Long, List<SerialLayers.Tally>> windows) {
+    private void check(History.Layered query, History history, SerialLayers serial) {
         Layer layer = query.layer();
+        NavigableMap<Long, List<SerialLayers.Tally>> windows = serial.run(layer);
         long reachMs = SerialLayers.reachOf(layer);
         long wholeAfter = query.startsAt() + reachMs;
         NavigableMap<Long, List<Object>> due = new TreeMap<>();
@@ -67,7 +69,10 @@ final class Stacked implements Promise {
                         window.isPartial()
                                 || (window.gap()
                                         ? mayHaveMark(layer, end, history)
-                                        : !SerialLayers.drawsOn(layer, end, history::hasGapIn)),
+                                                || holdsAny(layer, end, serial.unknownSteps)
+                                                || holdsAny(layer, end, serial.earlySteps)
+                                        : !SerialLayers.drawsOn(layer, end, history::hasGapIn)
+                                                && !holdsAny(layer, end, serial.unknownSteps)),
                         () -> layer + " at " + end + (window.gap() ? " has" : " lacks") + " the mark");
             } else if (line instanceof ResultLine.Progress progress) {
                 checkNoneIn(due, Math.max(passed, wholeAfter), progress.time(), layer);
@@ -105,6 +110,12 @@ final class Stacked implements Promise {
             case LAG, INCREASE -> history.hasGapIn(0, end);
             default -> history.hasGapIn(end - SerialLayers.reachOf(layer), end);
         };
+    }
+
+    private static boolean holdsAny(Layer layer, long end, NavigableSet<Long> inputEnds) {
+        return !inputEnds
+                .subSet(end - (layer.kind() == Layer.Kind.INCREASE ? layer.sizeMs() : 1), false, end, true)
+                .isEmpty();
     }
 
     private void checkNoneIn(NavigableMap<Long, List<Object>> due, long after, long through, Layer layer) {

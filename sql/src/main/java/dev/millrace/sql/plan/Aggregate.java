@@ -49,7 +49,9 @@ public record Aggregate(Kind kind, Expr argument, ColumnType type, Expr.@Nullabl
         PERCENTILE_CONT,
         PERCENTILE_DISC,
         SUM_DISTINCT,
-        AVG_DISTINCT;
+        AVG_DISTINCT,
+        /** The sum of all doubles but the one that FIRST_VALUE gives. Only TIME_WEIGHTED_AVG is made of it. */
+        LATER_SUM;
 
         public boolean isCount() {
             return this == COUNT || this == COUNT_DISTINCT;

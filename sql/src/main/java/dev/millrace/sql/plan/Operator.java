@@ -71,7 +71,9 @@ public enum Operator {
     LAG,
     LAG_KNOWN,
     /** See {@link Scalar}. */
-    FUNCTION;
+    FUNCTION,
+    /** As {@link #LAG}, for {@link QueryPlan.Sequence.Look#BASE}. */
+    COUNTER_BASE;
 
     /** Whether the operator is associative, and takes any number of operands. */
     public boolean isFlat() {

@@ -126,9 +126,9 @@ public sealed interface QueryPlan
      * @param source its rows are in order of time. Each has the key, the stamp, any other values, and how many records were just so
      */
     record Sequence(Windowed source, int keyCount, Addition addition) implements QueryPlan {
-        public sealed interface Addition permits Lags, Sessions {}
+        public sealed interface Addition permits Lags, Sessions, Lookbacks {}
 
-        /** Adds some of the values of the key's previous record. */
+        /** Adds some of the values of the key's previous record. Only release 0.2.0 planned it. */
         public record Lags(List<Lag> lags) implements Addition {}
 
         /** With {@code skipsNull}, the last value that was not NULL. */
@@ -136,6 +136,34 @@ public sealed interface QueryPlan
 
         /** Holds a key's records until it has had none for so long, and adds the start and the end of their session. */
         public record Sessions(long gapMs) implements Addition {}
+
+        /**
+         * Adds a value for each lookback.
+         *
+         * @param isSummed its reader aggregates them, so a missing one leaves a result short, and not NULL
+         * @param joinsLate there were records before it started. The sequencer sets it
+         */
+        public record Lookbacks(List<Lookback> all, boolean isSummed, boolean readsResults, boolean joinsLate)
+                implements Addition {}
+
+        public record Lookback(int column, Look look) {}
+
+        /** Stored by position, so new ones go last. Each gives NULL for a key's first record. */
+        public enum Look {
+            /** The value in the key's previous record. */
+            PREVIOUS,
+            /** Its last value that was not NULL. */
+            KNOWN,
+            /** What a counter's step to this reading is measured from. It is above the reading if the step cannot be known. */
+            BASE
+        }
+
+        /** The same, on a stream that has had records. */
+        public Sequence joiningLate() {
+            return addition instanceof Lookbacks early
+                    ? new Sequence(source, keyCount, new Lookbacks(early.all, early.isSummed, early.readsResults, true))
+                    : this;
+        }
 
         @Override
         public Expr filter() {
@@ -152,7 +180,9 @@ public sealed interface QueryPlan
             List<ColumnType> read = source.resultTypes();
             Stream<ColumnType> added = addition instanceof Lags previous
                     ? previous.lags.stream().map(lag -> read.get(lag.column))
-                    : Stream.of(ColumnType.TIMESTAMP, ColumnType.TIMESTAMP);
+                    : addition instanceof Lookbacks earlier
+                            ? earlier.all.stream().map(lookback -> read.get(lookback.column))
+                            : Stream.of(ColumnType.TIMESTAMP, ColumnType.TIMESTAMP);
             return Stream.concat(read.stream().limit(read.size() - 1L), added).toList();
         }
     }

@@ -14,7 +14,7 @@ public final class Regex {
 
     private final Pattern pattern;
     private final boolean ignoresCase;
-    private final int size;
+    private final RegexDialect dialect;
 
     /** @throws IllegalArgumentException with a message for whoever wrote the pattern */
     public Regex(String source, String flags) {
@@ -22,8 +22,7 @@ public final class Regex {
             throw new IllegalArgumentException("the only flags are i, c and g");
         }
         ignoresCase = source.startsWith(IGNORE_CASE) || flags.lastIndexOf('i') > flags.lastIndexOf('c');
-        RegexDialect dialect = new RegexDialect(withoutOption(source), ignoresCase);
-        size = dialect.size();
+        dialect = new RegexDialect(withoutOption(source), ignoresCase);
         try {
             pattern = Pattern.compile(dialect.inRe2(), Pattern.DOTALL | (dialect.isLazy() ? 0 : Pattern.LONGEST_MATCH));
         } catch (PatternSyntaxException mistake) {
@@ -37,7 +36,23 @@ public final class Regex {
 
     /** Its length, with each counted repeat written out. */
     public int size() {
-        return size;
+        return dialect.size();
+    }
+
+    /**
+     * Refuses a pattern that would not give PostgreSQL's answer.
+     *
+     * @param locates it matters where a match ends, and not only whether there is one
+     * @throws IllegalArgumentException with a message for whoever wrote the pattern
+     */
+    public void checkFaithful(boolean locates) {
+        if (dialect.hasEscapeInRange()) {
+            throw new IllegalArgumentException(
+                    "an escape is not supported beside a - in brackets; put a plain - last, and list an escaped character by itself");
+        } else if (locates && dialect.mixesPreferences()) {
+            throw new IllegalArgumentException(
+                    "a lazy quantifier is not supported together with a greedy one or with |; use a class such as [^-]* in its place");
+        }
     }
 
     /** The same without compiling it, which takes time in proportion. */

@@ -25,6 +25,11 @@ final class RegexDialect {
     private long lastAtom;
     private boolean quantified;
     private boolean lazy;
+    private boolean hasLazyPart;
+    private boolean hasGreedyPart;
+    private boolean hasAlternatives;
+    private boolean hasEscapeInRange;
+    private boolean endsAnchored;
 
     /** To ignore case, letters become small ones, as those of the text must. */
     RegexDialect(String source, boolean ignoresCase) {
@@ -52,6 +57,16 @@ final class RegexDialect {
         return lazy;
     }
 
+    /** RE2 then reads another set of characters. Stored queries may have such a pattern, so it is not refused here. */
+    boolean hasEscapeInRange() {
+        return hasEscapeInRange;
+    }
+
+    /** Whether RE2, which lets each quantifier choose, may end a match elsewhere than PostgreSQL, which takes the shortest or longest whole. */
+    boolean mixesPreferences() {
+        return hasLazyPart && (hasAlternatives || !lazy || (hasGreedyPart && !endsAnchored));
+    }
+
     private void readOne() {
         Matcher bound = BOUND.matcher(source).region(at, source.length());
         if (bound.lookingAt()) {
@@ -63,6 +78,8 @@ final class RegexDialect {
         }
         int point = next();
         long before = size++;
+        hasAlternatives |= point == '|';
+        endsAnchored = point == '$';
         switch (point) {
             case '*', '+', '?' -> quantify(Character.toString(point));
             case '(' -> openGroup(before);
@@ -81,6 +98,9 @@ final class RegexDialect {
         boolean shortest = skip("?");
         lazy |= shortest && !quantified;
         quantified = true;
+        endsAnchored = false;
+        hasLazyPart |= shortest;
+        hasGreedyPart |= !shortest && !quantifier.matches("\\{\\d+}");
         out.append(quantifier).append(shortest ? "?" : "");
     }
 
@@ -105,8 +125,10 @@ final class RegexDialect {
                 throw new IllegalArgumentException("a collating element is not supported");
             } else if (skip("\\")) {
                 out.append(escape(next()));
+                hasEscapeInRange |= source.startsWith("-", at) && !source.startsWith("-]", at);
             } else {
                 int low = next();
+                hasEscapeInRange |= source.startsWith("-\\", at);
                 addRange(low, !source.startsWith("-]", at) && skip("-") ? next() : low);
             }
         } while (!skip("]") && size <= Regex.MOST_SIZE);

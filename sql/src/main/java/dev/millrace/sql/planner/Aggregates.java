@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
@@ -50,12 +51,17 @@ final class Aggregates {
         };
     }
 
-    /** Whether this part of a statement calls any. Its tree may be too deep for recursion. */
+    /** Whether this part of a statement calls any. */
     static boolean areIn(ParserRuleContext part) {
+        return hasPart(part, each -> each instanceof CallContext && named(Tokens.keyword(each.start)) != null);
+    }
+
+    /** The tree may be too deep for recursion. */
+    static boolean hasPart(ParserRuleContext part, Predicate<ParserRuleContext> wanted) {
         Deque<ParserRuleContext> unseen = new ArrayDeque<>(List.of(part));
         while (!unseen.isEmpty()) {
             ParserRuleContext next = unseen.pop();
-            if (next instanceof CallContext && named(Tokens.keyword(next.start)) != null) {
+            if (wanted.test(next)) {
                 return true;
             }
             unseen.addAll(next.getRuleContexts(ParserRuleContext.class));
@@ -143,8 +149,16 @@ final class Aggregates {
 
     private static boolean needsNumber(Kind kind, Expr argument) {
         return switch (kind) {
-            case SUM, AVG, SUM_DISTINCT, AVG_DISTINCT, VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP, PERCENTILE_CONT ->
-                true;
+            case SUM,
+                    LATER_SUM,
+                    AVG,
+                    SUM_DISTINCT,
+                    AVG_DISTINCT,
+                    VAR_SAMP,
+                    VAR_POP,
+                    STDDEV_SAMP,
+                    STDDEV_POP,
+                    PERCENTILE_CONT -> true;
             case PERCENTILE_DISC -> argument.type() != ColumnType.TIMESTAMP;
             case COUNT, COUNT_DISTINCT, MIN, MAX, FIRST_VALUE, LAST_VALUE -> false;
         };
@@ -153,7 +167,7 @@ final class Aggregates {
     private static ColumnType typeOf(Kind kind, ColumnType argument) {
         return switch (kind) {
             case COUNT, COUNT_DISTINCT -> ColumnType.BIGINT;
-            case SUM, SUM_DISTINCT -> Types.widened(argument);
+            case SUM, LATER_SUM, SUM_DISTINCT -> Types.widened(argument);
             case AVG, AVG_DISTINCT, VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP, PERCENTILE_CONT -> ColumnType.DOUBLE;
             case MIN, MAX, FIRST_VALUE, LAST_VALUE, PERCENTILE_DISC -> argument;
         };

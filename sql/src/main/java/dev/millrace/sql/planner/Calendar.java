@@ -2,7 +2,6 @@ package dev.millrace.sql.planner;
 
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
-import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.Operator;
 import dev.millrace.sql.plan.Scalar;
 import dev.millrace.sql.plan.TimeField;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks and builds the functions of times. A TIMESTAMP is PostgreSQL's {@code timestamptz} in a session on UTC. What a zone's
- * clocks show is held in one too, and is known for that by the expression that made it.
+ * clocks show is held in one too, and is known for that by its {@link Flavour}.
  */
 final class Calendar {
     /** The zones' rules by name, so that plans share one copy. There are about 600. */
@@ -50,10 +49,6 @@ final class Calendar {
             }
             case "TO_TIMESTAMP" -> Scalars.checked(Scalar.TO_TIMESTAMP, arguments, place);
             case "TO_CHAR" -> format(arguments, place);
-            case "TIMEZONE" -> {
-                Functions.checkArity(name, arguments, 2, 2, place);
-                yield atZone(arguments.get(1), false, arguments.get(0), place);
-            }
             default -> null;
         };
     }
@@ -76,25 +71,13 @@ final class Calendar {
         return Scalar.DATE_TRUNC.call(List.of(time, new Expr.TextLiteral(TimeField.DAY.name())));
     }
 
-    /** A time with no zone is taken to be the zone's, and gives its instant. An instant gives what the zone's clocks show. */
-    static Expr atZone(Expr time, boolean writtenWithoutZone, Expr zone, Token place) {
-        Scalar function = writtenWithoutZone || isLocal(time) ? Scalar.FROM_LOCAL : Scalar.TO_LOCAL;
-        return Scalars.checked(function, List.of(time, rulesOf(zone, place)), place);
+    /** The instant at which the zone's clocks show this. */
+    static Expr fromLocal(Expr time, Expr zone, Token place) {
+        return Scalars.checked(Scalar.FROM_LOCAL, List.of(time, rulesOf(zone, place)), place);
     }
 
-    private static boolean isLocal(Expr time) {
-        Expr inner = time;
-        while (inner instanceof Expr.Call call) {
-            Scalar function = Scalar.calledBy(call);
-            if (function == Scalar.TO_LOCAL || function == Scalar.FROM_LOCAL) {
-                return function == Scalar.TO_LOCAL;
-            }
-            inner = call.operands().stream()
-                    .filter(operand -> operand.type() == ColumnType.TIMESTAMP && !Literals.isLiteral(operand))
-                    .findFirst()
-                    .orElse(Types.BARE_NULL);
-        }
-        return false;
+    static Expr toLocal(Expr instant, Expr zone, Token place) {
+        return Scalars.checked(Scalar.TO_LOCAL, List.of(instant, rulesOf(zone, place)), place);
     }
 
     private static Expr truncate(List<Expr> arguments, Token place) {
@@ -112,8 +95,13 @@ final class Calendar {
 
     private static Expr format(List<Expr> arguments, Token place) {
         Expr call = Scalars.checked(Scalar.TO_CHAR, arguments, place);
+        String template = Scalars.constant(arguments.get(1), "format", place);
+        if (template.contains("\\") && template.contains("\"")) {
+            throw SqlErrors.bad(
+                    place, "a backslash is not supported in a format that has double quotes; add such text with ||");
+        }
         try {
-            var unused = new TimeFormat(Scalars.constant(arguments.get(1), "format", place));
+            var unused = new TimeFormat(template);
         } catch (IllegalArgumentException mistake) {
             throw SqlErrors.bad(place, String.valueOf(mistake.getMessage()));
         }

@@ -6,6 +6,7 @@ import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.records.wire.Codec;
+import dev.millrace.sql.Cohorts;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.Cadence;
 import dev.millrace.sql.plan.Derivation;
@@ -18,6 +19,7 @@ import dev.millrace.sql.syntax.SqlParser.JoinContext;
 import dev.millrace.sql.syntax.SqlParser.NameContext;
 import dev.millrace.sql.syntax.Tokens;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.Token;
@@ -59,8 +61,16 @@ final class Derivations {
                     ? call.operands()
                     : List.of();
             Derivation.Key key = sides.isEmpty() ? null : columns.equate(sides.get(0), sides.get(1));
-            if (!sides.isEmpty() && sides.stream().allMatch(columns::isWindowEnd)) {
+            Expr earlierEnd = sides.isEmpty()
+                    ? null
+                    : columns.areEndsOfLastJoin(sides.get(0), sides.get(1))
+                            ? sides.get(1)
+                            : columns.areEndsOfLastJoin(sides.get(1), sides.get(0)) ? sides.get(0) : null;
+            if (earlierEnd != null) {
                 byEnd = true;
+                if (!earlierEnd.equals(ResultColumns.WINDOW_END)) {
+                    requirePresent(conjunct, join);
+                }
             } else if (key != null) {
                 keys.add(key);
             } else if (isOuter) {
@@ -95,7 +105,11 @@ final class Derivations {
                                 input.schema().cadence()))
                         .toList(),
                 List.copyOf(joins));
-        Name name = ContentNames.of("results", Codec.of(Derivation.class).encode(derivation));
+        String cohort = inputs.stream()
+                .map(input -> Cohorts.labelOf(input.query()))
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+        Name name = ContentNames.of("results", Codec.of(Derivation.class).encode(derivation), cohort);
         return new Origin(
                 name,
                 name,
@@ -108,6 +122,16 @@ final class Derivations {
                         inputs.stream()
                                 .flatMap(input -> Stream.ofNullable(input.subquery()))
                                 .toList()));
+    }
+
+    /** The equality names the end of an input that an earlier LEFT JOIN may have left NULL. */
+    private void requirePresent(Expr equality, JoinContext join) {
+        if (join.LEFT() != null) {
+            throw SqlErrors.bad(
+                    join.start,
+                    "a LEFT JOIN of results cannot go by the window_end of an earlier LEFT JOIN; name the first input's, or put that join in a subquery");
+        }
+        conditions.add(equality);
     }
 
     private Expr conditionOf(JoinContext join, List<Expr> shared) {

@@ -3,6 +3,7 @@ package dev.millrace.sql.planner;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Flavour;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.Operator;
 import dev.millrace.sql.plan.Scalar;
@@ -21,33 +22,55 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 
 /** Turns an expression's parse tree into a checked {@link Expr}. */
 final class ExpressionBinder extends SqlBaseVisitor<Expr> {
     private final Resolver scope;
+    private final Flavours flavours;
+    private final TermCounts terms = new TermCounts();
     private Clause clause;
     private int treeDepth;
 
     ExpressionBinder(Resolver scope, Clause clause) {
         this.scope = scope;
         this.clause = clause;
+        flavours = scope.flavours();
     }
 
     Expr bind(ParserRuleContext expression) {
         if (++treeDepth > StatementReader.MAX_TREE_DEPTH) {
             throw SqlErrors.tooDeep(expression.start);
         }
+        if (expression.getParent() instanceof SqlParser.ItemContext item) {
+            checkAlias(item);
+        }
         Expr expr = expression.accept(this);
+        terms.add(0, expr, expression.start);
         treeDepth--;
         return expr;
     }
 
+    /** To PostgreSQL these two words are tests. */
+    private static void checkAlias(SqlParser.ItemContext item) {
+        if (item.name() != null
+                && item.AS() == null
+                && Set.of("ISNULL", "NOTNULL").contains(Tokens.keyword(item.stop))) {
+            throw SqlErrors.bad(
+                    item.stop, Tokens.keyword(item.stop) + " is not supported; write IS NULL or IS NOT NULL");
+        }
+    }
+
     private List<Expr> bindAll(Collection<? extends ParserRuleContext> expressions) {
         List<Expr> exprs = new ArrayList<>(expressions.size());
+        long together = 0;
         for (ParserRuleContext expression : expressions) {
-            exprs.add(bind(expression));
+            Expr expr = bind(expression);
+            together = terms.add(together, expr, expression.start);
+            exprs.add(expr);
         }
         return exprs;
     }
@@ -103,19 +126,27 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
 
     private Expr bindTest(Expr value, SqlParser.TestContext test) {
         Token place = test.start;
+        UnaryOperator<Expr> compared = other -> flavours.comparedWith(value, other, place);
         if (test instanceof SqlParser.ComparisonContext comparison) {
-            return Comparisons.compare(Comparisons.spelt(place.getText()), value, bind(comparison.value()), place);
+            Expr other = bind(comparison.value());
+            return Comparisons.compare(
+                    Comparisons.spelt(place.getText()),
+                    flavours.comparedWith(other, value, place),
+                    compared.apply(other),
+                    place);
         } else if (test instanceof SqlParser.BetweenContext between) {
-            return Comparisons.between(value, bind(between.low), bind(between.high), place);
+            return Comparisons.between(
+                    value, compared.apply(bind(between.low)), compared.apply(bind(between.high)), place);
         } else if (test instanceof SqlParser.InListContext in) {
-            return Comparisons.in(value, bindAll(in.condition()), place);
+            return Comparisons.in(
+                    value, bindAll(in.condition()).stream().map(compared).toList(), place);
         } else if (test instanceof SqlParser.LikeContext like) {
             String escape = like.STRING() == null ? null : Tokens.unquote(like.stop);
             return like.ILIKE() == null
                     ? Calls.like(value, bind(like.value()), escape, place)
                     : Calls.likeInAnyCase(value, bind(like.value()), escape, place);
         } else if (test instanceof SqlParser.DistinctTestContext distinct) {
-            return Comparisons.distinct(value, bind(distinct.value()), place);
+            return Comparisons.distinct(value, compared.apply(bind(distinct.value())), place);
         } else if (test instanceof SqlParser.TruthTestContext truth) {
             Expr condition = Types.require(value, ColumnType.BOOLEAN, "IS " + Tokens.keyword(truth.truth), place);
             return truth.UNKNOWN() != null
@@ -145,23 +176,32 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
 
     @Override
     public Expr visitTimestampLiteral(SqlParser.TimestampLiteralContext literal) {
-        Expr time = Types.parse(Tokens.unquote(literal.stop), ColumnType.TIMESTAMP, literal.stop);
-        return literal.DATE() == null ? time : Calendar.startOfDay(time);
+        String text = Tokens.unquote(literal.stop);
+        return literal.DATE() != null
+                ? flavours.as(Flavour.DATE, TimeLiterals.date(text, literal.stop))
+                : flavours.as(
+                        literal.TIMESTAMP() != null ? Flavour.LOCAL : Flavour.PLAIN,
+                        TimeLiterals.time(text, literal.stop));
     }
 
     @Override
     public Expr visitIntervalLiteral(SqlParser.IntervalLiteralContext literal) {
-        return Objects.requireNonNull(Span.of(literal)).asLength(literal.start);
+        return flavours.as(
+                Flavour.INTERVAL, Objects.requireNonNull(Span.of(literal)).asLength(literal.start));
     }
 
     @Override
     public Expr visitCast(SqlParser.CastContext cast) {
-        return TypeNames.cast(bind(cast.condition()), cast.type());
+        return cast(bind(cast.condition()), cast.type());
     }
 
     @Override
     public Expr visitPostfixCast(SqlParser.PostfixCastContext cast) {
-        return TypeNames.cast(bind(cast.value()), cast.type());
+        return cast(bind(cast.value()), cast.type());
+    }
+
+    private Expr cast(Expr value, SqlParser.TypeContext type) {
+        return flavours.as(TypeNames.flavourOf(type), TypeNames.cast(value, type));
     }
 
     @Override
@@ -174,11 +214,7 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
 
     @Override
     public Expr visitAtZone(SqlParser.AtZoneContext at) {
-        return Calendar.atZone(
-                bind(at.time),
-                TypeNames.isWrittenWithoutZone(at.time),
-                bind(at.zone),
-                at.ZONE().getSymbol());
+        return flavours.atZone(bind(at.time), bind(at.zone), at.ZONE().getSymbol());
     }
 
     @Override
@@ -230,7 +266,7 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
             values.add(bind(branch.then));
         }
         values.add(choice.otherwise == null ? Types.BARE_NULL : bind(choice.otherwise));
-        return Calls.choose(conditions, values, choice.start);
+        return flavours.likeAll(Calls.choose(conditions, values, choice.start), values);
     }
 
     @Override
@@ -241,7 +277,22 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
             return bindLag(call);
         }
         Aggregate.Kind kind = Aggregates.named(function);
-        return kind != null ? bindAggregate(kind, call) : scope.call(function, bindAll(call.condition()), call.start);
+        return kind != null ? bindAggregate(kind, call) : bindFunction(function, bindAll(call.condition()), call.start);
+    }
+
+    private Expr bindFunction(String function, List<Expr> arguments, Token place) {
+        if (function.equals("TIMEZONE")) {
+            Functions.checkArity(function, arguments, 2, 2, place);
+            return flavours.atZone(arguments.get(1), arguments.get(0), place);
+        } else if (function.equals("TO_HEX")
+                && arguments.size() == 1
+                && flavours.of(arguments.get(0)) != Flavour.WIDE) {
+            return scope.call(function, List.of(Scalars.inOwnWidth(arguments.get(0))), place);
+        } else if (function.equals("MOD")) {
+            Functions.checkArity(function, arguments, 2, 2, place);
+            return flavours.arithmetic(Operator.REMAINDER, arguments.get(0), arguments.get(1), place);
+        }
+        return flavours.ofCall(function, scope.call(function, arguments, place), arguments);
     }
 
     private Expr bindAggregate(Aggregate.Kind kind, SqlParser.CallContext call) {
@@ -250,12 +301,21 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
         }
         Clause outer = clause;
         clause = Clause.AGGREGATE_ARGUMENT;
-        Aggregate aggregate = Aggregates.call(kind, call, this::bind);
+        List<Expr> written = new ArrayList<>();
+        Aggregate aggregate = Aggregates.call(kind, call, part -> {
+            Expr expr = bind(part);
+            written.add(expr);
+            return expr;
+        });
         clause = outer;
         return switch (Tokens.keyword(call.start)) {
             case "INCREASE" -> scope.series(call.start).increase(aggregate.argument(), call.start);
             case "TIME_WEIGHTED_AVG" -> scope.series(call.start).timeWeightedMean(aggregate.argument(), call.start);
-            default -> scope.aggregate(aggregate, call.start);
+            case "COUNT" -> scope.aggregate(aggregate, call.start);
+            default ->
+                flavours.likeAll(
+                        scope.aggregate(aggregate, call.start),
+                        List.of(written.get(call.withinGroup() == null ? 0 : 1)));
         };
     }
 
@@ -272,8 +332,9 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
         Expr time = order == null || order.DESC() != null ? null : bind(order.condition());
         clause = outer;
         Functions.checkArity("LAG", arguments, 1, 1, call.start);
-        return scope.series(call.start)
+        Expr lag = scope.series(call.start)
                 .lag(arguments.get(0), call.over().IGNORE() != null, keys, time, call.over().start);
+        return flavours.likeAll(lag, arguments);
     }
 
     @Override
@@ -295,15 +356,16 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
             return Types.parse(sign + operand.start.getText(), ColumnType.BIGINT, signed.sign);
         }
         Expr number = Types.requireNumber(bind(operand), sign, signed.sign);
-        return sign.equals("+") ? number : Calls.negate(number);
+        return sign.equals("+") ? number : flavours.likeAll(Calls.negate(number), List.of(number));
     }
 
     @Override
     public Expr visitArithmetic(SqlParser.ArithmeticContext arithmetic) {
         Operator operator = Calls.arithmeticSpelt(arithmetic.operator);
         Span span = operator == Operator.ADD || operator == Operator.SUBTRACT ? Span.of(arithmetic.right) : null;
+        Expr left = bind(arithmetic.left);
         return span != null && span.months() != 0
-                ? span.move(bind(arithmetic.left), operator, arithmetic.operator)
-                : Calls.arithmetic(operator, bind(arithmetic.left), bind(arithmetic.right), arithmetic.operator);
+                ? flavours.movedFrom(left, span.move(left, operator, arithmetic.operator))
+                : flavours.arithmetic(operator, left, bind(arithmetic.right), arithmetic.operator);
     }
 }

@@ -70,6 +70,24 @@ final class Grouping {
         return columns.isWindowBound(column) || keys.contains(column);
     }
 
+    /** Whether there are groups, and none of their keys reads the column. */
+    boolean hides(Expr column) {
+        return !(keys.isEmpty() && aggregateIndexes.isEmpty())
+                && !groupsBy(column)
+                && keys.stream().noneMatch(key -> reads(key, column));
+    }
+
+    private static boolean reads(Expr expr, Expr column) {
+        if (expr instanceof Expr.Call call) {
+            for (Expr operand : call.operands()) {
+                if (reads(operand, column)) {
+                    return true;
+                }
+            }
+        }
+        return expr.equals(column);
+    }
+
     /** Rewrites an expression over the wide row, once every key has been added. */
     Expr toGroupRow(Expr expr, Token place) {
         if (Literals.isLiteral(expr)) {

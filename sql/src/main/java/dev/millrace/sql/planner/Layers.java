@@ -66,6 +66,7 @@ final class Layers {
     private final @Nullable Name ownName;
     private final Function<Name, @Nullable ResultSchema> queries;
     private final long retentionMs;
+    private final String cohort;
     private final PlanBudget budget;
     private final Map<String, Integer> depthsBySubquery = new HashMap<>();
 
@@ -77,7 +78,9 @@ final class Layers {
             @Nullable Name ownName,
             Function<Name, @Nullable ResultSchema> queries,
             long retentionMs,
+            String cohort,
             PlanBudget budget) {
+        this.cohort = cohort;
         this.streams = streams;
         this.ownName = ownName;
         this.queries = queries;
@@ -215,7 +218,8 @@ final class Layers {
                                 origin.columns().schema(),
                                 planned.plan(),
                                 planned.columnNames(),
-                                retentionMs)));
+                                retentionMs)),
+                cohort);
         int depth = origin.derived() == null
                 ? 1
                 : 1

@@ -12,10 +12,14 @@ import org.antlr.v4.runtime.Token;
 
 /**
  * Bounds the depth and size of plans, which later steps walk recursively. Short text can spell a large plan, since
- * BETWEEN, IN, CASE and aliases repeat an operand. So an expression is charged before anything else walks it.
+ * BETWEEN, IN, CASE and aliases repeat an operand. So an expression is measured as it is built, by {@link TermCounts},
+ * and charged once it is whole.
  */
 final class PlanBudget {
     private static final int CHARS_PER_TERM = 16;
+
+    /** A text is stored and sent again for each time that it stands in a plan. */
+    private static final int LITERAL_CHARS_PER_TERM = 64;
 
     private int statementTerms;
     private int requestTerms;
@@ -39,6 +43,16 @@ final class PlanBudget {
         checkRowBytes(requestRowBytes, place);
     }
 
+    static void checkTerms(long terms, Token place) {
+        if (terms > Limits.STATEMENT_TERMS) {
+            throw SqlErrors.pastLimit(place, Limits.STATEMENT_TERMS, "terms in a query's plan");
+        }
+    }
+
+    static int termsOfLeaf(Expr leaf) {
+        return 1 + (leaf instanceof Expr.TextLiteral text ? text.value().length() / LITERAL_CHARS_PER_TERM : 0);
+    }
+
     static void checkRows(int rows, Token place) {
         RequestPlanner.checkCount(
                 rows, Limits.SQL_TABLE_ROWS, "rows of tables in one request; send more through ingest", place);
@@ -50,7 +64,8 @@ final class PlanBudget {
     }
 
     private void walk(Expr expr, int depth, Token place) {
-        RequestPlanner.checkCount(++statementTerms, Limits.STATEMENT_TERMS, "terms in a query's plan", place);
+        statementTerms += termsOfLeaf(expr);
+        checkTerms(statementTerms, place);
         RequestPlanner.checkCount(++requestTerms, Limits.SQL_REQUEST_TERMS, "terms in one request's plans", place);
         if (expr instanceof Expr.Call call) {
             if (depth == Limits.EXPRESSION_DEPTH) {

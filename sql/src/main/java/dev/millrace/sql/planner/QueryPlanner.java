@@ -12,7 +12,6 @@ import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.Ranking;
 import dev.millrace.sql.plan.Timing;
 import dev.millrace.sql.syntax.SqlErrors;
-import dev.millrace.sql.syntax.SqlLexer;
 import dev.millrace.sql.syntax.SqlParser.ConditionContext;
 import dev.millrace.sql.syntax.SqlParser.ItemContext;
 import dev.millrace.sql.syntax.SqlParser.NameContext;
@@ -241,12 +240,9 @@ final class QueryPlanner {
         }
     }
 
-    /** A lone integer is a position in the SELECT list. */
     private Expr bindKey(ConditionContext key, Clause clause) {
         Expr expr = from.bind(key, clause);
-        boolean isPosition = key.start.getType() == SqlLexer.INTEGER
-                && key.getSourceInterval().length() == 1;
-        return isPosition ? outputAt(((Expr.LongLiteral) expr).value(), clause, key.start) : expr;
+        return Rankings.isPosition(key) ? outputAt(((Expr.LongLiteral) expr).value(), clause, key.start) : expr;
     }
 
     private Expr outputAt(long position, Clause clause, Token place) {

@@ -5,12 +5,17 @@ import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Ranking;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlParser.ConditionContext;
+import dev.millrace.sql.syntax.SqlParser.LiteralContext;
+import dev.millrace.sql.syntax.SqlParser.ParenthesizedContext;
+import dev.millrace.sql.syntax.SqlParser.ReferenceContext;
 import dev.millrace.sql.syntax.SqlParser.SelectContext;
 import dev.millrace.sql.syntax.SqlParser.SortKeyContext;
+import dev.millrace.sql.syntax.SqlParser.TestedContext;
 import dev.millrace.sql.syntax.Tokens;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
 /** Plans ORDER BY and LIMIT. */
@@ -37,6 +42,30 @@ final class Rankings {
             keys.add(new Ranking.SortKey(binder.apply(key.condition()), descending, nullsFirst(key, descending)));
         }
         return new Ranking(List.copyOf(keys), limit);
+    }
+
+    /** For a name in a sort key that is both an alias and this column. Within an expression, the column goes first wherever it can be used. */
+    static boolean takesAlias(ReferenceContext reference, Expr column, Grouping grouping) {
+        ParserRuleContext key = reference;
+        while (!(key instanceof SortKeyContext)) {
+            key = key.getParent();
+        }
+        return bare(((SortKeyContext) key).condition()).equals(reference) || grouping.hides(column);
+    }
+
+    /** Whether the key is a lone integer, which is a position in the SELECT list. */
+    static boolean isPosition(ConditionContext key) {
+        return bare(key) instanceof LiteralContext literal && literal.INTEGER() != null;
+    }
+
+    /** Without the parentheses around it. */
+    private static ParserRuleContext bare(ConditionContext written) {
+        ParserRuleContext inner = written;
+        while (inner instanceof ParenthesizedContext
+                || (inner instanceof TestedContext tested && tested.test() == null)) {
+            inner = inner.getChild(ParserRuleContext.class, 0);
+        }
+        return inner;
     }
 
     /** NULL is the least value, as it is among GROUP BY keys. */

@@ -6,6 +6,7 @@ import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Flavour;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.Ranking;
@@ -41,9 +42,11 @@ final class ReadBinder implements Resolver {
     private final PlanBudget budget = new PlanBudget();
     private final Schema schema;
     private final Grouping grouping;
+    private final Flavours flavours;
     private final List<Named> outputs = new ArrayList<>();
 
-    ReadBinder(ReadContext read, ReadPlanner.Input input, ReadPlanner.Constants constants) {
+    ReadBinder(ReadContext read, ReadPlanner.Input input, ReadPlanner.Constants constants, Flavours flavours) {
+        this.flavours = flavours;
         this.read = read;
         this.input = input;
         this.constants = constants;
@@ -84,12 +87,23 @@ final class ReadBinder implements Resolver {
                 groups(where));
     }
 
+    /** Of each output, once they are planned. */
+    List<Flavour> outputFlavours() {
+        return outputs.stream().map(output -> flavours.of(output.value())).toList();
+    }
+
+    @Override
+    public Flavours flavours() {
+        return flavours;
+    }
+
     @Override
     public Expr resolve(ReferenceContext reference, Clause clause) {
         Expr found = ReadPlanner.find(input.columns(), reference);
         if (reference.qualifier != null) {
             checkQualifier(reference.qualifier);
-        } else if (clause.allowsAliases() && (found == null || clause == Clause.ORDER_BY)) {
+        } else if (clause.allowsAliases()
+                && (found == null || (clause == Clause.ORDER_BY && Rankings.takesAlias(reference, found, grouping)))) {
             Expr aliased = ReadPlanner.find(outputs, reference);
             found = aliased != null ? aliased : found;
         }
@@ -131,7 +145,7 @@ final class ReadBinder implements Resolver {
         String fact = constants.facts().functions().get(function);
         return switch (function) {
             case "NOW", "CURRENT_TIMESTAMP" -> now;
-            case "CURRENT_DATE" -> Calendar.startOfDay(now);
+            case "CURRENT_DATE" -> flavours.as(Flavour.DATE, Calendar.startOfDay(now));
             default -> fact == null ? null : new Expr.TextLiteral(fact);
         };
     }
@@ -179,7 +193,7 @@ final class ReadBinder implements Resolver {
             Optional.ofNullable(written.name()).ifPresent(this::checkQualifier);
             outputs.addAll(input.columns());
         }
-        RequestPlanner.checkCount(outputs.size(), 2 * Limits.COLUMNS, "columns", written.start);
+        RequestPlanner.checkCount(outputs.size(), Limits.SELECT_COLUMNS, "columns", written.start);
     }
 
     /** As in PostgreSQL, a call goes by its function's name. */
@@ -194,10 +208,9 @@ final class ReadBinder implements Resolver {
                 : FromClause.impliedName(item.condition()).written();
     }
 
-    /** A lone integer is a position in the SELECT list. */
     private Expr keyOf(ConditionContext key, Clause clause) {
         Expr value = bind(key, clause);
-        if (key.start.getType() != SqlLexer.INTEGER || !key.start.equals(key.stop)) {
+        if (!Rankings.isPosition(key)) {
             return value;
         }
         long position = ((Expr.LongLiteral) value).value();
@@ -214,7 +227,7 @@ final class ReadBinder implements Resolver {
         }
         Token count = written.start;
         Expr value = count.getType() == SqlLexer.PARAMETER
-                ? parameter(count)
+                ? Types.asIntegerIfWhole(parameter(count))
                 : Types.parse(count.getText(), ColumnType.BIGINT, count);
         if (value instanceof Expr.LongLiteral rows && Types.isNumber(rows.type()) && rows.value() >= 0) {
             return rows.value();

@@ -5,6 +5,7 @@ import dev.millrace.records.ColumnType;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Flavour;
 import dev.millrace.sql.plan.ReadPlan;
 import dev.millrace.sql.plan.ReadPlan.Named;
 import dev.millrace.sql.plan.SessionFacts;
@@ -23,8 +24,9 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.TerminalNode;
@@ -63,14 +65,19 @@ public final class ReadPlanner {
     public record Constants(List<Expr> parameters, SessionFacts facts, long now) {}
 
     private final ReadContext read;
+    private final Flavours flavours;
+    private final @Nullable ReadPlanner inner;
+    private List<Flavour> outputFlavours = List.of();
 
     /** The statement must begin with SELECT. */
     public ReadPlanner(String statement) {
-        this(new StatementReader(statement).nextRead());
+        this(new StatementReader(statement).nextRead(), new Flavours());
     }
 
-    private ReadPlanner(ReadContext read) {
+    private ReadPlanner(ReadContext read, Flavours flavours) {
         this.read = read;
+        this.flavours = flavours;
+        inner = read.inner == null ? null : new ReadPlanner(read.inner, flavours);
         if (read.function != null && !Tokens.keyword(read.function).equals("RAISED")) {
             throw SqlErrors.bad(
                     read.function, "FROM takes the name of a query or a table, RAISED(alarm), or a subquery");
@@ -79,7 +86,7 @@ public final class ReadPlanner {
 
     /** The subquery in FROM, if there is one. */
     public @Nullable ReadPlanner inner() {
-        return read.inner == null ? null : new ReadPlanner(read.inner);
+        return inner;
     }
 
     public boolean readsAnything() {
@@ -97,12 +104,29 @@ public final class ReadPlanner {
 
     /** By number, the types of the parameters that are cast, are tested against a column, or count rows. */
     public Map<Integer, ColumnType> impliedTypes(List<Named> columns) {
-        Map<Integer, ColumnType> types = new HashMap<>();
+        return ofParameters(parameter -> impliedType(parameter, columns));
+    }
+
+    /** By number, what the parameters that are cast are cast to. */
+    public Map<Integer, Flavour> impliedFlavours() {
+        return ofParameters(parameter -> {
+            SqlParser.TypeContext type = castOf(parameter);
+            return type == null ? null : TypeNames.flavourOf(type);
+        });
+    }
+
+    /** The constant to give for a parameter that was sent with this flavour. */
+    public Expr flavoured(Flavour flavour, Expr parameter) {
+        return flavours.as(flavour, parameter);
+    }
+
+    private <T> Map<Integer, T> ofParameters(Function<ParseTree, @Nullable T> implied) {
+        Map<Integer, T> types = new HashMap<>();
         Deque<ParseTree> unseen = new ArrayDeque<>(List.of(read));
         while (!unseen.isEmpty()) {
             ParseTree node = unseen.pop();
             if (node instanceof TerminalNode leaf && leaf.getSymbol().getType() == SqlLexer.PARAMETER) {
-                ColumnType type = impliedType(leaf, columns);
+                T type = implied.apply(leaf);
                 if (type != null) {
                     types.put(Outline.parameterNumber(leaf.getSymbol()), type);
                 }
@@ -112,16 +136,35 @@ public final class ReadPlanner {
         return types;
     }
 
-    /** Checks the statement against what it reads. */
+    /** Checks the statement against what it reads. A subquery must have been planned first. */
     public ReadPlan plan(Input input, Constants constants) {
-        return new ReadBinder(read, input, constants).plan();
+        List<Named> columns = new ArrayList<>(input.columns());
+        for (int index = 0; inner != null && index < inner.outputFlavours.size(); index++) {
+            Named column = columns.get(index);
+            columns.set(index, new Named(column.name(), flavours.as(inner.outputFlavours.get(index), column.value())));
+        }
+        ReadBinder binder = new ReadBinder(read, new Input(input.types(), columns), constants, flavours);
+        ReadPlan plan = binder.plan();
+        outputFlavours = binder.outputFlavours();
+        return plan;
+    }
+
+    private static SqlParser.@Nullable TypeContext castOf(ParseTree parameter) {
+        ParseTree outer = parameter.getParent().getParent();
+        if (outer instanceof TestedContext tested
+                && tested.test() == null
+                && tested.getParent() instanceof SqlParser.CastContext cast) {
+            return cast.type();
+        }
+        return outer instanceof SqlParser.PostfixCastContext cast ? cast.type() : null;
     }
 
     private static @Nullable ColumnType impliedType(ParseTree parameter, List<Named> columns) {
+        SqlParser.TypeContext cast = castOf(parameter);
         if (parameter.getParent() instanceof SqlParser.RowCountContext) {
             return ColumnType.BIGINT;
-        } else if (parameter.getParent().getParent() instanceof SqlParser.PostfixCastContext cast) {
-            return TypeNames.ofParameter(cast.type());
+        } else if (cast != null) {
+            return TypeNames.ofParameter(cast);
         }
         ParseTree node = parameter;
         while (node != null && !(node instanceof TestedContext tested && tested.test() != null)) {
@@ -141,16 +184,27 @@ public final class ReadPlanner {
         return null;
     }
 
-    /** A result's columns keep only their spelling. So that is tried first, and then the name's key. */
+    /** A result's columns keep only their spelling. So one that is spelt as the name's key goes before one in another case. */
     static @Nullable Expr find(List<Named> among, ReferenceContext reference) {
         Name name = Tokens.name(reference.columnName);
-        return Stream.concat(
-                        among.stream().filter(column -> column.name().equals(name.written())),
-                        among.stream()
-                                .filter(column ->
-                                        Name.unquoted(column.name()).key().equals(name.key())))
+        List<Expr> found = spelt(among, name.key()::equals);
+        if (found.isEmpty()) {
+            found = spelt(among, spelling -> Name.unquoted(spelling).key().equals(name.key()));
+        }
+        if (found.size() > 1) {
+            throw SqlErrors.bad(
+                    reference.start,
+                    "more than one column is named " + SqlErrors.quote(name.written())
+                            + "; give one another alias, or quote the name");
+        }
+        return found.isEmpty() ? null : found.get(0);
+    }
+
+    private static List<Expr> spelt(List<Named> among, Predicate<String> spelling) {
+        return among.stream()
+                .filter(column -> spelling.test(column.name()))
                 .map(Named::value)
-                .findFirst()
-                .orElse(null);
+                .distinct()
+                .toList();
     }
 }

@@ -29,7 +29,7 @@ final class Regexes {
                 && Scalars.constant(flags, "flags", place).contains("g")) {
             throw SqlErrors.bad(place, "only REGEXP_REPLACE takes the flag g");
         }
-        compile(all.get(1), flags, place);
+        compile(all.get(1), flags, function != Scalar.REGEXP_LIKE, place);
         all.add(2, flags);
         return Scalars.checked(function, all, place);
     }
@@ -43,14 +43,17 @@ final class Regexes {
 
     /** The first group of the first match, or all of the match if there are no groups. */
     static Expr substring(Expr text, Expr pattern, Token place) {
-        Expr group =
-                Scalars.integer(Math.min(1, compile(pattern, NO_FLAGS, place).groups()));
+        Expr group = Scalars.integer(
+                Math.min(1, compile(pattern, NO_FLAGS, true, place).groups()));
         return Scalars.checked(Scalar.REGEXP_SUBSTR, List.of(text, pattern, NO_FLAGS, ONE, ONE, group), place);
     }
 
-    private static Regex compile(Expr pattern, Expr flags, Token place) {
+    private static Regex compile(Expr pattern, Expr flags, boolean locates, Token place) {
         try {
-            return new Regex(Scalars.constant(pattern, "pattern", place), Scalars.constant(flags, "flags", place));
+            Regex regex =
+                    new Regex(Scalars.constant(pattern, "pattern", place), Scalars.constant(flags, "flags", place));
+            regex.checkFaithful(locates);
+            return regex;
         } catch (IllegalArgumentException mistake) {
             throw SqlErrors.bad(place, String.valueOf(mistake.getMessage()));
         }

@@ -6,6 +6,7 @@ import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
+import dev.millrace.sql.Cohorts;
 import dev.millrace.sql.Inquiry;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.ResultSchema;
@@ -29,8 +30,10 @@ import dev.millrace.sql.syntax.SqlParser.StatementContext;
 import dev.millrace.sql.syntax.SqlParser.WriteRowsContext;
 import dev.millrace.sql.syntax.Tokens;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -43,7 +46,10 @@ public final class RequestPlanner {
     private final Streams streams;
     private final Function<Name, @Nullable ResultSchema> existingQueries;
     private final Map<String, Supplier<@Nullable ResultSchema>> resultsByKey = new HashMap<>();
+    private final Cohorts cohorts;
+    private final Set<String> droppedKeys = new HashSet<>();
     private final PlanBudget budget = new PlanBudget();
+    private boolean hasCascaded;
     private int streamsCreated;
     private int queriesCreated;
     private int queriesDropped;
@@ -53,7 +59,10 @@ public final class RequestPlanner {
     private int statements;
 
     public RequestPlanner(
-            Function<Name, @Nullable Schema> existingStreams, Function<Name, @Nullable ResultSchema> existingQueries) {
+            Function<Name, @Nullable Schema> existingStreams,
+            Function<Name, @Nullable ResultSchema> existingQueries,
+            Cohorts cohorts) {
+        this.cohorts = cohorts;
         streams = new Streams(existingStreams);
         this.existingQueries = existingQueries;
     }
@@ -145,6 +154,8 @@ public final class RequestPlanner {
         DropQueryContext drop = (DropQueryContext) statement;
         Name name = Tokens.name(drop.name());
         resultsByKey.put(name.key(), () -> null);
+        droppedKeys.add(name.key());
+        hasCascaded |= drop.CASCADE() != null;
         return drop.CASCADE() == null
                 ? new Statement.DropQuery(name, drop.start.getLine())
                 : new Statement.DropWithReaders(name, drop.start.getLine());
@@ -185,6 +196,7 @@ public final class RequestPlanner {
     private Statement dropStream(DropStreamContext drop) {
         Name name = Tokens.name(drop.name());
         streams.drop(name);
+        hasCascaded |= drop.CASCADE() != null;
         return new Statement.DropStream(name, drop.start.getLine(), drop.CASCADE() != null);
     }
 
@@ -199,7 +211,8 @@ public final class RequestPlanner {
         budget.startStatement();
         Statement.CreateQuery query;
         try {
-            query = body.apply(new Layers(streams, name, this::resultsOf, retentionMs, budget))
+            query = body.apply(new Layers(
+                            streams, name, this::resultsOf, retentionMs, cohortOf(name, statement, replaces), budget))
                     .as(name, statement.start.getLine(), text, retentionMs, replaces);
         } catch (MillraceException fault) {
             if (replaces
@@ -214,6 +227,16 @@ public final class RequestPlanner {
         return query;
     }
 
+    /** A repeat or a replacement goes on with the running query's subqueries. A cascade may have taken that query. */
+    private String cohortOf(Name query, ParserRuleContext statement, boolean replaces) {
+        if (!Sequences.areIn(statement)) {
+            return "";
+        }
+        String running =
+                droppedKeys.contains(query.key()) || (hasCascaded && !replaces) ? null : cohorts.ofRunning(query);
+        return running != null ? running : ContentNames.cohortLabel(cohorts.fresh());
+    }
+
     private static String withoutOrReplace(
             ParserRuleContext create, @Nullable TerminalNode replace, TerminalNode kind, String text) {
         return replace == null
@@ -224,7 +247,7 @@ public final class RequestPlanner {
 
     private Inquiry explain(SelectsContext selects) {
         budget.startStatement();
-        Layers.Planned planned = new Layers(streams, null, this::resultsOf, 0, budget).plan(selects);
+        Layers.Planned planned = new Layers(streams, null, this::resultsOf, 0, "", budget).plan(selects);
         if (planned.origin().derived() != null) {
             throw SqlErrors.bad(
                     selects.start, "a query over results can be explained only once it exists, by its name");

@@ -14,6 +14,11 @@ interface Resolver {
 
     Expr aggregate(Aggregate aggregate, Token place);
 
+    /** The same for all expressions that can name one another. */
+    default Flavours flavours() {
+        return new Flavours();
+    }
+
     /** A scalar function, whose name is in capitals. */
     default Expr call(String function, List<Expr> arguments, Token place) {
         return Functions.call(function, arguments, place);

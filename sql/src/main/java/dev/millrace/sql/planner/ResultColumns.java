@@ -23,10 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a query can name in the results that it reads, and where that lies in a row of their {@link Derivation}. */
 final class ResultColumns implements Resolver {
-    static final Expr WINDOW_END = new Expr.Call(
-            Operator.ADD,
-            List.of(new Expr.Input(Derivation.STAMP, ColumnType.TIMESTAMP), new Expr.LongLiteral(1, ColumnType.BIGINT)),
-            ColumnType.TIMESTAMP);
+    static final Expr WINDOW_END = windowEnd();
 
     private static final Name START = Name.unquoted("window_start");
     private static final Name END = Name.unquoted("window_end");
@@ -57,8 +54,9 @@ final class ResultColumns implements Resolver {
     void add(@Nullable Name qualifier, ResultSchema results, boolean mayBeMissing) {
         int first = columns.size();
         Expr start = new Expr.Input(first, ColumnType.TIMESTAMP);
+        // Each input has an object of its own, by which ON tells whose end it names.
         Expr end = !mayBeMissing
-                ? WINDOW_END
+                ? windowEnd()
                 : new Expr.Call(
                         Operator.CASE,
                         List.of(
@@ -91,8 +89,20 @@ final class ResultColumns implements Resolver {
         return qualifiers().anyMatch(qualifier -> qualifier.key().equals(name.key()));
     }
 
-    boolean isWindowEnd(Expr value) {
-        return blocks.stream().anyMatch(block -> block.end.equals(value));
+    /** Whether these are the end of the last input's window, and that of an earlier one's. */
+    @SuppressWarnings("ReferenceEquality") // The ends of two inputs are equal expressions.
+    boolean areEndsOfLastJoin(Expr last, Expr earlier) {
+        return blocks.get(blocks.size() - 1).end == last
+                && blocks.subList(0, blocks.size() - 1).stream().anyMatch(block -> block.end == earlier);
+    }
+
+    private static Expr windowEnd() {
+        return new Expr.Call(
+                Operator.ADD,
+                List.of(
+                        new Expr.Input(Derivation.STAMP, ColumnType.TIMESTAMP),
+                        new Expr.LongLiteral(1, ColumnType.BIGINT)),
+                ColumnType.TIMESTAMP);
     }
 
     /** Whether it is a start or an end of the first input's window. */

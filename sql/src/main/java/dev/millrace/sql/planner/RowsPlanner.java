@@ -187,8 +187,9 @@ final class RowsPlanner {
         return both;
     }
 
-    private Expr constant(Expr value, int column, Token place) {
+    private Expr constant(Expr written, int column, Token place) {
         ColumnType type = schema.columns().get(column).type();
+        Expr value = Types.isInteger(type) ? Types.asIntegerIfWhole(written) : written;
         if (!Literals.isLiteral(value)) {
             throw SqlErrors.bad(place, "the value of " + nameOf(column) + " must be a constant");
         } else if (value instanceof Expr.TextLiteral text) {
@@ -196,6 +197,7 @@ final class RowsPlanner {
         } else if (value instanceof Expr.LongLiteral integer
                 && Types.isNumber(integer.type())
                 && Types.common(integer.type(), type) != null) {
+            TimeLiterals.checkUnit(type == ColumnType.TIMESTAMP ? integer : null, place);
             return type == ColumnType.TIMESTAMP ? integer : Types.parse(Long.toString(integer.value()), type, place);
         }
         return Types.require(value, type, nameOf(column), place);

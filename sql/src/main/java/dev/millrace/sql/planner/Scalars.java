@@ -2,13 +2,16 @@ package dev.millrace.sql.planner;
 
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.Operator;
 import dev.millrace.sql.plan.Scalar;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.Tokens;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +20,8 @@ final class Scalars {
     private static final Expr EMPTY = new Expr.TextLiteral("");
     private static final Expr SPACE = new Expr.TextLiteral(" ");
     private static final Expr RADIANS_PER_DEGREE = new Expr.DoubleLiteral(Math.PI / 180);
+
+    private static final int BIGINT_DIGITS = 18;
 
     private Scalars() {}
 
@@ -39,10 +44,7 @@ final class Scalars {
                         : checked(Scalar.SUBSTR, arguments, place, integer(Long.MAX_VALUE));
             case "BTRIM", "LTRIM", "RTRIM", "LPAD", "RPAD" -> checked(Scalar.valueOf(name), arguments, place, SPACE);
             case "LOG" -> checked(arguments.size() == 1 ? Scalar.LOG10 : Scalar.LOG, arguments, place);
-            case "TRUNC" ->
-                arguments.size() == 1 && Types.isInteger(arguments.get(0).type())
-                        ? arguments.get(0)
-                        : checked(Scalar.TRUNC, arguments, place, integer(0));
+            case "TRUNC" -> truncated(withDefaults(arguments, 2, place, integer(0)), place);
             case "PI" -> {
                 Functions.checkArity(name, arguments, 0, 0, place);
                 yield new Expr.DoubleLiteral(Math.PI);
@@ -53,10 +55,7 @@ final class Scalars {
                 yield Calls.arithmetic(
                         scaling, as(ColumnType.DOUBLE, arguments.get(0), place), RADIANS_PER_DEGREE, place);
             }
-            case "MOD" -> {
-                Functions.checkArity(name, arguments, 2, 2, place);
-                yield Calls.arithmetic(Operator.REMAINDER, arguments.get(0), arguments.get(1), place);
-            }
+
             case "LENGTH", "OCTET_LENGTH", "ASCII", "STRPOS", "STARTS_WITH", "LEFT", "RIGHT", "REPLACE", "TRANSLATE" ->
                 checked(Scalar.valueOf(name), arguments, place);
             case "SPLIT_PART", "REPEAT", "REVERSE", "CHR", "TO_HEX", "LN", "LOG10", "EXP", "CBRT", "SIGN" ->
@@ -121,19 +120,51 @@ final class Scalars {
         return new Expr.LongLiteral(value, ColumnType.BIGINT);
     }
 
+    /** A negative INT has 32 bits, and so has a literal that fits in one. */
+    static Expr inOwnWidth(Expr number) {
+        boolean isNarrow = number.type() == ColumnType.INT
+                || (number instanceof Expr.LongLiteral literal
+                        && Types.isInteger(literal.type())
+                        && literal.value() == (int) literal.value());
+        return isNarrow ? Scalar.BIT_AND.call(List.of(number, integer(0xFFFF_FFFFL))) : number;
+    }
+
+    /** A BIGINT does not pass through a double. */
+    private static Expr truncated(List<Expr> arguments, Token place) {
+        Expr number = arguments.get(0);
+        if (Types.isInteger(number.type())
+                && arguments.get(1) instanceof Expr.LongLiteral digits
+                && Types.isInteger(digits.type())
+                && digits.value() >= -BIGINT_DIGITS) {
+            if (digits.value() >= 0) {
+                return number;
+            }
+            Expr unit = integer(BigInteger.TEN.pow((int) -digits.value()).longValueExact());
+            return Calls.arithmetic(
+                    Operator.MULTIPLY, Calls.arithmetic(Operator.DIVIDE, number, unit, place), unit, place);
+        } else if (number.type() == ColumnType.BIGINT && !Literals.isLiteral(arguments.get(1))) {
+            throw SqlErrors.bad(place, "TRUNC of a BIGINT needs its digits as a literal; or cast it to DOUBLE");
+        }
+        return checked(Scalar.TRUNC, arguments, place);
+    }
+
     /** Each value that is not NULL gets the separator in front, and the first separator is cut off. */
     private static Expr joined(List<Expr> arguments, Token place) {
         Functions.checkArity("CONCAT_WS", arguments, 2, Integer.MAX_VALUE, place);
         Expr separator = as(ColumnType.VARCHAR, arguments.get(0), place);
         Expr all = Calls.concatenate(arguments.stream()
                 .skip(1)
-                .map(value -> orEmpty(Calls.concatenate(List.of(separator, value))))
+                .flatMap(value -> Stream.of(
+                        Calls.choose(List.of(Calls.isNull(value)), List.of(EMPTY, separator), place), orEmpty(value)))
                 .toList());
         Expr start = Calls.arithmetic(Operator.ADD, Scalar.LENGTH.call(List.of(separator)), integer(1), place);
         return Scalar.SUBSTR.call(List.of(all, start, integer(Long.MAX_VALUE)));
     }
 
+    /** Unlike a cast, this gives a BOOLEAN as one letter. */
     private static Expr orEmpty(Expr value) {
-        return Calls.orElse(Types.cast(value, ColumnType.VARCHAR), EMPTY);
+        Expr text = Types.cast(value, ColumnType.VARCHAR);
+        return Calls.orElse(
+                value.type() == ColumnType.BOOLEAN ? Scalar.LEFT.call(List.of(text, integer(1))) : text, EMPTY);
     }
 }

@@ -18,6 +18,7 @@ final class Scope implements Resolver {
     private final Grouping grouping;
     private final PlanBudget budget;
     private final Map<String, Expr> aliases = new HashMap<>();
+    private final Flavours flavours = new Flavours();
     private @Nullable Series series;
 
     Scope(Sources sources, StreamColumns columns, Grouping grouping, PlanBudget budget) {
@@ -31,7 +32,12 @@ final class Scope implements Resolver {
         aliases.put(alias.key(), expr);
     }
 
-    /** A column goes before an alias of the same name, except in ORDER BY, or if it is one that HAVING cannot use. */
+    @Override
+    public Flavours flavours() {
+        return flavours;
+    }
+
+    /** A column goes before an alias of the same name, except as a whole key of ORDER BY, or if the groups do not have it. */
     @Override
     public Expr resolve(ReferenceContext reference, Clause clause) {
         Token place = reference.start;
@@ -42,7 +48,7 @@ final class Scope implements Resolver {
         Expr aliased = clause.allowsAliases() && !qualified ? aliases.get(name.key()) : null;
         if (aliased != null
                 && (column == null
-                        || clause == Clause.ORDER_BY
+                        || (clause == Clause.ORDER_BY && Rankings.takesAlias(reference, column, grouping))
                         || (clause == Clause.HAVING && !grouping.groupsBy(column)))) {
             return budget.charge(aliased, place);
         }

@@ -9,17 +9,23 @@ import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.Operator;
 import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.sql.plan.QueryPlan.Sequence.Look;
 import dev.millrace.sql.plan.RowScope;
 import dev.millrace.sql.plan.TableLookup;
 import dev.millrace.sql.plan.Timing;
 import dev.millrace.sql.syntax.SqlErrors;
+import dev.millrace.sql.syntax.SqlParser;
+import dev.millrace.sql.syntax.Tokens;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +39,10 @@ final class Sequences {
 
     /** In the derived stream's rows. It is also where they are in a group row whose keys are the row's number and then those columns. */
     private static final int FIRST_COLUMN = Derivation.FIRST_BLOCK + 1;
+
+    private static final Set<String> USERS = Set.of("LAG", "INCREASE", "TIME_WEIGHTED_AVG", "SESSION");
+    private static final Map<Operator, Look> LOOKS =
+            Map.of(Operator.LAG, Look.PREVIOUS, Operator.LAG_KNOWN, Look.KNOWN, Operator.COUNTER_BASE, Look.BASE);
 
     private final QueryPlan plan;
     private final Watermark watermark;
@@ -74,8 +84,15 @@ final class Sequences {
     }
 
     static boolean isLag(Expr expr) {
-        return expr instanceof Expr.Call call
-                && (call.operator() == Operator.LAG || call.operator() == Operator.LAG_KNOWN);
+        return expr instanceof Expr.Call call && LOOKS.containsKey(call.operator());
+    }
+
+    /** Whether the statement has a function or a window that is planned as a sequence. */
+    static boolean areIn(ParserRuleContext statement) {
+        return Aggregates.hasPart(
+                statement,
+                part -> (part instanceof SqlParser.CallContext || part instanceof SqlParser.WindowContext)
+                        && USERS.contains(Tokens.keyword(part.start)));
     }
 
     static boolean hasLag(Expr expr) {
@@ -113,10 +130,16 @@ final class Sequences {
                 partition.size(),
                 sessionGapMs != null
                         ? new QueryPlan.Sequence.Sessions(sessionGapMs)
-                        : new QueryPlan.Sequence.Lags(lags.stream()
-                                .map(lag -> new QueryPlan.Sequence.Lag(
-                                        read.indexOf(lag.operands().get(0)), lag.operator() == Operator.LAG_KNOWN))
-                                .toList()));
+                        : new QueryPlan.Sequence.Lookbacks(
+                                lags.stream()
+                                        .map(lag -> new QueryPlan.Sequence.Lookback(
+                                                read.indexOf(lag.operands().get(0)),
+                                                Objects.requireNonNull(LOOKS.get(lag.operator()))))
+                                        .toList(),
+                                plan.source() instanceof QueryPlan.Windowed windowed
+                                        && !windowed.aggregates().isEmpty(),
+                                watermark.isDerived(),
+                                false));
     }
 
     QueryPlan reader() {

@@ -3,7 +3,9 @@ package dev.millrace.sql.planner;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.Operator;
+import dev.millrace.sql.plan.Scalar;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.Tokens;
 import java.util.List;
@@ -15,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The functions of one query that look at each key's previous record, by measured time. All are made of LAG. */
 final class Series {
+    private static final Expr ZERO = new Expr.DoubleLiteral(0);
+    /** Any span of a stream's time then weighs less than 1, so that no product overflows. A power of two costs no digits. */
+    private static final Expr WEIGHT_OF_A_MILLISECOND = new Expr.DoubleLiteral(0x1p-48);
+
     /** The first of them. */
     final Token place;
 
@@ -23,6 +29,7 @@ final class Series {
     private final Expr stamp;
     private @Nullable List<Expr> partition;
     private boolean goesByGroups;
+    private boolean weighsTime;
 
     Series(Scope scope, StreamColumns columns, Token place) {
         this.scope = scope;
@@ -48,16 +55,18 @@ final class Series {
         return new Expr.Call(skipsNull ? Operator.LAG_KNOWN : Operator.LAG, List.of(value), value.type());
     }
 
-    /** A reading that is below the one before follows a reset to zero. Each step counts in the window of its later reading. */
-    Expr increase(Expr counter, Token at) {
-        Expr before = known(counter);
-        Expr step = Calls.choose(
-                List.of(
-                        Comparisons.compare(Operator.GREATER_OR_EQUAL, counter, before, at),
-                        Comparisons.compare(Operator.LESS, counter, before, at)),
-                List.of(apply(Operator.SUBTRACT, counter, before), counter, Types.BARE_NULL),
+    /** Each step counts in the window of its later reading. One that cannot be known makes that window's value NULL. */
+    Expr increase(Expr written, Token at) {
+        Expr counter = Types.cast(written, Types.widened(written.type()));
+        Expr base = earlier(Operator.COUNTER_BASE, counter);
+        Expr step = onlyIf(
+                Comparisons.compare(Operator.GREATER_OR_EQUAL, counter, base, at),
+                apply(Operator.SUBTRACT, counter, base),
                 at);
-        return total(Aggregate.Kind.SUM, step, Types.widened(step.type()), at);
+        Expr unknown = onlyIf(Comparisons.compare(Operator.LESS, counter, base, at), Literals.TRUE, at);
+        Expr areAllKnown = Comparisons.compare(
+                Operator.EQUAL, total(Aggregate.Kind.COUNT, unknown, ColumnType.BIGINT, at), Scalars.integer(0), at);
+        return onlyIf(areAllKnown, total(Aggregate.Kind.SUM, step, counter.type(), at), at);
     }
 
     /** Each value stands until the next, or the window's end. The one before the window stands from its start. */
@@ -67,64 +76,84 @@ final class Series {
                     at,
                     "TIME_WEIGHTED_AVG needs the times of readings, which results do not have; weight them with SUM");
         }
+        weighsTime = true;
         Expr value = Types.cast(number, ColumnType.DOUBLE);
 
         Expr start = new Expr.Input(columns.recordWidth(), ColumnType.TIMESTAMP);
         Expr end = new Expr.Input(columns.recordWidth() + 1, ColumnType.TIMESTAMP);
         Expr hasValue = Calls.not(new Expr.Call(Operator.IS_NULL, List.of(value), ColumnType.BOOLEAN), at);
-        UnaryOperator<Expr> ofReadings = expr -> Calls.choose(List.of(hasValue), List.of(expr, Types.BARE_NULL), at);
+        UnaryOperator<Expr> ofReadings = expr -> onlyIf(hasValue, expr, at);
         Expr time = ofReadings.apply(stamp);
 
         Expr firstTime = total(Aggregate.Kind.MIN, time, ColumnType.TIMESTAMP, at);
         Expr lastTime = total(Aggregate.Kind.MAX, time, ColumnType.TIMESTAMP, at);
         Expr since = total(Aggregate.Kind.MIN, ofReadings.apply(known(time)), ColumnType.TIMESTAMP, at);
         Expr carried = total(Aggregate.Kind.FIRST_VALUE, ofReadings.apply(known(value)), ColumnType.DOUBLE, at);
-        Expr steps = total(Aggregate.Kind.SUM, times(known(value), known(time), time), ColumnType.DOUBLE, at);
-        Expr last = times(total(Aggregate.Kind.LAST_VALUE, value, ColumnType.DOUBLE, at), lastTime, end);
-
-        // The first step may reach back before the window, and that part of it is taken off again.
-        Expr reachesBack = Comparisons.compare(Operator.LESS, since, start, at);
-        Expr zero = new Expr.DoubleLiteral(0);
-        Expr before = Calls.choose(List.of(reachesBack), List.of(times(carried, since, start), zero), at);
-        Expr inside = Calls.choose(
-                List.of(new Expr.Call(Operator.IS_NULL, List.of(since), ColumnType.BOOLEAN)),
-                List.of(zero, apply(Operator.SUBTRACT, steps, before)),
+        // The first step may reach back before the window, so it is kept out of the sums, and only its part within the
+        // window is added.
+        Expr length = ofReadings.apply(Calls.orElse(lengthOf(known(time), time), ZERO));
+        Expr laterLengths = total(Aggregate.Kind.LATER_SUM, length, ColumnType.DOUBLE, at);
+        Expr laterSteps = total(
+                Aggregate.Kind.LATER_SUM,
+                apply(Operator.MULTIPLY, Calls.orElse(known(value), ZERO), length),
+                ColumnType.DOUBLE,
                 at);
-        Expr from = Calls.choose(List.of(reachesBack), List.of(start, firstTime), at);
-        return apply(Operator.DIVIDE, apply(Operator.ADD, inside, last), lengthOf(from, end));
+        Expr from = Scalar.GREATEST.call(List.of(start, Scalar.LEAST.call(List.of(since, firstTime))));
+        Expr firstLength = lengthOf(from, firstTime);
+        Expr lastLength = lengthOf(lastTime, end);
+        Expr firstStep = apply(Operator.MULTIPLY, Calls.orElse(carried, ZERO), firstLength);
+        Expr lastStep =
+                apply(Operator.MULTIPLY, total(Aggregate.Kind.LAST_VALUE, value, ColumnType.DOUBLE, at), lastLength);
+        return apply(
+                Operator.DIVIDE,
+                apply(Operator.ADD, apply(Operator.ADD, firstStep, laterSteps), lastStep),
+                apply(Operator.ADD, apply(Operator.ADD, firstLength, laterLengths), lastLength));
     }
 
-    /** Whose previous record counts: those of the PARTITION BY, or else of the query's groups. */
+    /** Whose previous record counts: those of the PARTITION BY, or else of the meter that the query's keys name. */
     List<Expr> partition(List<Expr> groupKeys) {
-        StreamColumns.OfResults results = columns.results();
-        List<Expr> groups = groupKeys.stream()
-                .filter(key -> results == null || !results.columns().isWindowBound(key))
-                .toList();
-        if (partition != null && goesByGroups && !Set.copyOf(partition).equals(Set.copyOf(groups))) {
-            throw SqlErrors.bad(
-                    place, "beside INCREASE or TIME_WEIGHTED_AVG, a LAG's PARTITION BY must be the query's keys");
+        if (partition != null && !goesByGroups) {
+            return partition;
         }
-        return Objects.requireNonNullElse(partition, groups);
+        Meters meters = new Meters(groupKeys, columns, stamp);
+        List<Expr> identity = meters.identity(place);
+        if (weighsTime && meters.areSplitByTime()) {
+            throw SqlErrors.bad(
+                    place,
+                    "TIME_WEIGHTED_AVG cannot go with a key that comes from the time; use shorter windows, and group those in a further query");
+        } else if (partition != null && !Set.copyOf(partition).equals(Set.copyOf(identity))) {
+            throw SqlErrors.bad(
+                    place,
+                    "beside INCREASE or TIME_WEIGHTED_AVG, a LAG's PARTITION BY must be the query's keys, less any from a table or the time");
+        }
+        return Objects.requireNonNullElse(partition, identity);
     }
 
     private Expr known(Expr value) {
+        return earlier(Operator.LAG_KNOWN, value);
+    }
+
+    private Expr earlier(Operator look, Expr value) {
         if (Sequences.hasLag(value)) {
             throw SqlErrors.bad(place, "INCREASE and TIME_WEIGHTED_AVG cannot take a LAG; select it in a subquery");
         }
         goesByGroups = true;
-        return new Expr.Call(Operator.LAG_KNOWN, List.of(value), value.type());
+        return new Expr.Call(look, List.of(value), value.type());
     }
 
     private Expr total(Aggregate.Kind kind, Expr argument, ColumnType type, Token at) {
         return scope.aggregate(new Aggregate(kind, argument, type), at);
     }
 
-    private static Expr times(Expr value, Expr from, Expr to) {
-        return apply(Operator.MULTIPLY, value, lengthOf(from, to));
+    private static Expr onlyIf(Expr condition, Expr value, Token at) {
+        return Calls.choose(List.of(condition), List.of(value, Types.BARE_NULL), at);
     }
 
     private static Expr lengthOf(Expr from, Expr to) {
-        return Types.cast(apply(Operator.SUBTRACT, to, from), ColumnType.DOUBLE);
+        return apply(
+                Operator.MULTIPLY,
+                Types.cast(apply(Operator.SUBTRACT, to, from), ColumnType.DOUBLE),
+                WEIGHT_OF_A_MILLISECOND);
     }
 
     private static Expr apply(Operator operator, Expr left, Expr right) {

@@ -2,6 +2,7 @@ package dev.millrace.sql.planner;
 
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Flavour;
 import dev.millrace.sql.plan.Scalar;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlLexer;
@@ -9,6 +10,7 @@ import dev.millrace.sql.syntax.SqlParser;
 import dev.millrace.sql.syntax.Tokens;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 
 /** The names of types, with PostgreSQL's spellings. */
 final class TypeNames {
@@ -41,7 +43,7 @@ final class TypeNames {
     static ColumnType ofParameter(SqlParser.TypeContext type) {
         return switch (type.start.getType()) {
             case SqlLexer.DATE -> ColumnType.TIMESTAMP;
-            case SqlLexer.INTERVAL -> ColumnType.VARCHAR;
+            case SqlLexer.INTERVAL -> ColumnType.BIGINT;
             default -> of(type);
         };
     }
@@ -49,26 +51,38 @@ final class TypeNames {
     /** A DATE is its midnight, and a cast to VARCHAR(n) cuts the text there. */
     static Expr cast(Expr value, SqlParser.TypeContext type) {
         if (type.start.getType() == SqlLexer.DATE) {
-            return Calendar.startOfDay(Types.cast(value, ColumnType.TIMESTAMP));
+            return value instanceof Expr.TextLiteral text
+                    ? TimeLiterals.date(text.value(), type.start)
+                    : Calendar.startOfDay(Types.cast(value, ColumnType.TIMESTAMP));
+        } else if (cutsMilliseconds(type)) {
+            throw SqlErrors.bad(
+                    type.size, "a precision below 3 is not supported in a cast; use DATE_TRUNC or DATE_BIN");
         } else if (type.start.getType() == SqlLexer.INTERVAL) {
             return value instanceof Expr.TextLiteral text
                     ? Span.parse(text.value(), type.start).asLength(type.start)
                     : Scalars.as(ColumnType.BIGINT, value, type.start);
         }
-        Expr cast = Types.cast(value, of(type));
+        Expr cast = value instanceof Expr.TextLiteral text && of(type) == ColumnType.TIMESTAMP
+                ? TimeLiterals.time(text.value(), type.start)
+                : Types.cast(value, of(type));
         return cast.type() == ColumnType.VARCHAR && type.size != null
                 ? Scalar.LEFT.call(List.of(cast, Types.parse(type.size.getText(), ColumnType.BIGINT, type.size)))
                 : cast;
     }
 
-    /** Whether PostgreSQL would give the value a type that has no zone. */
-    static boolean isWrittenWithoutZone(SqlParser.ValueContext value) {
-        SqlParser.TypeContext type =
-                value instanceof SqlParser.PostfixCastContext || value instanceof SqlParser.CastContext
-                        ? value.getRuleContext(SqlParser.TypeContext.class, 0)
-                        : null;
-        return type != null
-                ? type.start.getType() == SqlLexer.TIMESTAMP && type.WITH() == null
-                : value instanceof SqlParser.TimestampLiteralContext && value.start.getType() == SqlLexer.TIMESTAMP;
+    static Flavour flavourOf(SqlParser.TypeContext type) {
+        return switch (Tokens.keyword(type.start)) {
+            case "DATE" -> Flavour.DATE;
+            case "INTERVAL" -> Flavour.INTERVAL;
+            case "TIMESTAMP" -> type.WITH() == null ? Flavour.LOCAL : Flavour.PLAIN;
+            case "BIGINT", "INT8" -> Flavour.WIDE;
+            default -> Flavour.PLAIN;
+        };
+    }
+
+    private static boolean cutsMilliseconds(SqlParser.TypeContext type) {
+        return type.size != null
+                && type.size.getText().matches("0*[012]")
+                && Set.of("TIMESTAMP", "TIMESTAMPTZ", "INTERVAL").contains(Tokens.keyword(type.start));
     }
 }

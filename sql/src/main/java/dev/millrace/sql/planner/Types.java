@@ -52,11 +52,26 @@ final class Types {
     }
 
     static Expr parse(String text, ColumnType type, Token place) {
-        Expr literal = Literals.parse(text, type);
+        return type == ColumnType.TIMESTAMP
+                ? TimeLiterals.time(text, place)
+                : held(Literals.parse(text, type), text, type, place);
+    }
+
+    /** @param literal what the text was read as */
+    static Expr held(@Nullable Expr literal, String text, ColumnType type, Token place) {
         if (literal == null) {
             throw SqlErrors.bad(place, SqlErrors.quote(text) + " is not a value that " + type + " can hold");
         }
         return literal;
+    }
+
+    /** A DOUBLE literal that is exactly some integer becomes that. */
+    static Expr asIntegerIfWhole(Expr value) {
+        return value instanceof Expr.DoubleLiteral real
+                        && real.value() == Math.rint(real.value())
+                        && Math.abs(real.value()) < 0x1p53
+                ? Scalars.integer((long) real.value())
+                : value;
     }
 
     /** The number after LIMIT, or the largest there is. */

@@ -4,8 +4,11 @@ import dev.millrace.records.ColumnType;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Flavour;
 import dev.millrace.sql.plan.Literals;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -97,8 +100,12 @@ public record Outline(String text, List<String> words, int parameters, Set<Strin
         return position < words.size() ? words.get(position).toUpperCase(Locale.ROOT) : "";
     }
 
-    /** The text with each parameter written as its constant. Each stays one value, whatever it holds. */
     public String with(List<Expr> constants) {
+        return with(constants, Collections.nCopies(constants.size(), Flavour.PLAIN));
+    }
+
+    /** The text with each parameter written as its constant. Each stays one value, whatever it holds. */
+    public String with(List<Expr> constants, List<Flavour> flavours) {
         if (parameters == 0) {
             return text;
         }
@@ -107,9 +114,10 @@ public record Outline(String text, List<String> words, int parameters, Set<Strin
         int copied = 0;
         for (Token token = lexer.nextToken(); token.getType() != Token.EOF; token = lexer.nextToken()) {
             if (token.getType() == SqlLexer.PARAMETER) {
+                int index = parameterNumber(token) - 1;
                 filled.append(text, copied, token.getStartIndex());
                 filled.append(' ')
-                        .append(spell(constants.get(parameterNumber(token) - 1)))
+                        .append(spell(constants.get(index), flavours.get(index)))
                         .append(' ');
                 copied = token.getStopIndex() + 1;
                 if (filled.length() > Limits.STATEMENT_BYTES) {
@@ -129,7 +137,7 @@ public record Outline(String text, List<String> words, int parameters, Set<Strin
                 : 0;
     }
 
-    private static String spell(Expr constant) {
+    private static String spell(Expr constant, Flavour flavour) {
         if (constant instanceof Expr.TextLiteral text) {
             return "'" + text.value().replace("'", "''") + "'";
         } else if (constant instanceof Expr.DoubleLiteral real) {
@@ -137,8 +145,13 @@ public record Outline(String text, List<String> words, int parameters, Set<Strin
         } else if (constant instanceof Expr.LongLiteral integer) {
             return switch (integer.type()) {
                 case BOOLEAN -> integer.value() != 0 ? "TRUE" : "FALSE";
-                case TIMESTAMP -> "TIMESTAMP '" + integer.value() + "'";
-                default -> Long.toString(integer.value());
+                case TIMESTAMP ->
+                    (flavour == Flavour.DATE ? "DATE" : flavour == Flavour.LOCAL ? "TIMESTAMP" : "TIMESTAMPTZ") + " '"
+                            + Instant.ofEpochMilli(integer.value()) + "'";
+                default ->
+                    flavour == Flavour.INTERVAL
+                            ? "INTERVAL '" + integer.value() + " ms'"
+                            : Long.toString(integer.value());
             };
         }
         return "NULL";

@@ -9,6 +9,7 @@ import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Operator;
 import dev.millrace.sql.plan.QueryPlan;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class WantedKeys {
     /** Lists multiply, and past this it is as quick to read every row. */
     private static final int MOST = 100_000;
+
+    /** The keys go to another node in one message. */
+    private static final int MOST_BYTES = 4 << 20;
 
     private WantedKeys() {}
 
@@ -30,12 +34,19 @@ final class WantedKeys {
             if (constants == null || (long) keys.size() * constants.size() > MOST) {
                 return null;
             }
-            List<Bytes> values = constants.stream()
-                    .map(WantedKeys::encode)
-                    .takeWhile(Objects::nonNull)
-                    .toList();
-            if (values.size() < constants.size()) {
-                return null;
+            List<Bytes> values = new ArrayList<>();
+            long startsBytes = keys.stream().mapToLong(Bytes::length).sum();
+            long bytes = 0;
+            for (Expr constant : constants) {
+                Bytes value = encode(constant);
+                if (value == null) {
+                    return null;
+                }
+                bytes += startsBytes + (long) keys.size() * value.length();
+                if (bytes > MOST_BYTES) {
+                    return null;
+                }
+                values.add(value);
             }
             keys = keys.stream()
                     .flatMap(start -> values.stream()

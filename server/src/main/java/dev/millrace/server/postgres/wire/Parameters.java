@@ -4,6 +4,7 @@ import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.planner.Span;
+import dev.millrace.sql.planner.TimeLiterals;
 import dev.millrace.sql.syntax.SqlErrors;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -47,20 +48,30 @@ public final class Parameters {
         return ofText(type == PgType.BOOL ? "f" : "0", type);
     }
 
-    /** A NUMERIC that a BIGINT can hold does not pass through a double. */
     private static Expr ofText(String text, PgType type) {
         if (type == PgType.BOOL && (text.equals("t") || text.equals("f"))) {
             return text.equals("t") ? Literals.TRUE : Literals.FALSE;
         }
-        Expr value = type == PgType.NUMERIC
-                ? Literals.parse(text, ColumnType.BIGINT)
-                : type == PgType.INTERVAL ? Span.lengthOf(text) : null;
-        value = value != null || type == PgType.INTERVAL ? value : Literals.parse(text, type.columnType());
+        Expr value = switch (type) {
+            case NUMERIC -> number(text);
+            case INTERVAL -> Span.lengthOf(text);
+            case DATE -> TimeLiterals.parseDate(text);
+            case TIMESTAMP, TIMESTAMPTZ -> TimeLiterals.parse(text);
+            default -> Literals.parse(text, type.columnType());
+        };
         if (value == null) {
             throw SqlState.INVALID_TEXT_REPRESENTATION.because("the parameter " + SqlErrors.quote(text)
                     + " is not a value that " + (type == PgType.INTERVAL ? type : type.columnType()) + " can hold");
         }
         return value;
+    }
+
+    /** An integer with more digits than a double has does not pass through one. */
+    private static @Nullable Expr number(String text) {
+        return Literals.parse(text, ColumnType.BIGINT) instanceof Expr.LongLiteral integer
+                        && Math.abs((double) integer.value()) >= 0x1p53
+                ? integer
+                : Literals.parse(text, ColumnType.DOUBLE);
     }
 
     /** 16 bits each: the count of digits, the first one's power, the sign, the scale to show, and digits in base 10,000. */

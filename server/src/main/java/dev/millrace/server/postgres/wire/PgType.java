@@ -1,6 +1,7 @@
 package dev.millrace.server.postgres.wire;
 
 import dev.millrace.records.ColumnType;
+import dev.millrace.sql.plan.Flavour;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -40,6 +41,11 @@ public enum PgType {
         return first(known -> known.columnType == type).orElseThrow();
     }
 
+    /** What a parameter is sent as, if its place implies this. */
+    public static PgType of(ColumnType type, Flavour flavour) {
+        return flavour == Flavour.DATE ? DATE : flavour == Flavour.INTERVAL ? INTERVAL : of(type);
+    }
+
     public static PgType withOid(int oid) {
         return first(known -> known.oid == oid)
                 .orElseThrow(() -> SqlState.FEATURE_NOT_SUPPORTED.because(
@@ -66,6 +72,17 @@ public enum PgType {
             case VARCHAR -> "character varying";
             case BPCHAR -> "character";
             default -> catalogName();
+        };
+    }
+
+    public Flavour flavour() {
+        return switch (this) {
+            case TIMESTAMP -> Flavour.LOCAL;
+            case DATE -> Flavour.DATE;
+            case INTERVAL -> Flavour.INTERVAL;
+            case NUMERIC -> Flavour.NUMERIC;
+            case INT8 -> Flavour.WIDE;
+            default -> Flavour.PLAIN;
         };
     }
 

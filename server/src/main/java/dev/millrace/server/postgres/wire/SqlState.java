@@ -42,6 +42,7 @@ public enum SqlState {
     CANNOT_CONNECT_NOW("57P03"),
     IDLE_SESSION_TIMEOUT("57P05"),
     SNAPSHOT_TOO_OLD("72000"),
+    INTERNAL_ERROR("XX000"),
     DATA_CORRUPTED("XX001");
 
     private final String code;
@@ -71,6 +72,7 @@ public enum SqlState {
             case DISK_FULL -> DISK_FULL;
             case UNAVAILABLE -> CANNOT_CONNECT_NOW;
             case OUTCOME_UNKNOWN -> STATEMENT_COMPLETION_UNKNOWN;
+            case INTERNAL -> INTERNAL_ERROR;
             case DATA_LOST -> DATA_CORRUPTED;
             default -> INVALID_PARAMETER_VALUE;
         };

@@ -1,0 +1,185 @@
+package dev.millrace.cli;
+
+import static dev.millrace.cli.PostgresCluster.execute;
+import static dev.millrace.cli.PostgresCluster.rows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.testkit.KnownBug;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Date;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
+
+/** Statements to which a real node must give PostgreSQL's answer or a refusal, and statements that it must live through. */
+@Timeout(300)
+class PostgresAnswersTest {
+    private static final String REFUSED = "refused: ";
+
+    @TempDir
+    static Path dir;
+
+    private static PostgresCluster cluster;
+    private static Connection jdbc;
+
+    @BeforeAll
+    static void startNodes() throws SQLException {
+        cluster = PostgresCluster.start(dir, 1, false);
+        jdbc = cluster.connect(0, "", "");
+        execute(jdbc, """
+                CREATE TABLE t (id INT PRIMARY KEY, kw DOUBLE, wh BIGINT, ts TIMESTAMP);
+                INSERT INTO t VALUES (1, -5, 1500, '2027-01-01 08:00:00.2'), (2, 3, 400, '2027-01-01 08:00:00.3')""");
+    }
+
+    @AfterAll
+    static void stopNodes() throws SQLException {
+        jdbc.close();
+        cluster.stop();
+    }
+
+    /** The answers are those of PostgreSQL 15 in UTC, where the column is a {@code timestamptz}. */
+    @ParameterizedTest(name = "{0}")
+    @CsvFileSource(resources = "postgres-answers.txt", delimiterString = " => ", quoteCharacter = '`')
+    void givesPostgresAnswerOrRefuses(String statement, String answer) throws SQLException {
+        if (answer.startsWith(REFUSED)) {
+            assertThatThrownBy(() -> execute(jdbc, statement)).hasMessageContaining(answer.substring(REFUSED.length()));
+        } else {
+            assertThat(String.join(";", rows(jdbc, statement))).isEqualTo(answer);
+        }
+    }
+
+    @Test
+    void aPartThatMakesTheTextTooLongIsNotLeftOut() throws SQLException {
+        assertThat(rows(jdbc, "SELECT CONCAT_WS(',', 'a', REPEAT('x', 65536), 'b')"))
+                .containsExactly("null");
+    }
+
+    @Test
+    @KnownBug("E6")
+    void aParameterKeepsWhatItsTypeMeans() throws SQLException {
+        assertThat(ask("SELECT SUM(wh) / ? FROM t", new BigDecimal("1000"))).containsExactly("1.9");
+        assertThat(ask("SELECT id FROM t WHERE wh = ? LIMIT ?", new BigDecimal("400"), BigDecimal.ONE))
+                .containsExactly("2");
+        String inParis = "SELECT TO_CHAR(? AT TIME ZONE 'Europe/Paris', 'HH24')";
+        assertThat(ask(inParis, LocalDateTime.parse("2026-07-01T08:00"))).containsExactly("06");
+        assertThat(ask(inParis, OffsetDateTime.parse("2026-07-01T08:00Z"))).containsExactly("10");
+        assertThat(ask("SELECT TO_CHAR(? + 1, 'MM-DD')", LocalDate.parse("2026-07-31")))
+                .containsExactly("08-01");
+        assertThat(ask("SELECT COUNT(*) FROM t WHERE ts >= ?", Date.valueOf("2026-12-30")))
+                .containsExactly("2");
+        try (PreparedStatement statement = jdbc.prepareStatement("SELECT ts - ?::interval FROM t")) {
+            assertThat(statement.getParameterMetaData().getParameterTypeName(1)).isEqualTo("interval");
+        }
+
+        execute(jdbc, "CREATE TABLE p (id INT PRIMARY KEY, wh BIGINT, day TIMESTAMP)");
+        ask(
+                "INSERT INTO p VALUES (?, ?, ?)",
+                new BigDecimal("7"),
+                new BigDecimal("9007199254740993"),
+                Date.valueOf("2026-12-30"));
+        assertThat(rows(jdbc, "SELECT id, wh, day > '2026-12-29' FROM p")).containsExactly("7|9007199254740993|true");
+    }
+
+    @Test
+    void aJoinedColumnIsAnInstantWhateverItsKeyIs() throws IOException, SQLException {
+        execute(jdbc, """
+                CREATE STREAM days (ts TIMESTAMP);
+                CREATE TABLE tariffs (day TIMESTAMP PRIMARY KEY, peak TIMESTAMP);
+                INSERT INTO tariffs VALUES ('2026-07-01', '2026-07-01T12:00:00Z');
+                CREATE QUERY peaks AS SELECT TO_CHAR(peak AT TIME ZONE 'Europe/Paris', 'HH24') AS hour
+                FROM days JOIN tariffs ON day = DATE_TRUNC('day', ts AT TIME ZONE 'Europe/Paris')""");
+        cluster.ingest("days", "ts\n2026-07-01T08:00:00Z\n");
+        assertThat(rows(jdbc, "SELECT hour FROM peaks")).containsExactly("14");
+    }
+
+    @Test
+    void aJoinOfResultsGoesByTheEndThatItNames() throws IOException, SQLException {
+        String minutes = " FROM TUMBLE(s, ts, INTERVAL '1' MINUTE) ";
+        String chain = " AS SELECT kw, peak, n FROM total LEFT JOIN high ON high.window_end = total.window_end ";
+        execute(
+                jdbc,
+                "CREATE STREAM s (ts TIMESTAMP, kw INT, WATERMARK FOR ts AS ts);"
+                        + ("CREATE QUERY total AS SELECT SUM(kw) AS kw" + minutes + "GROUP BY window_end;")
+                        + ("CREATE QUERY high AS SELECT MAX(kw) AS peak" + minutes
+                                + "WHERE kw > 100 GROUP BY window_end;")
+                        + ("CREATE QUERY heard AS SELECT COUNT(*) AS n" + minutes + "GROUP BY window_end;")
+                        + ("CREATE QUERY chained" + chain + "JOIN heard ON heard.window_end = high.window_end;")
+                        + "CREATE QUERY ranked AS SELECT -kw AS kw" + minutes
+                        + "GROUP BY window_end, kw ORDER BY kw + 0 LIMIT 1");
+        cluster.ingest(
+                "s",
+                "ts,kw\n2026-07-01T08:00:00Z,1\n2026-07-01T08:00:01Z,2\n2026-07-01T08:01:00Z,200\n2026-07-01T09:00:00Z,0\n");
+        assertThat(rows(jdbc, "SELECT kw, peak, n FROM chained")).containsExactly("200|200|1");
+        assertThat(rows(jdbc, "SELECT kw FROM ranked")).containsExactly("-1", "-200");
+        assertThatThrownBy(() -> execute(
+                        jdbc, "CREATE QUERY x" + chain + "LEFT JOIN heard ON heard.window_end = high.window_end"))
+                .hasMessageContaining("an earlier LEFT JOIN");
+        assertThatThrownBy(() ->
+                        execute(jdbc, "CREATE QUERY x" + chain + "JOIN heard ON total.window_end = total.window_end"))
+                .hasMessageContaining("window by window");
+    }
+
+    @Test
+    void aJoinOnAConstantKeyIsExplained() throws SQLException {
+        String select = "SELECT volts FROM sags JOIN t ON t.id = 1 WHERE volts < kw";
+        execute(jdbc, "CREATE STREAM sags (volts DOUBLE); CREATE QUERY low AS " + select);
+        assertThat(rows(jdbc, "EXPLAIN low")).anyMatch(row -> row.startsWith("filter|"));
+        assertThat(rows(jdbc, "EXPLAIN " + select + " AND wh > 0")).anyMatch(row -> row.startsWith("filter|"));
+    }
+
+    @Test
+    void theWidestResultsAreAggregated() throws IOException, SQLException {
+        execute(
+                jdbc,
+                "CREATE STREAM one (k INT); CREATE QUERY wide AS SELECT " + list(256, "k + %1$d AS c%1$d")
+                        + " FROM one");
+        cluster.ingest("one", "k\n1\n2\n");
+        assertThat(rows(jdbc, "SELECT COUNT(*), SUM(c255), COUNT(gap) FROM wide"))
+                .containsExactly("2|513|2");
+        assertThat(rows(jdbc, "SELECT SUM(d511) FROM (SELECT " + list(512, "c0 AS d%d") + " FROM wide)"))
+                .containsExactly("3");
+    }
+
+    @Test
+    void listsOfLongKeysDoNotMultiply() throws IOException, SQLException {
+        execute(jdbc, """
+                CREATE STREAM keyed (a VARCHAR, b INT, c INT);
+                CREATE QUERY latest AS SELECT DISTINCT ON (a, b, c) a, b, c, accepted_at FROM keyed ORDER BY a, b, c, accepted_at DESC""");
+        String name = "x".repeat(50_000);
+        cluster.ingest("keyed", "a,b,c\n" + name + ",7,8\nother,7,8\n");
+        assertThat(rows(
+                        jdbc,
+                        "SELECT b, c FROM latest WHERE a = '%s' AND b IN (%2$s) AND c IN (%2$s)"
+                                .formatted(name, list(300, "%d"))))
+                .containsExactly("7|8");
+    }
+
+    private static String list(int count, String item) {
+        return IntStream.range(0, count).mapToObj(item::formatted).collect(Collectors.joining(", "));
+    }
+
+    private static List<String> ask(String text, Object... parameters) throws SQLException {
+        try (PreparedStatement statement = jdbc.prepareStatement(text)) {
+            for (int index = 0; index < parameters.length; index++) {
+                statement.setObject(index + 1, parameters[index]);
+            }
+            return statement.execute() ? rows(statement.getResultSet()) : List.of();
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package dev.millrace.cluster.definitions;
+
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Compiling, explaining and reading change nothing that others rely on. So a bug in them fails its request, and the node goes on. */
+public final class Contained {
+    private static final Logger LOG = LoggerFactory.getLogger(Contained.class);
+
+    private Contained() {}
+
+    /** What to tell the client of anything that such a step threw. A bug is logged. */
+    public static MillraceException failureOf(Throwable thrown) {
+        if (thrown instanceof MillraceException refusal) {
+            return refusal;
+        }
+        LOG.error("A statement failed because of a bug", thrown);
+        return new MillraceException(
+                ErrorCode.INTERNAL,
+                "a bug kept this node from answering, and nothing was applied; its log has the details of the "
+                        + thrown.getClass().getSimpleName());
+    }
+}

@@ -1,0 +1,159 @@
+package dev.millrace.engine.alarm;
+
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.ColumnVector;
+import dev.millrace.records.ResultValues;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What INCREASE knows of one key's counter, and the rule by which it takes a fall. For each reading it finds the <em>base</em>, from which
+ * the reading's step is measured. Readings are held as a BIGINT, or as the bits of a DOUBLE, so that the step is exact.
+ */
+final class Counter {
+    /** A fall by at most this share of the peak is a dip. */
+    private static final double DIP = 0.1;
+    /** A fall to at most this share of the peak is a reset, whatever the steps have been. */
+    private static final double NEAR_ZERO = 0.01;
+    /** A step may well be so many times the largest before it. */
+    private static final double USUAL_STEPS = 2;
+
+    private static final int MOST_FALLS = 4;
+
+    /**
+     * A fall that may yet prove to have been a dropout.
+     *
+     * @param counted the steps since then
+     */
+    private record Fall(long from, double to, double counted) {}
+
+    private final boolean isDouble;
+    /** The oldest, which is the deepest, comes first. */
+    private final List<Fall> falls = new ArrayList<>();
+
+    private long peak;
+
+    private double largestStep;
+    private long base;
+
+    Counter(ColumnType type) {
+        isDouble = type == ColumnType.DOUBLE;
+    }
+
+    void begin(ColumnVector readings, int row) {
+        peak = readingOf(readings, row);
+
+        largestStep = 0;
+        falls.clear();
+    }
+
+    /** Whether it has read nothing but 0, which may have been a dropout. */
+    boolean hasOnlyZeros() {
+        return peak == 0 && largestStep == 0 && falls.isEmpty();
+    }
+
+    /** Writes the base of a later reading. Returns false if its step cannot be known, and the base is then above every reading. */
+    boolean take(ColumnVector readings, int row, ByteWriter out) {
+        long reading = readingOf(readings, row);
+        boolean isKnown = isBelow(reading, peak) ? fall(reading) : rise(reading);
+        if (isDouble) {
+            out.putByte(ResultValues.DOUBLE).putDouble(isKnown ? sizeOf(base) : Double.MAX_VALUE);
+        } else {
+            out.putByte(ResultValues.INTEGER).putSigned(isKnown ? base : Long.MAX_VALUE);
+        }
+        return isKnown;
+    }
+
+    void write(ByteWriter out) {
+        out.putLong(peak).putDouble(largestStep).putUnsigned(falls.size());
+        falls.forEach(fall -> out.putLong(fall.from).putDouble(fall.to).putDouble(fall.counted));
+    }
+
+    void read(ByteReader in) {
+        peak = in.getLong();
+
+        largestStep = in.getDouble();
+        falls.clear();
+        for (long left = in.getUnsigned(); left > 0; left--) {
+            falls.add(new Fall(in.getLong(), in.getDouble(), in.getDouble()));
+        }
+    }
+
+    private boolean rise(long reading) {
+        double level = sizeOf(reading);
+        double step = level - sizeOf(peak);
+        for (int index = 0; index < falls.size(); index++) {
+            Fall fall = falls.get(index);
+            if (step > (sizeOf(fall.from) - fall.to) / 2 && isNear(level, fall.from)) {
+                falls.subList(index, falls.size()).clear();
+                return comeBack(fall, reading, step);
+            }
+        }
+        base = peak;
+        peak = reading;
+
+        largestStep = Math.max(largestStep, step);
+        count(step);
+        falls.removeIf(fall -> level >= sizeOf(fall.from) / 2 + fall.to / 2);
+        return true;
+    }
+
+    /** The reading has undone the fall in one jump. */
+    private boolean comeBack(Fall fall, long reading, double jump) {
+        if (jump <= USUAL_STEPS * largestStep && fall.to < sizeOf(fall.from) / 2) {
+            // A counter that was truly reset could have risen as far.
+            peak = reading;
+            return false;
+        }
+        long reached = isDouble
+                ? Double.doubleToRawLongBits(sizeOf(fall.from) + fall.counted)
+                : fall.from + (long) fall.counted;
+        peak = isBelow(reading, fall.from) ? fall.from : reading;
+        base = isBelow(reading, reached) ? reading : reached;
+        count(sizeOf(reading) - sizeOf(base));
+        return fall.counted == 0 || !isBelow(reading, reached);
+    }
+
+    private boolean fall(long reading) {
+        double level = sizeOf(reading);
+        if (isNear(level, peak)) {
+            base = reading;
+            return true;
+        }
+        double before = sizeOf(peak);
+        if (falls.size() == MOST_FALLS) {
+            falls.remove(1);
+        }
+        falls.replaceAll(fall -> new Fall(fall.from, Math.min(fall.to, level), fall.counted));
+        falls.add(new Fall(peak, level, 0));
+        peak = reading;
+        base = 0;
+        boolean isReset =
+                level >= 0 && level < before / 2 && level <= Math.max(NEAR_ZERO * before, USUAL_STEPS * largestStep);
+        count(isReset ? level : 0);
+        return isReset;
+    }
+
+    private void count(double step) {
+        falls.replaceAll(fall -> new Fall(fall.from, fall.to, fall.counted + step));
+    }
+
+    /** Whether the level is at most a dip below the other. */
+    private boolean isNear(double level, long other) {
+        return sizeOf(other) - level <= DIP * Math.abs(sizeOf(other));
+    }
+
+    private boolean isBelow(long one, long other) {
+        return isDouble ? sizeOf(one) < sizeOf(other) : one < other;
+    }
+
+    private double sizeOf(long reading) {
+        return isDouble ? Double.longBitsToDouble(reading) : (double) reading;
+    }
+
+    private long readingOf(ColumnVector readings, int row) {
+        return isDouble ? Double.doubleToRawLongBits(readings.doubles[row]) : readings.longs[row];
+    }
+}

@@ -1,0 +1,49 @@
+package dev.millrace.engine.alarm;
+
+import dev.millrace.engine.time.Gaps;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.sql.plan.QueryPlan;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import java.util.Map;
+
+/** A sequence that has no timers, and keeps some bytes for each key that it has ever seen. */
+abstract class KeptByKey extends Sequence {
+    private final Map<Key, byte[]> kept = new Object2ObjectOpenHashMap<>();
+
+    KeptByKey(QueryPlan.Sequence plan, KeyFormat keys, Gaps gaps) {
+        super(plan, keys, gaps);
+    }
+
+    final byte[] keptFor(Key key, byte[] otherwise) {
+        return kept.getOrDefault(key, otherwise);
+    }
+
+    final void keep(Key key, byte[] values) {
+        byte[] old = kept.put(key, values);
+        keptBytes += values.length + (old == null ? BYTES_BESIDE_A_KEY + key.bytes.length : -old.length);
+    }
+
+    @Override
+    public final long nextEnd() {
+        return NEVER;
+    }
+
+    @Override
+    public final int keyCount() {
+        return kept.size();
+    }
+
+    @Override
+    public final void write(ByteWriter out) {
+        kept.forEach((key, values) -> out.putBytes(Bytes.of(key.bytes)).putBytes(Bytes.of(values)));
+    }
+
+    @Override
+    public final void read(ByteReader in) {
+        while (in.remaining() > 0) {
+            keep(new Key(in.getBytes().toArray()), in.getBytes().toArray());
+        }
+    }
+}

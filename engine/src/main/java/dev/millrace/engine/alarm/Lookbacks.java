@@ -1,0 +1,114 @@
+package dev.millrace.engine.alarm;
+
+import dev.millrace.engine.time.Gaps;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.ColumnVector;
+import dev.millrace.records.Limits;
+import dev.millrace.records.ResultValues;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.sql.plan.QueryPlan.Sequence.Look;
+import dev.millrace.sql.plan.QueryPlan.Sequence.Lookback;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each record with what its key's earlier ones say of it. A line has the mark if the step to one of its records is in doubt: it
+ * crosses a gap, comes from a partial window or from before the query, or is a fall that a {@link Counter} cannot explain.
+ *
+ * <pre>kept for a key = for each lookback: 0 if it has no record yet, or else 1 + its stamp | the value, or the counter</pre>
+ */
+final class Lookbacks extends KeptByKey {
+    private final List<Lookback> lookbacks;
+    private final byte[] none;
+    private final Counter integers = new Counter(ColumnType.BIGINT);
+    private final Counter doubles = new Counter(ColumnType.DOUBLE);
+    private final ByteWriter next = new ByteWriter();
+    /** A key that is first heard before this may have had records that the query did not see. A later one is taken to be new. */
+    private final long newKeysFrom;
+    /** The rows before this are of partial windows. */
+    private final long wholeFrom;
+
+    Lookbacks(
+            QueryPlan.Sequence plan,
+            QueryPlan.Sequence.Lookbacks addition,
+            long completeFrom,
+            KeyFormat keys,
+            Gaps gaps) {
+        super(plan, keys, gaps);
+        lookbacks = addition.all();
+        none = new byte[lookbacks.size()];
+        newKeysFrom = addition.isSummed() && addition.joinsLate() ? completeFrom + Limits.MAX_SIZE_MS : 0;
+        wholeFrom = addition.readsResults() && addition.joinsLate() ? completeFrom : 0;
+    }
+
+    @Override
+    void take(Key key, long stamp, Readings readings, int position) {
+        Bytes before = Bytes.of(keptFor(key, none));
+        ByteReader in = new ByteReader(before);
+        next.truncate(0);
+        for (Lookback lookback : lookbacks) {
+            ColumnVector values = readings.batch.column(lookback.column());
+            boolean isSkipped = lookback.look() != Look.PREVIOUS && values.isNull(position);
+            int from = before.length() - in.remaining();
+            long since = in.getUnsigned() - 1;
+            if (!isSkipped) {
+                next.putUnsigned(stamp + 1);
+                markIf(since < 0 ? stamp < newKeysFrom : since < wholeFrom);
+            }
+            markIf(gaps.overlap(
+                    since < 0 || (isSkipped && lookback.look() == Look.BASE) ? stamp : since, readings.end()));
+            if (lookback.look() == Look.BASE) {
+                takeCounter(since < 0 ? null : in, stamp, values, position);
+            } else {
+                giveValue(since < 0 ? null : in, before);
+                if (!isSkipped) {
+                    readings.write(lookback.column(), position, next);
+                }
+            }
+            if (isSkipped) {
+                next.putRaw(before.slice(from, before.length() - in.remaining() - from));
+            }
+        }
+        given.addAgain(row.view());
+        keep(key, next.view().toArray());
+    }
+
+    private void giveValue(@Nullable ByteReader in, Bytes before) {
+        if (in == null) {
+            row.putByte(ResultValues.NULL);
+        } else {
+            int from = before.length() - in.remaining();
+            ResultValues.skip(in);
+            row.putRaw(before.slice(from, before.length() - in.remaining() - from));
+        }
+    }
+
+    private void takeCounter(@Nullable ByteReader in, long stamp, ColumnVector values, int position) {
+        Counter counter = values.type == ColumnType.DOUBLE ? doubles : integers;
+        if (in != null) {
+            counter.read(in);
+        }
+        if (values.isNull(position)) {
+            row.putByte(ResultValues.NULL);
+            return;
+        }
+        if (in == null) {
+            row.putByte(ResultValues.NULL);
+            counter.begin(values, position);
+        } else {
+            boolean hadOnlyZeros = counter.hasOnlyZeros();
+            markIf(!counter.take(values, position, row));
+            markIf(hadOnlyZeros && !counter.hasOnlyZeros() && stamp < newKeysFrom);
+        }
+        counter.write(next);
+    }
+
+    private void markIf(boolean isInDoubt) {
+        if (isInDoubt) {
+            given.markGap();
+        }
+    }
+}

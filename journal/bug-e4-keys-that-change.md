@@ -1,0 +1,14 @@
+# E4: a change of feeder or tariff counted steps twice
+
+**How it showed.** A register rose by 14,300 Wh. Its rows added up to 23,800 with the feeder among the keys, 27,000 with a tariff, and 7,200 with the hour.
+
+**Cause.** The previous reading was the group's, so a meter that came back to a group stepped from its last visit.
+
+**Fix.** `Meters` leaves out of the partition each key that comes from a table or from the time. It refuses a query in which that leaves the meter in doubt.
+`TIME_WEIGHTED_AVG` refuses keys from the time, since its last value would stand on into the other group's hours.
+
+A key that is a plain column of the stream still names the counter. Nothing tells a tariff column from a second register of the same meter.
+
+**Test.** `MetersTest.aKeyThatChangesForAMeterLosesNoStepAndCountsNoneTwice`.
+
+**Cost.** None in running. A few texts that gave wrong sums are refused.

@@ -1,0 +1,186 @@
+package dev.millrace.simulator.measured;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.records.ResultValues;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.simulator.fleet.Host;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** LAG, INCREASE, TIME_WEIGHTED_AVG and SESSION on three nodes. A window is shown as its values, with a ! if it has the mark. */
+final class MetersTest {
+    private static final long T = Desk.at("2007-01-01T00:00:00Z");
+    private static final long MINUTE = 60_000;
+    private static final String STREAM = "CREATE STREAM s (ts TIMESTAMP, k INT, v %s, WATERMARK FOR ts AS ts);";
+    private static final String INTEGERS = STREAM.formatted("BIGINT");
+    private static final String FOURS = " FROM TUMBLE(s, ts, INTERVAL '4' MINUTE) ";
+    private static final String USED = " AS SELECT INCREASE(v) AS used" + FOURS + "GROUP BY window_end, k";
+    private static final String PREVIOUS = " AS SELECT v, LAG(v) OVER (PARTITION BY k ORDER BY ts) AS before FROM s";
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+            a wobble                      | DOUBLE | 5210.5 5210.75 5210.749 5211 5210.875 5211 5211.5 | 0.5, 0.5
+            a reset                       | DOUBLE | 5210.5 5210.75 0.25 0.5 1                         | 0.75, 0.5
+            a reset of a young counter    | BIGINT | 10 20 30 8 18                                     | 28, 10
+            a dropout                     | BIGINT | 9100 9101 0 9102                                  | 2
+            a dropout over two windows    | BIGINT | 9100 9101 0 0 null 0 9103 9104                    | 1, 3
+            a dropout and a wobble        | BIGINT | 9100 9101 0 9100 9102                             | 1, 1
+            a dropout to a little         | BIGINT | 9100 9101 1 9105                                  | 5
+            a dropout after a reset       | BIGINT | 9100 9110 10 20 30 40 0 50                        | 30, 30
+            a wrong reading               | BIGINT | 9100 9101 9102 4000 9104                          | null!, 2
+            another meter in its place    | BIGINT | 9100 9101 4000 4001 4002 4003                     | null!, 2
+            a reset or a dropout          | BIGINT | 50 100 0 90 95                                    | null!, 5
+            a falling register            | BIGINT | -7000 -7001 -7002 -6999                           | 1
+            past a double's digits        | BIGINT | 9007199254740993 9007199254740992 9007199254740995 | 2
+            the ends of an INT            | INT    | 2147483646 2147483647 1500000000 1500000001 1500000002 | null!, 1
+            """)
+    void aCounterIsNeverBilledItsLifetime(String name, String type, String readings, String windows) {
+        Desk desk = new Desk(STREAM.formatted(type) + "CREATE QUERY q" + USED);
+        send(desk, 0, readings);
+        assertThat(shown(desk, "q")).isEqualTo(windows);
+    }
+
+    @Test
+    void aDropoutIsRememberedThroughARestartOfEveryNode() {
+        Desk desk = new Desk(INTEGERS + "CREATE QUERY q" + USED);
+        send(desk, 0, "9100 9101 0 0 0");
+        desk.world.runFor(25_000);
+        desk.fleet.hosts().forEach(host -> {
+            host.hold();
+            host.machine().kill();
+        });
+        desk.world.runFor(1_000);
+        desk.fleet.hosts().forEach(Host::release);
+        desk.world.runFor(15_000);
+        send(desk, 5, "9103");
+        assertThat(shown(desk, "q")).isEqualTo("1, 2");
+    }
+
+    @Test
+    void aKeyThatChangesForAMeterLosesNoStepAndCountsNoneTwice() {
+        String used = " AS SELECT INCREASE(v) AS used" + FOURS;
+        Desk desk = new Desk(INTEGERS
+                + "CREATE TABLE m (k INT PRIMARY KEY, feeder INT); INSERT INTO m VALUES (1, 17);"
+                + ("CREATE QUERY by_feeder" + used + "JOIN m USING (k) GROUP BY window_end, k, feeder;")
+                + ("CREATE QUERY by_tariff" + used + "GROUP BY window_end, k, EXTRACT(MINUTE FROM ts) IN (1, 2, 5)"));
+        send(desk, 0, "100 101 102 103");
+        desk.sql("UPDATE m SET feeder = 18 WHERE k = 1");
+        send(desk, 4, "104 105");
+        desk.sql("UPDATE m SET feeder = 17 WHERE k = 1");
+        send(desk, 6, "106 107");
+        assertThat(shown(desk, "by_feeder")).isEqualTo("3, 2 2");
+        assertThat(shown(desk, "by_tariff")).isEqualTo("1 2, 3 1");
+
+        assertThatThrownBy(
+                        () -> desk.sql("CREATE QUERY x" + used + "JOIN m ON m.k = v GROUP BY window_end, s.k, feeder"))
+                .hasMessageContaining("cannot tell which keys name a meter");
+        assertThatThrownBy(() -> desk.sql("CREATE QUERY x AS SELECT TIME_WEIGHTED_AVG(v)" + FOURS
+                        + "GROUP BY window_end, k, EXTRACT(MINUTE FROM ts)"))
+                .hasMessageContaining("a key that comes from the time");
+    }
+
+    @Test
+    void aValueThatEndedBeforeAWindowLeavesNoTraceInItsMean() {
+        String mean = " AS SELECT TIME_WEIGHTED_AVG(v) AS mean";
+        Desk desk = new Desk(STREAM.formatted("DOUBLE")
+                + ("CREATE QUERY tumbling" + mean + FOURS + "GROUP BY window_end, k;")
+                + ("CREATE QUERY hopping" + mean)
+                + " FROM HOP(s, ts, INTERVAL '2' MINUTE, INTERVAL '4' MINUTE) GROUP BY window_end, k");
+        send(desk, 3, "1.7e308 230 null 232 null 231");
+        assertThat(shown(desk, "tumbling")).isEqualTo("1.7E308, 231.0, 231.0");
+        assertThat(shown(desk, "hopping")).endsWith(", 231.0, 231.5, 231.0");
+    }
+
+    @Test
+    void aNewQuerySeesNothingOfWhatALikeOneSawBeforeIt() {
+        String sessions = " AS SELECT COUNT(*) AS n FROM SESSION(s, ts, INTERVAL '10' MINUTE) GROUP BY window_end, k";
+        Desk desk = new Desk(INTEGERS + "CREATE QUERY old_lag" + PREVIOUS + "; CREATE QUERY again" + PREVIOUS
+                + "; CREATE QUERY old_used" + USED + "; CREATE QUERY old_runs" + sessions);
+        send(desk, 0, "100 101 102 103");
+        desk.sql("CREATE QUERY new_lag" + PREVIOUS + "; CREATE QUERY new_used" + USED + "; CREATE QUERY new_runs"
+                + sessions);
+        desk.sql("DROP QUERY again; CREATE QUERY again" + PREVIOUS);
+        send(desk, 7, "107 108");
+        assertThat(shown(desk, "old_lag")).endsWith("107 103, 108 107");
+        assertThat(shown(desk, "new_lag")).isEqualTo("107 null, 108 107");
+        assertThat(shown(desk, "again")).endsWith("107 null, 108 107");
+        assertThat(shown(desk, "old_used")).isEqualTo("3, 4, 1");
+        assertThat(shown(desk, "new_used")).isEqualTo("null!, 1");
+        assertThat(shown(desk, "old_runs")).isEqualTo("6");
+        assertThat(shown(desk, "new_runs")).isEqualTo("2!");
+    }
+
+    @Test
+    void queriesThatStartTogetherShareAndAReplacementGoesOn() {
+        String alarm =
+                "CREATE OR REPLACE ALARM high ON TUMBLE(s, ts, INTERVAL '4' MINUTE) PER k RAISE WHEN INCREASE(v) > ";
+        Desk desk = new Desk(INTEGERS + "CREATE QUERY one" + USED + "; CREATE QUERY two" + USED + ";" + alarm + 50);
+        send(desk, 0, "100 101 102 103 104");
+        desk.sql("CREATE QUERY one" + USED);
+        desk.sql("CREATE OR REPLACE QUERY two" + USED + " HAVING used > 0");
+        desk.sql(alarm + 3);
+        send(desk, 5, "105 106 107 108 109 110 111 112");
+        assertThat(shown(desk, "two")).isEqualTo("3, 4, 4, 1");
+        assertThat(shown(desk, "high")).startsWith("1 raised");
+        assertThat(desk.view(0).derived().all()).hasSize(1);
+    }
+
+    @Test
+    void theWindowThatLacksAKeysFirstStepHasTheMark() {
+        Desk desk = new Desk(INTEGERS);
+        send(desk, 0, "100 101 102 103");
+        desk.sql("CREATE QUERY q" + USED + "; CREATE QUERY mean AS SELECT TIME_WEIGHTED_AVG(v) AS v" + FOURS
+                + "GROUP BY window_end, k; CREATE QUERY total AS SELECT SUM(used) AS used FROM q GROUP BY window_end");
+        send(desk, 8, "null null null null null 113 114 115 116 117 118 119");
+        assertThat(shown(desk, "q")).isEqualTo("null, 2!, 4");
+        assertThat(shown(desk, "mean")).isEqualTo("null, 114.0!, 117.5");
+        assertThat(shown(desk, "total")).isEqualTo("null, 2!, 4");
+    }
+
+    @Test
+    void aStepFromAPartialWindowHasTheMark() {
+        Desk desk = new Desk(INTEGERS);
+        send(desk, 0, "1 1");
+        desk.sql("CREATE QUERY q AS SELECT n - LAG(n) OVER (ORDER BY window_end) AS swing FROM (SELECT COUNT(*) AS n"
+                + FOURS + "GROUP BY window_end)");
+        send(desk, 2, "1 1 1 1 1 1 1 1 1 1");
+        assertThat(shown(desk, "q")).isEqualTo("null, 2!, 0");
+    }
+
+    /** One reading a minute. */
+    private static void send(Desk desk, int firstMinute, String readings) {
+        String[] values = readings.split(" ", -1);
+        desk.send(
+                null,
+                IntStream.range(0, values.length)
+                        .mapToObj(at ->
+                                "{\"ts\":%d,\"k\":1,\"v\":%s}\n".formatted(T + (firstMinute + at) * MINUTE, values[at]))
+                        .collect(Collectors.joining()));
+    }
+
+    /** Closes every window first, with a record of another key. */
+    private static String shown(Desk desk, String query) {
+        desk.send(null, "{\"ts\":" + (T + 60 * MINUTE) + ",\"k\":2}\n");
+        desk.world.runFor(2_000);
+        return Desk.only(ResultLine.Window.class, desk.follow(new Cursor(query, 0L))).stream()
+                .map(MetersTest::shown)
+                .collect(Collectors.joining(", "));
+    }
+
+    private static String shown(ResultLine.Window window) {
+        List<String> values = new ArrayList<>();
+        for (ByteReader in = new ByteReader(window.rows()); in.remaining() > 0; ) {
+            values.add(String.valueOf(ResultValues.read(in)));
+        }
+        return String.join(" ", values) + (window.gap() ? "!" : "");
+    }
+}

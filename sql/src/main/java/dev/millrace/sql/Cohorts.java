@@ -1,0 +1,36 @@
+package dev.millrace.sql;
+
+import dev.millrace.records.Name;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * LAG, INCREASE, TIME_WEIGHTED_AVG and SESSION rest on every record since their subquery began. So only queries that start together, a
+ * <em>cohort</em>, may share one. A cohort's label ends the names of its subqueries, and of the derived streams that read those.
+ */
+public interface Cohorts {
+    /** For a request whose queries are the only ones there will be. */
+    Cohorts ALONE = new Cohorts() {
+        @Override
+        public String fresh() {
+            return "";
+        }
+
+        @Override
+        public @Nullable String ofRunning(Name query) {
+            return null;
+        }
+    };
+
+    /** Text that no other request has, from which the label of the queries that this one starts is made. */
+    String fresh();
+
+    /** The label of the query, which its replacement goes on with. It may be empty. Null if it has stopped, or does not exist. */
+    @Nullable
+    String ofRunning(Name query);
+
+    /** Of a subquery or a derived stream. It is empty if any cohort may share that. */
+    static String labelOf(Name name) {
+        int start = name.isInternal() ? name.key().indexOf('.') : -1;
+        return start < 0 ? "" : name.key().substring(start);
+    }
+}

@@ -1,0 +1,155 @@
+package dev.millrace.sql.planner;
+
+import dev.millrace.records.ColumnType;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Flavour;
+import dev.millrace.sql.plan.Operator;
+import dev.millrace.sql.syntax.SqlErrors;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.antlr.v4.runtime.Token;
+
+/**
+ * The {@link Flavour} of each of one statement's expressions, and the rules by which operators pass it on. It goes by an expression's
+ * identity, so it follows an alias, and equal expressions still share their work.
+ */
+final class Flavours {
+    private static final Expr DAY_MS = Scalars.integer(TimeUnit.DAYS.toMillis(1));
+
+    private final IdentityHashMap<Expr, Flavour> byExpr = new IdentityHashMap<>(0);
+
+    Flavour of(Expr expr) {
+        return byExpr.getOrDefault(expr, Flavour.PLAIN);
+    }
+
+    /** Gives an equal expression, and leaves this one as it is. */
+    Expr as(Flavour flavour, Expr expr) {
+        if (of(expr) == flavour) {
+            return expr;
+        }
+        Expr copy = copyOf(expr);
+        byExpr.put(copy, flavour);
+        return copy;
+    }
+
+    /** For a value that is picked from among these. Text that is read as a time takes the others' flavour. */
+    Expr likeAll(Expr picked, List<Expr> candidates) {
+        List<Flavour> all = candidates.stream()
+                .filter(each -> !(each instanceof Expr.NullLiteral || each instanceof Expr.TextLiteral))
+                .filter(each -> each.type() != ColumnType.VARCHAR)
+                .map(this::of)
+                .toList();
+        if (picked.type() != ColumnType.TIMESTAMP) {
+            return as(ofNumber(picked, all), picked);
+        }
+        boolean hasZone = all.isEmpty() || all.contains(Flavour.PLAIN);
+        return as(
+                hasZone ? Flavour.PLAIN : all.stream().allMatch(Flavour.DATE::equals) ? Flavour.DATE : Flavour.LOCAL,
+                picked);
+    }
+
+    /** For a call of a scalar function, whose name is in capitals. */
+    Expr ofCall(String function, Expr call, List<Expr> arguments) {
+        return switch (function) {
+            case "COALESCE", "GREATEST", "LEAST", "ABS" -> likeAll(call, arguments);
+            case "NULLIF" -> likeAll(call, arguments.subList(0, 1));
+            case "ROUND", "TRUNC" -> Types.isInteger(call.type()) ? as(Flavour.NUMERIC, call) : call;
+            case "DATE_TRUNC" ->
+                arguments.size() == 2 && of(arguments.get(1)) == Flavour.LOCAL ? as(Flavour.LOCAL, call) : call;
+            case "DATE_BIN" ->
+                arguments.stream().map(this::of).anyMatch(Flavour.LOCAL::equals)
+                        ? likeAll(call, arguments.subList(1, 3))
+                        : call;
+
+            default -> call;
+        };
+    }
+
+    /** A time with no zone is taken to be the zone's, and gives its instant. An instant gives what the zone's clocks show. */
+    Expr atZone(Expr time, Expr zone, Token place) {
+        return of(time) == Flavour.LOCAL
+                ? Calendar.fromLocal(time, zone, place)
+                : as(Flavour.LOCAL, Calendar.toLocal(time, zone, place));
+    }
+
+    /** For a time that is another moved by an interval. */
+    Expr movedFrom(Expr time, Expr moved) {
+        return of(time) == Flavour.LOCAL || of(time) == Flavour.DATE ? as(Flavour.LOCAL, moved) : moved;
+    }
+
+    /** Text that is compared with a date is a date. */
+    Expr comparedWith(Expr value, Expr other, Token place) {
+        return other instanceof Expr.TextLiteral text && of(value) == Flavour.DATE
+                ? TimeLiterals.date(text.value(), place)
+                : other;
+    }
+
+    Expr arithmetic(Operator operator, Expr left, Expr right, Token symbol) {
+        if (of(left) == Flavour.DATE && of(right) == Flavour.DATE && operator == Operator.SUBTRACT) {
+            return Calls.arithmetic(Operator.DIVIDE, Calls.arithmetic(operator, left, right, symbol), DAY_MS, symbol);
+        } else if (of(left) == Flavour.DATE && isBareNumber(right)) {
+            return addDays(operator, left, right, symbol);
+        } else if (of(right) == Flavour.DATE && isBareNumber(left) && operator == Operator.ADD) {
+            return addDays(operator, right, left, symbol);
+        }
+        List<Flavour> sides = List.of(of(left), of(right));
+        boolean keepsFraction = operator == Operator.DIVIDE && ofNumber(left, sides) == Flavour.NUMERIC;
+        Expr result =
+                Calls.arithmetic(operator, keepsFraction ? Types.cast(left, ColumnType.DOUBLE) : left, right, symbol);
+        if (result.type() == ColumnType.TIMESTAMP) {
+            return movedFrom(left.type() == ColumnType.TIMESTAMP ? left : right, result);
+        }
+        boolean ofTimes = left.type() == ColumnType.TIMESTAMP && right.type() == ColumnType.TIMESTAMP;
+        return as(ofTimes ? Flavour.INTERVAL : ofNumber(result, sides), result);
+    }
+
+    private Expr addDays(Operator operator, Expr date, Expr days, Token symbol) {
+        if ((operator != Operator.ADD && operator != Operator.SUBTRACT)
+                || days.type() == ColumnType.DOUBLE
+                || mayBeMilliseconds(days)) {
+            throw SqlErrors.bad(
+                    symbol,
+                    "a DATE can only be moved, by an INT of days or an INTERVAL; cast the other side to one of them");
+        }
+        Expr length = Calls.arithmetic(Operator.MULTIPLY, days, DAY_MS, symbol);
+        return as(Flavour.DATE, Calls.arithmetic(operator, date, length, symbol));
+    }
+
+    private boolean isBareNumber(Expr expr) {
+        return Types.isNumber(expr.type()) && of(expr) != Flavour.INTERVAL;
+    }
+
+    /** An interval in a table, or in another query's results, is a BIGINT like any other. */
+    private static boolean mayBeMilliseconds(Expr number) {
+        return number.type() == ColumnType.BIGINT
+                && (number instanceof Expr.Input
+                        || (number instanceof Expr.Call call
+                                && (call.operator() == Operator.LOOKUP
+                                        || call.operands().stream().anyMatch(Flavours::mayBeMilliseconds))));
+    }
+
+    private static Flavour ofNumber(Expr result, List<Flavour> operands) {
+        if (!Types.isInteger(result.type())) {
+            return Flavour.PLAIN;
+        }
+        return operands.contains(Flavour.INTERVAL)
+                ? Flavour.INTERVAL
+                : operands.contains(Flavour.NUMERIC) ? Flavour.NUMERIC : Flavour.PLAIN;
+    }
+
+    private static Expr copyOf(Expr expr) {
+        if (expr instanceof Expr.Call call) {
+            return new Expr.Call(call.operator(), call.operands(), call.type());
+        } else if (expr instanceof Expr.Input input) {
+            return new Expr.Input(input.index(), input.type());
+        } else if (expr instanceof Expr.LongLiteral integer) {
+            return new Expr.LongLiteral(integer.value(), integer.type());
+        } else if (expr instanceof Expr.DoubleLiteral real) {
+            return new Expr.DoubleLiteral(real.value());
+        }
+        return expr instanceof Expr.TextLiteral text
+                ? new Expr.TextLiteral(text.value())
+                : new Expr.NullLiteral(expr.type());
+    }
+}
