@@ -19,20 +19,19 @@ final class Housekeeping {
     /** Long enough for a reboot, since giving up on a node means copying all that it held. */
     private static final long GIVE_UP_AFTER_MS = 5 * 60_000;
 
-    /** Every node's loop does them in one go, and 40,000 held up the whole cluster for half a second. */
-    private static final int MOST_EXPIRED_AT_ONCE = 1000;
-
     /** Twice the usual gap between checkpoints. */
     private static final long LONGEST_AWAITED_CHECKPOINT_MS = 20_000;
 
     private final ClusterView view;
     private final Reports reports;
+    private final CatalogSweep sweep;
     private final ShardLateness lateness = new ShardLateness();
     private long archivedThrough;
 
     Housekeeping(ClusterView view, Reports reports) {
         this.view = view;
         this.reports = reports;
+        sweep = new CatalogSweep(view);
     }
 
     void review(List<String> voters, Consumer<Decision> decide) {
@@ -54,10 +53,7 @@ final class Housekeeping {
         if (savedThrough > view.cut().time()) {
             decide.accept(new Decision.ShardsSaved(savedThrough));
         }
-        long[] expired = view.catalog().dueToExpireBy(view.cut().time(), MOST_EXPIRED_AT_ONCE);
-        if (expired.length > 0) {
-            decide.accept(new Decision.Make(new Change.QueriesExpired(expired)));
-        }
+        sweep.review(decide);
         long lateMs = lateness.review(view, reports);
         if (lateMs != view.shardsLateMs()) {
             decide.accept(new Decision.Make(new Change.ShardsLate(lateMs)));

@@ -161,7 +161,7 @@ final class DerivedRule {
 
     private void dropOrphans() {
         for (Name name : orphans) {
-            if (name.isInternal() && view.derived().reading(name).isEmpty()) {
+            if (isSubquery(name) && view.derived().reading(name).isEmpty()) {
                 Stream.concat(
                                 view.catalog().lives(name).stream(),
                                 Stream.ofNullable(view.catalog().understudy(name)))
@@ -172,6 +172,14 @@ final class DerivedRule {
             }
         }
         orphans.clear();
+    }
+
+    /** A reader may have spelt its name in quotes, which release 0.2.0 took for another kind of query. */
+    private boolean isSubquery(Name name) {
+        return view.follows(Edition.THIRD)
+                ? view.catalog().lives(name).stream()
+                        .anyMatch(life -> !life.isDropped() && life.name().isInternal())
+                : name.isInternal();
     }
 
     private static boolean mayLeaveUnread(Change change) {

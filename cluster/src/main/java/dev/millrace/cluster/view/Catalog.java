@@ -9,12 +9,14 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -37,6 +39,7 @@ public final class Catalog {
     private final Map<String, List<QueryInfo>> livesByKey = new ConcurrentHashMap<>();
     private final NavigableSet<Expiry> droppedByExpiry = new TreeSet<>(Comparator.comparingLong(Expiry::runningTime)
             .thenComparingLong(expiry -> expiry.query().id()));
+    private final Map<Long, Expiry> expiriesById = new HashMap<>();
     private final ForgottenLives forgotten = new ForgottenLives();
     private final ExpiredLives expired = new ExpiredLives(forgotten::add);
     private RunningTime running = RunningTime.UNBROKEN;
@@ -52,6 +55,7 @@ public final class Catalog {
     private long queryVersion;
     private long queryBytes;
     private long streamBytes;
+    private long droppedBytes;
 
     /** By id, from 0. Dropped ones are among them. */
     public List<StreamInfo> streams() {
@@ -125,8 +129,15 @@ public final class Catalog {
         return streamBytes + queryBytes + replacedRules.bytes();
     }
 
-    private static long bytesOf(@Nullable QueryInfo query) {
-        return query == null ? 0 : Charges.of(query);
+    /** The part of {@link #bytes} that is for dropped queries. */
+    public long droppedBytes() {
+        return droppedBytes;
+    }
+
+    private void charge(@Nullable QueryInfo query, int sign) {
+        long bytes = query == null ? 0 : sign * Charges.of(query);
+        queryBytes += bytes;
+        droppedBytes += query != null && query.isDropped() ? bytes : 0;
     }
 
     /** Changes whenever a query is created, replaced, moved, stopped or dropped. It is not the same on every node. */
@@ -259,7 +270,8 @@ public final class Catalog {
         QueryInfo query = given.withColumnNames(shared(given.columnNames()));
         QueryInfo before = queries.put(query.id(), query);
         queryVersion++;
-        queryBytes += bytesOf(query) - bytesOf(before);
+        charge(query, 1);
+        charge(before, -1);
         liveQueryCount += countIfLive(query) - countIfLive(before);
         String key = query.name().key();
         understudiesByKey.remove(key, before);
@@ -273,7 +285,7 @@ public final class Catalog {
             understudiesByKey.put(key, query);
         }
         if (query.isDropped() && query.ending() != QueryInfo.Ending.MOVED) {
-            droppedByExpiry.add(new Expiry(expiry(query), query));
+            awaitExpiry(query);
         }
     }
 
@@ -309,7 +321,7 @@ public final class Catalog {
                 .filter(query -> !hasExpired(query))
                 .toList();
         droppedByExpiry.clear();
-        dropped.forEach(query -> droppedByExpiry.add(new Expiry(expiry(query), query)));
+        dropped.forEach(this::awaitExpiry);
     }
 
     /** The first few dropped queries that may expire once the log is cut at this time. */
@@ -330,9 +342,6 @@ public final class Catalog {
                 expire(query);
             }
         }
-        while (!droppedByExpiry.isEmpty() && hasExpired(droppedByExpiry.first().query())) {
-            droppedByExpiry.pollFirst();
-        }
     }
 
     Change.QueriesExpired expiredSnapshot() {
@@ -346,18 +355,14 @@ public final class Catalog {
 
     /** A registration that moved stays as long as its heir, so that a reader can learn what was deleted. */
     private void expire(QueryInfo query) {
-        queryBytes -= bytesOf(queries.remove(query.id()));
-        stops.remove(query.id());
-        readerEnds.remove(query.id());
+        remove(query.id());
         if (query.isUnderstudy()) {
             return;
         }
         List<QueryInfo> lives = new ArrayList<>();
         for (QueryInfo life : lives(query.name())) {
             if (life.startsAt() == query.startsAt() && life.id() <= query.id()) {
-                queryBytes -= bytesOf(queries.remove(life.id()));
-                stops.remove(life.id());
-                readerEnds.remove(life.id());
+                remove(life.id());
                 expired.add(life);
             } else {
                 lives.add(life);
@@ -370,6 +375,13 @@ public final class Catalog {
         }
     }
 
+    private void remove(long queryId) {
+        charge(queries.remove(queryId), -1);
+        stops.remove(queryId);
+        readerEnds.remove(queryId);
+        Optional.ofNullable(expiriesById.remove(queryId)).ifPresent(droppedByExpiry::remove);
+    }
+
     /** Thousands of queries have the same columns. One list for them all stays in the cache while results are written. */
     private List<String> shared(List<String> columnNames) {
         return Objects.requireNonNullElse(
@@ -378,6 +390,12 @@ public final class Catalog {
 
     private static int countIfLive(@Nullable QueryInfo query) {
         return query == null || query.isDropped() || query.isUnderstudy() ? 0 : 1;
+    }
+
+    private void awaitExpiry(QueryInfo dropped) {
+        Expiry expiry = new Expiry(expiry(dropped), dropped);
+        Optional.ofNullable(expiriesById.put(dropped.id(), expiry)).ifPresent(droppedByExpiry::remove);
+        droppedByExpiry.add(expiry);
     }
 
     private long expiry(QueryInfo dropped) {

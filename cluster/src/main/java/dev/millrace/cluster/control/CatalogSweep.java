@@ -1,0 +1,56 @@
+package dev.millrace.cluster.control;
+
+import dev.millrace.cluster.sequencer.Decision;
+import dev.millrace.cluster.view.Catalog;
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.QueryInfo;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** Takes out of the catalog what has been dropped and is of no more use, so that nothing is used up for good. */
+final class CatalogSweep {
+    /** Every node's loop does them in one go, and 40,000 held up the whole cluster for half a second. */
+    private static final int MOST_AT_ONCE = 1000;
+
+    /** While dropped queries take less, a purged one stays for its retention, so that a repeat of its DROP is answered. */
+    private static final long TOLERATED_DROPPED_BYTES = 4 << 20;
+
+    private final ClusterView view;
+
+    /** The cut at which a search last found nothing. */
+    private long searchedAt;
+
+    CatalogSweep(ClusterView view) {
+        this.view = view;
+    }
+
+    void review(Consumer<Decision> decide) {
+        long[] expired = view.catalog().dueToExpireBy(view.cut().time(), MOST_AT_ONCE);
+        if (expired.length == 0 && searchedAt != view.cut().time()) {
+            expired = purged();
+            searchedAt = expired.length == 0 ? view.cut().time() : 0;
+        }
+        if (expired.length > 0) {
+            decide.accept(new Decision.Make(new Change.QueriesExpired(expired)));
+        }
+    }
+
+    /** A PURGE covers a name's earlier lives too, and those come first. */
+    private long[] purged() {
+        Catalog catalog = view.catalog();
+        if (catalog.droppedBytes() <= TOLERATED_DROPPED_BYTES) {
+            return new long[0];
+        }
+        return view.purges().after(0).entrySet().stream()
+                .filter(purge -> purge.getValue() <= view.cut().time())
+                .map(purge -> catalog.query(purge.getKey()))
+                .filter(Objects::nonNull)
+                .filter(query -> !catalog.hasExpired(query)
+                        && query.ending() != QueryInfo.Ending.MOVED
+                        && query.endsAt() <= view.purges().through(query.id()))
+                .limit(MOST_AT_ONCE)
+                .mapToLong(QueryInfo::id)
+                .toArray();
+    }
+}
