@@ -1,5 +1,6 @@
 package dev.millrace.server.postgres;
 
+import dev.millrace.cluster.tables.TableVersion;
 import dev.millrace.cluster.view.Listing;
 import dev.millrace.records.Name;
 import dev.millrace.server.postgres.catalog.Sandbox;
@@ -96,7 +97,9 @@ final class Commands {
         ReadPlan plan = select.plan(binder.apply(statement.types(select::impliedTypes)), settings.facts());
         statement.checkColumns(plan.columns());
         formats.checkFits(plan.outputs().size());
-        return Portal.ofRows(plan.columns(), formats, select.rows(plan));
+        TableVersion table = select.table();
+        return Portal.ofRows(plan.columns(), formats, select.rows(plan))
+                .holding(table == null ? null : context.reader().pin(table));
     }
 
     private Listing list(Outline outline, String text) {

@@ -37,8 +37,7 @@ expr
     | 'CAST' '(' expr 'AS' type ')'                                                       # cast
     | 'ARRAY' ('(' query ')' | '[' exprs? ']')                                            # array
     | exists='EXISTS'? '(' query ')'                                                      # subquery
-    | '(' expr ')' '.' name                                                               # field
-    | '(' expr ')'                                                                        # parenthesized
+    | '(' expr ')' ('.' field=name)?                                                      # parenthesized
     | call                                                                                # function
     | path                                                                                # reference
     | expr '[' expr ']'                                                                   # subscript

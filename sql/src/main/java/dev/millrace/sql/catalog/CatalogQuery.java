@@ -9,15 +9,9 @@ import dev.millrace.sql.syntax.Tokens;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import org.antlr.v4.runtime.BaseErrorListener;
+import java.util.function.LongConsumer;
 import org.antlr.v4.runtime.CharStreams;
-import org.antlr.v4.runtime.CommonTokenStream;
-import org.antlr.v4.runtime.ListTokenSource;
-import org.antlr.v4.runtime.ParserRuleContext;
-import org.antlr.v4.runtime.RecognitionException;
-import org.antlr.v4.runtime.Recognizer;
 import org.antlr.v4.runtime.Token;
-import org.antlr.v4.runtime.atn.PredictionMode;
 
 /**
  * A SELECT on the system catalogs, in H2's SQL.
@@ -31,6 +25,9 @@ public record CatalogQuery(String sql, Set<String> tables) {
     /** Clients' own queries are under 8 KiB and 40 rules deep. The library's stack and its planning grow with both. */
     private static final int MOST_CHARS = 16 << 10;
 
+    /** A cast or a function is written out at up to ten times its length. */
+    private static final int MOST_WRITTEN_CHARS = 64 << 10;
+
     static final int MOST_DEPTH = 100;
 
     /** Whether a statement reads a catalog. A user's own name may begin with {@code pg_} too. */
@@ -41,14 +38,30 @@ public record CatalogQuery(String sql, Set<String> tables) {
                         || (name.startsWith("pg_") && (known.contains(name) || QueryWriter.EMPTY.contains(name))));
     }
 
-    /** The known tables are those that have rows. */
+    /** For a text that is known to be cheap. */
     public static CatalogQuery translate(String text, Set<String> known, SessionFacts facts) {
+        return translate(text, known, facts, bytes -> {});
+    }
+
+    /**
+     * The known tables are those that have rows. Nothing of the parse outlasts the call.
+     *
+     * @param hold told of the memory that the parser takes, as it goes. It may throw, to end the parse
+     */
+    public static CatalogQuery translate(String text, Set<String> known, SessionFacts facts, LongConsumer hold) {
         if (text.length() > MOST_CHARS) {
             throw new MillraceException(
                     ErrorCode.LIMIT_EXCEEDED, "a query on the catalogs may have at most " + MOST_CHARS + " characters");
         }
         QueryWriter writer = new QueryWriter(known, facts);
-        return new CatalogQuery(writer.write(parse(text).query()), writer.tablesRead());
+        CatalogSqlParser.QueryContext query =
+                new BoundedParser(tokensOf(text), hold).statement().query();
+        String sql = writer.write(query);
+        if (sql.length() > MOST_WRITTEN_CHARS) {
+            throw SqlErrors.pastLimit(
+                    query.start, MOST_WRITTEN_CHARS, "characters in a translated query on the catalogs");
+        }
+        return new CatalogQuery(sql, writer.tablesRead());
     }
 
     static MillraceException unsupported(Token place, String what) {
@@ -66,42 +79,5 @@ public record CatalogQuery(String sql, Set<String> tables) {
             }
         }
         return tokens;
-    }
-
-    private static CatalogSqlParser.StatementContext parse(String text) {
-        CatalogSqlParser parser = new CatalogSqlParser(new CommonTokenStream(new ListTokenSource(tokensOf(text)))) {
-            @Override
-            public void enterRecursionRule(ParserRuleContext context, int state, int rule, int precedence) {
-                checkDepth(context);
-                super.enterRecursionRule(context, state, rule, precedence);
-            }
-
-            @Override
-            public void enterRule(ParserRuleContext context, int state, int rule) {
-                checkDepth(context);
-                super.enterRule(context, state, rule);
-            }
-
-            private void checkDepth(ParserRuleContext context) {
-                if (context.depth() > MOST_DEPTH) {
-                    throw SqlErrors.pastLimit(getCurrentToken(), MOST_DEPTH, "levels in a query on the catalogs");
-                }
-            }
-        };
-        parser.getInterpreter().setPredictionMode(PredictionMode.SLL);
-        parser.removeErrorListeners();
-        parser.addErrorListener(new BaseErrorListener() {
-            @Override
-            public void syntaxError(
-                    Recognizer<?, ?> from,
-                    Object found,
-                    int line,
-                    int column,
-                    String message,
-                    RecognitionException cause) {
-                throw unsupported((Token) found, ((Token) found).getText());
-            }
-        });
-        return parser.statement();
     }
 }

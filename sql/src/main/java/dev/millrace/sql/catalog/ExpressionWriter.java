@@ -42,6 +42,7 @@ final class ExpressionWriter extends CatalogSqlBaseVisitor<String> {
     }
 
     String orderBy(List<CatalogSqlParser.SortKeyContext> keys) {
+        QueryWriter.checkKeys(keys);
         return keys.isEmpty()
                 ? ""
                 : " ORDER BY "
@@ -101,7 +102,7 @@ final class ExpressionWriter extends CatalogSqlBaseVisitor<String> {
 
     @Override
     public String visitParenthesized(CatalogSqlParser.ParenthesizedContext parenthesized) {
-        return write(parenthesized.expr());
+        return parenthesized.field == null ? write(parenthesized.expr()) : visitChildren(parenthesized);
     }
 
     @Override
@@ -113,7 +114,9 @@ final class ExpressionWriter extends CatalogSqlBaseVisitor<String> {
     @Override
     public String visitSubscript(CatalogSqlParser.SubscriptContext subscript) {
         ExprContext array = subscript.expr(0);
-        array = array instanceof CatalogSqlParser.ParenthesizedContext inner ? inner.expr() : array;
+        array = array instanceof CatalogSqlParser.ParenthesizedContext inner && inner.field == null
+                ? inner.expr()
+                : array;
         if (array instanceof CatalogSqlParser.FunctionContext function
                 && Names.last(function.call().path()).equals("current_schemas")) {
             String schemas =

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,11 @@ final class QueryWriter {
             .split(" ", -1));
     private static final int MOST_RELATIONS = 32;
 
+    /** The library writes a subquery out again at each level above it, and for each key that names it. */
+    private static final int MOST_NESTED_QUERIES = 8;
+
+    private static final int MOST_KEYS = 32;
+
     private final Set<String> known;
     private final Set<String> tablesRead = new TreeSet<>();
     private final ExpressionWriter expressions;
@@ -41,6 +47,7 @@ final class QueryWriter {
     private Map<String, Boolean> absent = new HashMap<>();
 
     private int relations;
+    private int nesting;
 
     QueryWriter(Set<String> known, SessionFacts facts) {
         this.known = known;
@@ -56,6 +63,9 @@ final class QueryWriter {
     }
 
     String write(QueryContext query) {
+        if (++nesting > MOST_NESTED_QUERIES) {
+            throw SqlErrors.pastLimit(query.start, MOST_NESTED_QUERIES, "nested SELECTs in a query on the catalogs");
+        }
         Map<String, Boolean> outer = absent;
         StringBuilder sql = new StringBuilder();
         for (int index = 0; index < query.select().size(); index++) {
@@ -68,7 +78,14 @@ final class QueryWriter {
             sql.append(clause(" LIMIT ", query.limit)).append(clause(" OFFSET ", query.offset));
         }
         absent = outer;
+        nesting--;
         return sql.toString();
+    }
+
+    static void checkKeys(List<? extends ParserRuleContext> keys) {
+        if (keys.size() > MOST_KEYS) {
+            throw SqlErrors.pastLimit(keys.get(MOST_KEYS).start, MOST_KEYS, "keys in a query on the catalogs");
+        }
     }
 
     /** Marks the table as read, and gives its name. */
@@ -84,6 +101,7 @@ final class QueryWriter {
         } else if (expandsSearchPath(select)) {
             return "SELECT 'public' FROM " + table(CatalogQuery.ONE_ROW);
         }
+        checkKeys(select.keys == null ? List.of() : select.keys.expr());
         String from = select.from().isEmpty() ? table(CatalogQuery.ONE_ROW) : join(select.from(), this::write);
         return (select.distinct == null ? "SELECT " : "SELECT DISTINCT ") + join(select.item(), this::write) + " FROM "
                 + from
@@ -131,7 +149,7 @@ final class QueryWriter {
         Deque<CatalogSqlParser.ExprContext> needed = new ArrayDeque<>(List.of(condition));
         while (!needed.isEmpty()) {
             CatalogSqlParser.ExprContext next = needed.pop();
-            if (next instanceof CatalogSqlParser.ParenthesizedContext inner) {
+            if (next instanceof CatalogSqlParser.ParenthesizedContext inner && inner.field == null) {
                 needed.push(inner.expr());
             } else if (next instanceof CatalogSqlParser.BinaryContext binary
                     && Set.of("AND", "=").contains(Tokens.keyword(binary.symbol))) {

@@ -49,6 +49,13 @@ final class ComputedTable extends VirtualTable {
         index = new ByFirstColumn();
     }
 
+    /** H2 writes subqueries out as it plans them, perhaps many times over, and this is all that it calls meanwhile. */
+    @Override
+    public StringBuilder getSQL(StringBuilder builder, int flags) {
+        check.run();
+        return super.getSQL(builder, flags);
+    }
+
     @Override
     public Index getScanIndex(SessionLocal session) {
         return index;

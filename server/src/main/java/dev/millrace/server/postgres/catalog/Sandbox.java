@@ -88,10 +88,14 @@ public final class Sandbox {
 
     /** As of a fresh tick, so it lists all that has been acknowledged. */
     public static Listing answer(String text, SessionFacts facts, Context context) {
-        CatalogQuery query = CatalogQuery.translate(text, SystemTables.NAMES, facts);
         LiveNames names = context.interruption().await(context.node().liveNames());
         MemoryBudget.Lease lease = context.memory().lease("this query on the catalogs");
         try {
+            CatalogQuery query = CatalogQuery.translate(text, SystemTables.NAMES, facts, bytes -> {
+                context.interruption().check();
+                lease.grow(bytes);
+            });
+            lease.release();
             lease.grow(DATABASE_BYTES
                     + BYTES_PER_NAME * (names.streams().size() + names.queries().size()));
             load(context);
@@ -241,6 +245,9 @@ public final class Sandbox {
     }
 
     private static RuntimeException refusalFor(CompletionException failure) {
+        if (failure.getCause() instanceof StackOverflowError) {
+            return SqlState.PROGRAM_LIMIT_EXCEEDED.because("this query on the catalogs is nested too deeply");
+        }
         if (!(failure.getCause() instanceof JdbcException error)) {
             return failure;
         }

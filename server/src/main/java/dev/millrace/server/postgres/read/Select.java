@@ -66,6 +66,11 @@ public final class Select {
         return planner.plan(input, new ReadPlanner.Constants(parameters, facts, now()));
     }
 
+    /** The version of a table that its rows come from, if any. */
+    public @Nullable TableVersion table() {
+        return inner != null ? inner.table() : table;
+    }
+
     /** Nothing is read until they are pulled. */
     public Rows rows(ReadPlan plan) {
         return skip(rowsBeforeOffset(plan), plan.offset());
