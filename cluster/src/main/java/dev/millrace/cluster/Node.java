@@ -36,7 +36,10 @@ import dev.millrace.records.OnTime;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -47,9 +50,11 @@ public final class Node implements Backend {
     private final Environment environment;
     private final Parts parts;
     private final SelfReport self;
+    private final List<String> joinAddresses;
 
     public Node(Environment environment, NodeOptions options) {
         this.environment = environment;
+        joinAddresses = options.join();
         DataFolder.keepReserve(environment.disk(), environment.diskAccount());
         parts = new Parts(environment, options);
         self = new SelfReport(environment, options, parts);
@@ -73,8 +78,16 @@ public final class Node implements Backend {
 
     /** The way in for a node that needs tokens. Call it once, on the loop. */
     public Gate newTokenGate(@Nullable Token first) {
+        return new TokenGate(environment, parts.ticks, parts.messenger, this::knownAddresses, this, first);
+    }
 
-        return new TokenGate(environment, parts.ticks, this, first);
+    /** With no view, its disk and its options are all that a node knows of the others. */
+    private Collection<String> knownAddresses() {
+        Set<String> all = new LinkedHashSet<>(joinAddresses);
+        all.addAll(parts.consensus.rememberedVoters());
+        all.addAll(parts.consensus.voters());
+        parts.ticks.view().members().forEach(member -> all.add(member.address()));
+        return all;
     }
 
     @Override

@@ -8,6 +8,7 @@ import dev.millrace.cluster.access.Session;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.status.DelayMeter;
+import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Role;
 import dev.millrace.cluster.view.StreamInfo;
@@ -20,12 +21,14 @@ import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
+import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -289,6 +292,114 @@ class AccessTest {
         assertRefused(root.tokens(), ErrorCode.UNAVAILABLE);
         scene.await(root.setStanding(gone.address(), Member.Standing.LOST));
         assertThat(scene.await(root.tokens())).map(Token::isLive).containsExactly(false, true);
+    }
+
+    @Test
+    void aNodeThatMissedARevocationAsksTheOthersBeforeItActs() {
+        user("root", Role.ADMIN);
+        scene.world.runFor(1000);
+        Host late = scene.fleet.hosts().get(2);
+        late.hold();
+        late.machine().kill();
+        scene.await(admit(0, FIRST).revokeToken("root"));
+        scene.world.runFor(1000);
+        Host gone = scene.fleet.hosts().get(1);
+        gone.hold();
+        gone.machine().kill();
+        scene.world.network().isolate(late.address());
+        late.release();
+        gates.set(2, gate(2));
+
+        Session root = admit(2, "root");
+        scene.world.network().heal();
+        assertRefused(root.setStanding(gone.address(), Member.Standing.LOST), ErrorCode.UNAUTHENTICATED);
+        assertThat(root.isRevoked()).isTrue();
+        scene.world.runFor(10_000);
+        assertRefused(admit(0, FIRST).tokens(), ErrorCode.UNAVAILABLE);
+    }
+
+    @KnownBug("S3")
+    @Test
+    void theSequencerRefusesWhatARevokedTokenSubmits() {
+        Caller root = user("root", Role.ADMIN).caller();
+        scene.await(admit(0, FIRST).revokeToken("root"));
+        Node stale = (Node) scene.node(2);
+        String many = IntStream.range(0, 1200)
+                .mapToObj(number -> "CREATE QUERY q" + number + " AS SELECT id FROM s;")
+                .collect(Collectors.joining());
+        for (CompletableFuture<?> call : List.of(
+                stale.sql(root, "DROP QUERY q", null),
+                stale.sql(root, many, null),
+                stale.acceptLoss(root),
+                stale.setStanding(root, scene.machine(1).address(), Member.Standing.ACTIVE))) {
+            assertRefused(call, ErrorCode.UNAUTHENTICATED);
+        }
+        assertThat(scene.await(admit(0, FIRST).audit(0)))
+                .noneMatch(entry -> entry.token().equals("root"));
+    }
+
+    @Test
+    void aRevokedFirstTokenStaysRevokedOnAnEmptyNode() {
+        scene.await(
+                user("root", Role.ADMIN).revokeToken(admit(0, FIRST).caller().token()));
+        scene.world.runFor(1000);
+        Host gone = scene.fleet.hosts().get(1);
+        gone.hold();
+        gone.machine().kill();
+        scene.machine(2).kill();
+        scene.machine(2).disk().wipe();
+        restart(2);
+        assertRefused(gates.get(2).admit(FIRST), ErrorCode.UNAUTHENTICATED);
+    }
+
+    @Test
+    void aFirstTokenIsGoodAtEveryMomentOfAStart() {
+        scene.machine(2).kill();
+        scene.machine(2).disk().wipe();
+        scene.fleet.hosts().get(2).hold();
+        scene.fleet.hosts().get(2).release();
+        Gate gate = gate(2);
+        List<CompletableFuture<Session>> admissions = new ArrayList<>();
+        for (int step = 0; step < 2000; step++) {
+            admissions.add(gate.admit(FIRST));
+            scene.world.runFor(1);
+        }
+        assertThat(admissions)
+                .allSatisfy(admission ->
+                        assertThat(scene.await(admission).isRevoked()).isFalse());
+    }
+
+    @Test
+    void aStrangerHoldsNoWatermarkButAProducerWhoseTokenCouldNotBeCheckedDoes() {
+        scene.sql(0, "CREATE STREAM m (ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '2' SECOND)");
+        StreamInfo stream = scene.await(scene.node(0).stream("m"));
+        String late = scene.machine(2).address();
+        for (int delayMs = 500; delayMs <= 6000; delayMs += 500) {
+            scene.world.network().setSlowLinks((from, to) -> to.equals(late), delayMs);
+            scene.world.runFor(1000);
+        }
+        scene.world.runFor(40_000);
+        long sentAt = scene.world.wallMs();
+        assertRefused(gates.get(2).admitProducer(null), ErrorCode.UNAUTHENTICATED);
+        assertRefused(gates.get(2).admitProducer("guess"), ErrorCode.UNAVAILABLE);
+        scene.world.runFor(8000);
+        assertThat(scene.await(scene.node(0).holds(stream))).noneMatch(hold -> hold.from() >= sentAt - 100);
+
+        scene.await(admit(0, FIRST).createToken(token("new", "new", Role.INGEST)));
+        assertRefused(gates.get(2).admitProducer("new"), ErrorCode.UNAVAILABLE);
+        scene.world.runFor(8000);
+        assertThat(scene.await(scene.node(0).holds(stream))).anyMatch(hold -> hold.from() >= sentAt);
+    }
+
+    @Test
+    void aQueryThatTakesTheNameOfAnothersReaderIsItsAuthors() {
+        Session max = user("max", Role.DEFINE);
+        Session ana = user("ana", Role.DEFINE);
+        scene.await(max.sql("CREATE QUERY mine AS SELECT id FROM s", null));
+        scene.await(ana.sql("CREATE QUERY theirs AS SELECT id FROM mine", null));
+        scene.await(max.sql("DROP QUERY mine CASCADE; CREATE QUERY theirs AS SELECT v FROM s", null));
+        assertRefused(ana.sql("DROP QUERY theirs", null), ErrorCode.FORBIDDEN);
+        scene.await(max.sql("DROP QUERY theirs", null));
     }
 
     @Test

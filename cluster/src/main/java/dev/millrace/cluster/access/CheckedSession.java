@@ -23,6 +23,7 @@ import dev.millrace.engine.Lookup;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Futures;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.records.OnTime;
@@ -175,12 +176,12 @@ final class CheckedSession implements Session {
     @Override
     public CompletableFuture<Void> setStanding(String address, Member.Standing standing) {
         Supplier<CompletableFuture<Void>> call = () -> node.setStanding(caller, address, standing);
-        return standing == Member.Standing.LOST ? evenIfCutOff(call, Role.ADMIN) : checked(call, Role.ADMIN);
+        return standing == Member.Standing.LOST ? recover(call) : checked(call, Role.ADMIN);
     }
 
     @Override
     public CompletableFuture<Void> acceptLoss() {
-        return evenIfCutOff(() -> node.acceptLoss(caller), Role.ADMIN);
+        return recover(() -> node.acceptLoss(caller));
     }
 
     @Override
@@ -218,6 +219,21 @@ final class CheckedSession implements Session {
                     return call.get();
                 },
                 anyOf);
+    }
+
+    /** For a call that acts before any leader has seen its caller. */
+    private CompletableFuture<Void> recover(Supplier<CompletableFuture<Void>> call) {
+        CompletableFuture<Void> reply = new CompletableFuture<>();
+        var unused = evenIfCutOff(pass::askOtherNodes, Role.ADMIN)
+                .thenCompose(asked -> evenIfCutOff(call, Role.ADMIN))
+                .whenComplete((done, failure) -> {
+                    if (failure == null) {
+                        reply.complete(null);
+                    } else {
+                        reply.completeExceptionally(Futures.causeOf(failure));
+                    }
+                });
+        return reply;
     }
 
     /** Goes by what this node last knew of the token. */

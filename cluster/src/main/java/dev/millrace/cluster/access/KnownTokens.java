@@ -11,8 +11,12 @@ import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.Token;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +38,11 @@ final class KnownTokens implements Ticks.Listener {
     private final WorkQueue disk;
     private long tickIndex;
     private boolean loaded;
+    private boolean followsView;
+    private final List<Runnable> revocationListeners = new ArrayList<>();
+
+    /** Hashes that other nodes know to be revoked, and this one did not. Each was of a token that it had admitted. */
+    private final Set<String> heardOf = ConcurrentHashMap.newKeySet();
 
     /** The steady clock less the log's time, as the promptest tick showed it. A tick that comes late does not move it. */
     private long clockOffsetMs = Long.MAX_VALUE;
@@ -73,9 +82,26 @@ final class KnownTokens implements Ticks.Listener {
         return known == null ? null : known.get(hash);
     }
 
+    boolean isRevoked(String hash) {
+        Token token = withHash(hash);
+        return (token != null && !token.isLive()) || heardOf.contains(hash);
+    }
+
+    void hearOfRevocation(String hash) {
+        if (!isRevoked(hash)) {
+            heardOf.add(hash);
+            revocationListeners.forEach(Runnable::run);
+        }
+    }
+
+    void onRevocation(Runnable listener) {
+        revocationListeners.add(listener);
+    }
+
     @Override
     public void onTick(Tick tick) {
-        if (tick.changes().stream().anyMatch(Change.TokenChanged.class::isInstance)) {
+        if ((!followsView && ticks.self() != null)
+                || tick.changes().stream().anyMatch(Change.TokenChanged.class::isInstance)) {
             copyFromView();
         }
         // Until a tick admits this start of the node, the ticks may be old ones that are being replayed.
@@ -119,9 +145,11 @@ final class KnownTokens implements Ticks.Listener {
         return bytes == null ? new Saved(0, List.of()) : Codec.of(Saved.class).decode(bytes);
     }
 
+    /** A view that is older than the file is being replayed, unless it has admitted this start. Then the cluster has lost ticks. */
     private void copyFromView() {
         ClusterView view = ticks.view();
-        if (loaded && view.tickIndex() > tickIndex) {
+        followsView |= loaded && ticks.self() != null;
+        if (followsView || (loaded && view.tickIndex() > tickIndex)) {
             Saved newer = new Saved(view.tickIndex(), List.copyOf(view.tokens().all()));
             take(newer);
             disk.post(() -> file.write(Codec.of(Saved.class).encode(newer)));
@@ -129,7 +157,15 @@ final class KnownTokens implements Ticks.Listener {
     }
 
     private void take(Saved saved) {
+        Map<String, Token> before = Objects.requireNonNullElse(byHash, Map.of());
+        Map<String, Token> now = saved.tokens().stream().collect(Collectors.toMap(Token::hash, token -> token));
         tickIndex = saved.tickIndex();
-        byHash = saved.tokens().stream().collect(Collectors.toMap(Token::hash, token -> token));
+        byHash = now;
+        boolean anyEnded = before.values().stream()
+                        .anyMatch(token -> token.isLive() && !token.equals(now.get(token.hash())))
+                || now.values().stream().anyMatch(token -> !token.isLive() && !before.containsKey(token.hash()));
+        if (anyEnded) {
+            revocationListeners.forEach(Runnable::run);
+        }
     }
 }

@@ -2,6 +2,7 @@ package dev.millrace.cluster.access;
 
 import dev.millrace.cluster.view.Caller;
 import dev.millrace.records.ErrorCode;
+import java.util.concurrent.CompletableFuture;
 
 /** A caller's leave to use the node, which may be withdrawn. Safe from any thread. */
 interface Pass {
@@ -16,6 +17,11 @@ interface Pass {
 
         @Override
         public void checkCurrent() {}
+
+        @Override
+        public CompletableFuture<Void> askOtherNodes() {
+            return CompletableFuture.completedFuture(null);
+        }
     };
 
     Caller caller();
@@ -25,4 +31,7 @@ interface Pass {
 
     /** Throws {@link ErrorCode#UNAVAILABLE} if this node would not have heard of that. */
     void checkCurrent();
+
+    /** Completes once {@link #checkNotRevoked} goes by what every node within reach knows. */
+    CompletableFuture<Void> askOtherNodes();
 }

@@ -2,16 +2,24 @@ package dev.millrace.cluster.access;
 
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Outcome;
+import dev.millrace.cluster.view.Role;
 import dev.millrace.cluster.view.Submission;
+import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.Token;
 import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Futures;
 import dev.millrace.records.MillraceException;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * refused only on the word of a fresh tick. Strangers share those ticks, and so cannot keep the sequencer busy.
  */
 public final class TokenGate implements Gate {
-    private static final int MOST_WAITING = 1024;
+    private static final int MOST_WAITING = 4096;
 
     private record Visitor(String hash, CompletableFuture<Session> reply) {}
 
@@ -27,17 +35,37 @@ public final class TokenGate implements Gate {
     private final Loop loop;
     private final Ticks ticks;
     private final KnownTokens known;
+    private final Revocations revocations;
     private final @Nullable Token first;
     private final List<Visitor> waiting = new ArrayList<>();
     private boolean asking;
 
+    /** The hashes of producers that were refused because their tokens could not be checked. */
+    private final Set<String> unchecked = new LinkedHashSet<>();
+
     /** Make it on the loop. The first token joins the cluster's when it is first shown, unless it was ever revoked. */
-    public TokenGate(Environment environment, Ticks ticks, Backend node, @Nullable Token first) {
+    public TokenGate(
+            Environment environment,
+            Ticks ticks,
+            Messenger messenger,
+            Supplier<Collection<String>> peers,
+            Backend node,
+            @Nullable Token first) {
         this.node = node;
         this.ticks = ticks;
         this.first = first;
         loop = environment.loop();
         known = new KnownTokens(environment, ticks);
+        revocations = new Revocations(messenger, known, peers);
+        ticks.addListener(new Ticks.Listener() {
+            @Override
+            public void onTick(Tick tick) {
+                holdForRefusedProducers();
+            }
+
+            @Override
+            public void onViewReplaced() {}
+        });
     }
 
     @Override
@@ -47,27 +75,70 @@ public final class TokenGate implements Gate {
                     new MillraceException(ErrorCode.UNAUTHENTICATED, "this node needs a token"));
         }
         String hash = Token.hashOf(secret);
-        if (known.withHash(hash) == null && known.isCurrent()) {
+        if (known.withHash(hash) != null) {
+            Visitor visitor = new Visitor(hash, new CompletableFuture<>());
+            decide(visitor, false);
+            return visitor.reply();
+        } else if (known.isCurrent()) {
             return loop.call(reply -> enqueue(new Visitor(hash, reply)));
+        } else if (isFirst(hash) && known.isLoaded()) {
+            // This node's disk may be new, and the cluster old.
+            return loop.call(reply -> revocations.inquire(hash, () -> decide(new Visitor(hash, reply), false)));
         }
-        Visitor visitor = new Visitor(hash, new CompletableFuture<>());
-        decide(visitor);
-        return visitor.reply();
+        return CompletableFuture.failedFuture(cutOff());
     }
 
-    /** Only while this node is out of touch, or strangers could hold every watermark. */
+    /** A producer that is refused for want of a check holds the watermarks, but only once its token has proved good. */
     @Override
     public CompletableFuture<Session> admitProducer(@Nullable String secret) {
         CompletableFuture<Session> admission = admit(secret);
-        if (admission.isCompletedExceptionally() && !known.isCurrent()) {
-            node.watch(null, admission);
+        if (secret != null && (!admission.isDone() || admission.isCompletedExceptionally())) {
+            var unused = admission.exceptionally(failure -> {
+                if (Futures.causeOf(failure) instanceof MillraceException refusal
+                        && refusal.code().retryable()) {
+                    String hash = Token.hashOf(secret);
+                    loop.execute(() -> noteUnchecked(hash));
+                }
+                return null;
+            });
         }
         return admission;
+    }
+
+    /** Call it on the loop. */
+    @Override
+    public void onRevocation(Runnable listener) {
+        known.onRevocation(listener);
     }
 
     @Override
     public CompletableFuture<Boolean> isReady() {
         return node.isReady();
+    }
+
+    /** Past the limit, a good token could be among those that are not kept. */
+    private void noteUnchecked(String hash) {
+        if (unchecked.size() < MOST_WAITING) {
+            unchecked.add(hash);
+        } else {
+            node.watch(null, CompletableFuture.failedFuture(cutOff()));
+        }
+    }
+
+    private void holdForRefusedProducers() {
+        if (unchecked.isEmpty()) {
+            return;
+        }
+        boolean anyGood = unchecked.stream()
+                .map(hash -> isFirst(hash) && known.withHash(hash) == null ? first : known.withHash(hash))
+                .anyMatch(token ->
+                        token != null && token.isLive() && token.caller().has(Role.INGEST));
+        if (anyGood || known.isCurrent()) {
+            unchecked.clear();
+        }
+        if (anyGood) {
+            node.watch(null, CompletableFuture.failedFuture(cutOff()));
+        }
     }
 
     private void enqueue(Visitor visitor) {
@@ -97,36 +168,30 @@ public final class TokenGate implements Gate {
                 if (outcome instanceof Outcome.Unknown) {
                     visitor.reply().completeExceptionally(cutOff());
                 } else {
-                    decide(visitor);
+                    decide(visitor, true);
                 }
             }
             askIfNeeded();
         });
     }
 
-    private void decide(Visitor visitor) {
-        try {
-            visitor.reply().complete(new CheckedSession(node, new TokenPass(liveToken(visitor.hash()))));
-        } catch (MillraceException refusal) {
-            visitor.reply().completeExceptionally(refusal);
+    /** @param afterFreshTick only then can a token that this node does not know be called unknown */
+    private void decide(Visitor visitor, boolean afterFreshTick) {
+        Token token = known.withHash(visitor.hash());
+        if (token == null && !afterFreshTick && isFirst(visitor.hash())) {
+            token = first;
+        }
+        if (token == null) {
+            visitor.reply().completeExceptionally(afterFreshTick && known.isLoaded() ? unknown() : cutOff());
+        } else if (known.isRevoked(token.hash())) {
+            visitor.reply().completeExceptionally(Session.revoked(token.name()));
+        } else {
+            visitor.reply().complete(new CheckedSession(node, new TokenPass(token)));
         }
     }
 
-    private Token liveToken(String hash) {
-        boolean isCurrent = known.isCurrent();
-        Token token = known.withHash(hash);
-        if (token == null && !isCurrent) {
-            if (first == null || !isFirst(hash) || !known.isLoaded()) {
-                throw cutOff();
-            }
-            return first;
-        }
-        if (token == null || !token.isLive()) {
-            throw new MillraceException(
-                    ErrorCode.UNAUTHENTICATED,
-                    token == null ? "the token is not known" : "the token " + token.name() + " has been revoked");
-        }
-        return token;
+    private static MillraceException unknown() {
+        return new MillraceException(ErrorCode.UNAUTHENTICATED, "the token is not known");
     }
 
     private boolean isFirst(String hash) {
@@ -152,10 +217,16 @@ public final class TokenGate implements Gate {
 
         @Override
         public void checkNotRevoked() {
-            // A first token is never forgotten, so one that is not known has yet to join the others.
-            if (!token.isFirst() || known.withHash(token.hash()) != null) {
-                var unused = liveToken(token.hash());
+            // Only a revoked token is ever forgotten. A first one never is, so if it is not known it has yet to join
+            // the others.
+            if (known.isRevoked(token.hash()) || (!token.isFirst() && known.withHash(token.hash()) == null)) {
+                throw Session.revoked(token.name());
             }
+        }
+
+        @Override
+        public CompletableFuture<Void> askOtherNodes() {
+            return loop.call(reply -> revocations.inquire(token.hash(), () -> reply.complete(null)));
         }
 
         @Override

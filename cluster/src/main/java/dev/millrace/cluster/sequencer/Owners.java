@@ -3,8 +3,10 @@ package dev.millrace.cluster.sequencer;
 import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.Role;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
@@ -31,7 +33,8 @@ public final class Owners {
      *
      * @throws MillraceException having changed nothing, if the changes touch a query that the caller may not
      */
-    public void admit(Caller caller, List<Change> changes, Catalog catalog) {
+    public void admit(Caller caller, List<Change> changes, ClusterView view) {
+        Catalog catalog = view.catalog();
         List<String> droppedKeys = new ArrayList<>();
         Set<Integer> derivedIds = new HashSet<>();
         Set<Integer> cutOff = changes.stream()
@@ -84,8 +87,10 @@ public final class Owners {
                 }
             }
         }
-        // A query that an administrator replaces stays its owner's.
-        Set<String> living = new HashSet<>(createdKeys.values());
+        // A query that an administrator replaces stays its owner's. Anybody else may have ended it with a CASCADE, and
+        // taken its name.
+        Set<String> living =
+                caller.has(Role.ADMIN) || !view.follows(Edition.THIRD) ? new HashSet<>(createdKeys.values()) : Set.of();
         droppedKeys.stream().filter(key -> !living.contains(key)).forEach(usersByQueryKey::remove);
         createdKeys.values().forEach(key -> usersByQueryKey.putIfAbsent(key, caller.user()));
     }

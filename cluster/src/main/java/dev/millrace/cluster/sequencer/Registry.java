@@ -73,7 +73,7 @@ final class Registry {
         Draft draft = new Draft(view, this, time);
         try {
             statements.forEach(draft::add);
-            owners.admit(caller, draft.steps().stream().map(Draft.Step::change).toList(), view.catalog());
+            owners.admit(caller, draft.steps().stream().map(Draft.Step::change).toList(), view);
         } catch (MillraceException refusal) {
             return new Outcome.Refused(refusal.code(), refusal.getMessage());
         }

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The tokens in a view, oldest first. A revoked one stays until its place is needed. */
 public final class Tokens {
@@ -22,6 +23,19 @@ public final class Tokens {
         if (byName.size() > Limits.TOKENS) {
             firstToForget().ifPresent(old -> byName.remove(old.name()));
         }
+    }
+
+    /** For the sequencer. A token that is not here was revoked and forgotten, if any has been. */
+    public Outcome.@Nullable Refused refusalOf(Caller caller) {
+        Token token = byName.get(caller.token());
+        boolean isRevoked = token == null
+                ? caller.isNamed()
+                        && byName.size() >= Limits.TOKENS
+                        && !caller.token().startsWith("first-")
+                : !token.isLive();
+        return isRevoked
+                ? new Outcome.Refused(ErrorCode.UNAUTHENTICATED, "the token " + caller.token() + " has been revoked")
+                : null;
     }
 
     /** For the sequencer. Asking again for the same token changes nothing. */
