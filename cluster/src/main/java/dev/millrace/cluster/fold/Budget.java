@@ -33,6 +33,8 @@ final class Budget {
         USUAL,
         /** All that a piece may take which cannot be split. */
         ALL_ROOM,
+        /** More, for a fork that would otherwise be stopped. It sets aside so much that no other begins beside it. */
+        OVERSIZED,
         /** Nobody can be split off or stopped. A fork is bounded only by a frame, and each founding shard is rerun by itself. */
         UNAVOIDABLE
     }
@@ -94,6 +96,9 @@ final class Budget {
 
     /** For one fork. */
     long nextLimitBytes() {
+        if (granted.containsValue(Leeway.OVERSIZED)) {
+            return oversizedBytes();
+        }
         return least == Leeway.USUAL && granted.isEmpty() ? PIECES_FOR_A_FORK * memory.pieceBytes() : mostBytes();
     }
 
@@ -105,8 +110,12 @@ final class Budget {
         Leeway leeway = leewayAt(job == null ? closedThrough - 1 : job.first().acceptedAt());
         long pieces = forked ? (long) PIECES_FOR_A_FORK * scope.slices().size() : PIECES_FOR_FOUNDING_SHARDS;
         long usualBytes = Math.min(pieces * memory.pieceBytes(), mostBytes());
-        long bytes =
-                leeway == Leeway.USUAL ? usualBytes : leeway == Leeway.UNAVOIDABLE && forked ? MOST_BYTES : mostBytes();
+        long bytes = switch (leeway) {
+            case USUAL -> usualBytes;
+            case ALL_ROOM -> mostBytes();
+            case OVERSIZED -> oversizedBytes();
+            case UNAVOIDABLE -> forked ? MOST_BYTES : mostBytes();
+        };
         LongSupplier cpuNanos = !forked && leeway == Leeway.USUAL ? clock::threadCpuNanos : FoldLimits.UNTIMED;
         return new FoldTask.Orders(
                 scope,
@@ -142,6 +151,12 @@ final class Budget {
         } else if (requests.stream().allMatch(request -> request.epochEnd() <= map.fitsThrough(request.shard()))) {
             // Some replica has closed this epoch, so it can be done.
             grant(Leeway.UNAVOIDABLE, outgrew, orders);
+        } else if (forked
+                && orders.scope().slices().size() == 1
+                && outgrew.keyBounds().isEmpty()
+                && orders.limits().bytes() <= mostBytes()
+                && oversizedBytes() > mostBytes()) {
+            grant(Leeway.OVERSIZED, outgrew, orders);
         } else if (orders.scope().slices().size() == 1) {
             requests.forEach(request -> submit(request.asAtLimit(), outgrew, orders));
         }
@@ -218,5 +233,9 @@ final class Budget {
 
     private long mostBytes() {
         return Math.min(MOST_BYTES, memory.indivisiblePieceBytes());
+    }
+
+    private long oversizedBytes() {
+        return Math.min(MOST_BYTES, memory.oversizedPieceBytes());
     }
 }

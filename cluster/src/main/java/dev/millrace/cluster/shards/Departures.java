@@ -9,7 +9,9 @@ import dev.millrace.cluster.view.ShardMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 
 /**
@@ -20,6 +22,10 @@ final class Departures {
     private final ShardId shard;
     private final ClusterView view;
     private final TreeMap<Long, LongList> byEdge = new TreeMap<>();
+
+    /** By query. It is read on the queue of the windows. */
+    private final Map<Long, Long> edges = new ConcurrentHashMap<>();
+
     private long knownThrough;
 
     Departures(ShardId shard, ClusterView view) {
@@ -54,7 +60,18 @@ final class Departures {
         if (query != null && map.hasHad(shard, query)) {
             long edge = shard.lane().epochEnd(map.foldsUntil(shard, query) - 1);
             byEdge.computeIfAbsent(edge, unused -> new LongArrayList()).add(queryId);
+            edges.put(queryId, edge);
         }
+    }
+
+    /** Whether a step to this time does work for the query that nobody wants any more. Safe from any thread. */
+    boolean isAbandoned(long queryId, long to) {
+        return !edges.isEmpty() && edges.getOrDefault(queryId, Long.MAX_VALUE) < to;
+    }
+
+    /** The windows have shed the query. Safe from any thread. */
+    void forget(long queryId) {
+        edges.remove(queryId);
     }
 
     /** The run must not advance past this before it has shed the queries that leave there. */

@@ -55,6 +55,7 @@ final class Replica {
     private final CheckpointFile file;
     private final CheckpointSaver saver;
     private final Inbox inbox;
+    private final Leeway leeway = new Leeway();
     private final ResultGate gate;
     private final @Nullable Fork fork;
 
@@ -69,7 +70,7 @@ final class Replica {
     private int copiesUnderWay;
     private int runs;
     private int fruitlessSearches;
-    private long relaxedThrough;
+
     private boolean closed;
     private long searchAtMs = Long.MIN_VALUE;
     private long resultsThrough;
@@ -108,6 +109,11 @@ final class Replica {
         gate.review();
         inbox.onTick();
         saver.onTick();
+        if (context.dropped().holds(shard)) {
+            restart();
+            releaseIfIdle();
+            return;
+        }
         if (run != null
                 && run.advancedTo() < view.cut().time()
                 && view.shardMap().isNewborn(shard)) {
@@ -156,6 +162,10 @@ final class Replica {
     @Nullable
     ShardRun run() {
         return run;
+    }
+
+    long resultsThrough() {
+        return resultsThrough;
     }
 
     long lagMs() {
@@ -398,7 +408,10 @@ final class Replica {
     /** Past a cut, the catalog may have forgotten a query that was live at the checkpoint. */
     private void startFrom(Checkpoint start, boolean isParents) {
         searching = false;
-        if (closed || start.time() < view.cut().time() || (run != null && start.time() <= run.advancedTo())) {
+        if (closed
+                || context.dropped().holds(shard)
+                || start.time() < view.cut().time()
+                || (run != null && start.time() <= run.advancedTo())) {
             return;
         }
         stopRun();
@@ -409,8 +422,9 @@ final class Replica {
             // It opens late, and has no earlier results for anyone to wait for.
             host.results(0, opensAt, ResultBlock.EMPTY, List.of());
         }
-        ShardRun started = new ShardRun(shard, start, inbox, context, relaxedThrough, host);
+        ShardRun started = new ShardRun(shard, start, inbox, context, leeway, host);
         run = started;
+        context.dropped().onRun();
         copiesUnderWay = 1;
         if (isParents) {
             started.checkpointStart();
@@ -422,6 +436,12 @@ final class Replica {
             started.afterSteps(host::onCopyDone);
         }
         started.run();
+    }
+
+    private void restart() {
+        loaded = false;
+        searchAtMs = Long.MIN_VALUE;
+        stopRun();
     }
 
     /** The run may have merged some of the inbox's partials, and has already counted its batches. */
@@ -493,12 +513,9 @@ final class Replica {
         }
 
         @Override
-        public void restart(long relaxed) {
+        public void restart() {
             if (isCurrent()) {
-                relaxedThrough = relaxed;
-                loaded = false;
-                searchAtMs = Long.MIN_VALUE;
-                stopRun();
+                Replica.this.restart();
             }
         }
 

@@ -28,6 +28,8 @@ record ShardContext(
         ByteQuota copies,
         Reaches reaches,
         AtomicLong growingBytes,
+        OversizedSteps oversized,
+        DroppedWork dropped,
         long workBudget) {
     ClusterView view() {
         return ticks.view();

@@ -110,6 +110,8 @@ public final class ShardHost implements Ticks.Listener {
                 copies,
                 new Reaches(ticks, environment.loop()),
                 new AtomicLong(),
+                new OversizedSteps(environment.loop()),
+                new DroppedWork(environment, ticks),
                 shardBudget);
         tables.onProgress(() -> replicas.values().stream()
                 .map(Replica::run)
@@ -156,6 +158,7 @@ public final class ShardHost implements Ticks.Listener {
         if (self != null && layoutVersion != ticks.view().layoutVersion()) {
             followPlacement(self);
         }
+        context.dropped().review(replicas);
         inTurn().forEach(Replica::onTick);
         chaseUnlessResting();
     }

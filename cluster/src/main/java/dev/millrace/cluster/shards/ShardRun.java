@@ -58,7 +58,7 @@ final class ShardRun {
         boolean admitCheckpoint(long stateBytes);
 
         /** Begins again from a checkpoint. See {@link StepLimits}. */
-        void restart(long relaxedThrough);
+        void restart();
     }
 
     private final ShardId shard;
@@ -75,6 +75,7 @@ final class ShardRun {
     private final Host host;
     private final Departures departures;
     private final StepLimits limiter;
+    private final Leeway leeway;
     private final CostMeter meter;
 
     /** The times of the ticks that have been read and are later than {@code advancedTo}. */
@@ -94,11 +95,13 @@ final class ShardRun {
     private boolean readingHistory;
     private boolean awaitsTable;
     private boolean stopped;
+    private boolean hasTurn;
 
     /** The view must have reached the checkpoint's time, and the log must not be cut past it. */
-    ShardRun(ShardId shard, Checkpoint start, Inbox inbox, ShardContext context, long relaxedThrough, Host host) {
+    ShardRun(ShardId shard, Checkpoint start, Inbox inbox, ShardContext context, Leeway leeway, Host host) {
         this.context = context;
         this.host = host;
+        this.leeway = leeway;
         this.shard = shard;
         this.inbox = inbox;
         ticks = context.ticks();
@@ -109,8 +112,8 @@ final class ShardRun {
         map = ticks.view().shardMap();
         fork = map.fork(shard);
         departures = new Departures(shard, ticks.view());
-        limiter = new StepLimits(shard, context, relaxedThrough, host::restart);
-        windows = new Windows(shard, context, limiter, start.time(), host, this::run);
+        limiter = new StepLimits(shard, context, leeway, host::restart);
+        windows = new Windows(shard, context, limiter, departures, start.time(), host, this::run);
         meter = new CostMeter(shard, context, windows, start.time(), checkpoints::hasten);
         startedAt = start.time();
         nextTickIndex = start.nextTickIndex();
@@ -214,7 +217,13 @@ final class ShardRun {
 
     void stop() {
         stopped = true;
+        context.oversized().leave(this);
         windows.close();
+    }
+
+    /** Returns how many calls on end have found the same step under way. */
+    int countStall() {
+        return windows.countStall();
     }
 
     /** Goes as far as the ticks and partials at hand allow. */
@@ -229,7 +238,8 @@ final class ShardRun {
         do {
             readTicks();
             departures.takeDue(advancedTo, windows::shed);
-        } while (windows.hasRoom() && host.hasRoomForResults() && closeNext());
+        } while (windows.hasRoom() && host.hasRoomForResults() && mayStep() && closeNext());
+        endTurnIfIdle();
         windows.flush();
         meter.review(advancedTo);
         // No window ends inside an epoch, so subscribers can be told of progress through a long one.
@@ -245,6 +255,26 @@ final class ShardRun {
     /** See {@link Chaser#chase}. */
     boolean chase(RerunRequests reruns) {
         return chaser.chase(sealedThrough, shard.isForked() ? turnDelayMs() : 0, reruns);
+    }
+
+    private boolean mayStep() {
+        if (!leeway.stepsAlone(advancedTo)) {
+            return true;
+        }
+        if (hasTurn) {
+            endTurnIfIdle();
+        }
+        boolean may = !hasTurn && windows.isIdle() && context.oversized().join(this);
+        hasTurn |= may;
+        return may;
+    }
+
+    /** One whose turn has come, and that cannot use it, must not keep the others waiting. */
+    private void endTurnIfIdle() {
+        if (windows.isIdle() && (hasTurn || context.oversized().isTurnOf(this))) {
+            hasTurn = false;
+            context.oversized().leave(this);
+        }
     }
 
     private void followView() {
@@ -436,7 +466,7 @@ final class ShardRun {
 
     /** Whether a long stretch is quiet is known only when the queue has caught up, so no second step is queued behind the first. */
     private long farthestStep(long emptyUntil) {
-        long step = advancedTo + LONGEST_STEP_MS;
+        long step = leeway.takesShortSteps() ? shard.lane().epochEnd(advancedTo) : advancedTo + LONGEST_STEP_MS;
         if (!shard.lane().hasWindows() || advancedTo == 0 || emptyUntil <= step) {
             return Long.MAX_VALUE;
         }

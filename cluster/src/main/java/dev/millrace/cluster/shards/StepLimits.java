@@ -1,6 +1,5 @@
 package dev.millrace.cluster.shards;
 
-import dev.millrace.cluster.placement.ShardBudget;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.QueryInfo;
@@ -16,7 +15,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.LongConsumer;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Keeps a shard's steps within their limits. The windows give up the folds that pass them, and go on with the others. What they then
@@ -26,15 +26,31 @@ final class StepLimits {
 
     private static final long ASK_GAP_MS = 50;
 
-    /** Once a split has been refused, the shard is not held to the budget for this long. */
-    private static final long RELAXED_MS = 60_000;
+    /** What one query may do in a step while others wait, in units of about a nanosecond. */
+    private static final long WORK = 50_000_000;
+
+    private static final long WORK_IN_A_FORK = 8 * WORK;
+
+    /** In a founding shard that can shed nothing. Past it the query is stopped. */
+    private static final long FINAL_WORK = 64 * WORK;
 
     private static final long STEPS_AT_ONCE = 16;
 
-    /** The most that a step may leave, add to that, and give. */
-    record Limits(long stateBytes, long growthBytes, long outputBytes, boolean isFinal, boolean hasBystanders) {
+    /**
+     * The most that a step may leave, add to that, give, and do for one query.
+     *
+     * @param mayRetry whether a step that passes them is tried again in another way, before anything is asked of the log
+     */
+    record Limits(
+            long stateBytes,
+            long growthBytes,
+            long outputBytes,
+            long work,
+            boolean isFinal,
+            boolean hasBystanders,
+            boolean mayRetry) {
         /** For an epoch that some replica has closed before. A block and a checkpoint are each one array. */
-        static final Limits NONE = new Limits(1 << 30, 1 << 30, 1 << 30, false, false);
+        static final Limits NONE = new Limits(1 << 30, 1 << 30, 1 << 30, Long.MAX_VALUE, false, false, false);
 
         void applyTo(WindowShard windows, long bytesBefore, MemoryAccount.Share room) {
             // Folds are given up until a quarter of the limit is free, which should not take those that were there
@@ -50,61 +66,82 @@ final class StepLimits {
         }
     }
 
-    /** Given up in the advance from this time. */
-    private record Lapse(long from, List<Outgrowth> folds, boolean atLimit) {}
+    /** Given up in the advance between these times. */
+    private record Lapse(long from, long to, List<Outgrowth> folds, boolean atLimit, boolean mayRetry) {}
 
     private final ShardId shard;
     private final ShardContext context;
     private final ShardMap map;
-    private final LongConsumer restart;
-    private final long relaxedThrough;
+    private final Runnable restart;
+    private final Leeway leeway;
     private final Deque<Lapse> lapses = new ArrayDeque<>();
     private final List<Runnable> held = new ArrayList<>();
     private boolean divisible = true;
+    private boolean hasOneQuery;
     private boolean asking;
     private long askAt;
 
-    /** {@code restart} begins the run again from its checkpoint, with the next run's {@code relaxedThrough}. */
-    StepLimits(ShardId shard, ShardContext context, long relaxedThrough, LongConsumer restart) {
+    /** {@code restart} begins the run again from its checkpoint. */
+    StepLimits(ShardId shard, ShardContext context, Leeway leeway, Runnable restart) {
         this.shard = shard;
         this.context = context;
-        this.relaxedThrough = relaxedThrough;
+        this.leeway = leeway;
         this.restart = restart;
         map = context.view().shardMap();
     }
 
     /** For a fork. */
     void onQueriesChanged(List<QueryInfo> live) {
-        divisible = live.size() != 1
+        hasOneQuery = live.size() == 1;
+        divisible = !hasOneQuery
                 || (map.spareSlices(live.get(0), false) > 0
                         && Engine.splitsByKey(live.get(0).registration().wholePlan()));
     }
 
     Limits limitsAfter(long from) {
-        if (from < Math.max(1, map.floorOf(shard))) {
-            return Limits.NONE;
+        boolean isFinal = !divisible || leeway.isRelaxed(from) || !map.canSplit(shard, from + 1);
+        if (from < Math.max(1, isFinal ? map.fitsThrough(shard) : map.floorOf(shard))) {
+            return limitsOfAReplay();
         }
         MemoryAccount memory = context.environment().memory();
-        boolean isFinal = !divisible || from < relaxedThrough || !map.canSplit(shard, from + 1);
-        if (isFinal && from < map.fitsThrough(shard)) {
-            return Limits.NONE;
+        long stateBytes = memory.indivisibleStateBytes();
+        if (!shard.isForked()) {
+            return isFinal
+                    ? new Limits(stateBytes, stateBytes, memory.indivisiblePieceBytes(), FINAL_WORK, true, true, false)
+                    : new Limits(stateBytes, memory.pieceBytes(), memory.pieceBytes(), WORK, false, true, false);
         }
-        ShardBudget budget = context.budget();
+        if (!isFinal) {
+            long work = hasOneQuery ? Long.MAX_VALUE : WORK_IN_A_FORK;
+            return new Limits(
+                    stateBytes, context.budget().stateBytes(), memory.pieceBytes(), work, false, false, false);
+        }
+        boolean alone = leeway.stepsAlone(from);
         return new Limits(
-                memory.indivisibleStateBytes(),
-                isFinal ? memory.indivisibleStateBytes() : shard.isForked() ? budget.stateBytes() : memory.pieceBytes(),
-                isFinal ? memory.indivisiblePieceBytes() : memory.pieceBytes(),
-                isFinal,
-                !shard.isForked());
+                memory.oversizedStateBytes(),
+                alone ? memory.oversizedStateBytes() : stateBytes,
+                alone ? memory.oversizedPieceBytes() : memory.indivisiblePieceBytes(),
+                Long.MAX_VALUE,
+                true,
+                false,
+                !alone);
+    }
+
+    /** Some replica has closed these epochs, but perhaps only in short steps. */
+    private Limits limitsOfAReplay() {
+        Limits none = Limits.NONE;
+        long outputBytes = context.environment().memory().indivisiblePieceBytes();
+        return !shard.isForked() || leeway.takesShortSteps()
+                ? none
+                : new Limits(none.stateBytes(), none.growthBytes(), outputBytes, none.work(), false, false, true);
     }
 
     boolean isHolding() {
         return !lapses.isEmpty();
     }
 
-    void add(long from, List<Outgrowth> folds, Limits limits) {
+    void add(long from, long to, List<Outgrowth> folds, Limits limits) {
         if (!folds.isEmpty()) {
-            lapses.add(new Lapse(from, folds, limits.isFinal()));
+            lapses.add(new Lapse(from, to, folds, limits.isFinal(), limits.mayRetry()));
         }
     }
 
@@ -125,29 +162,45 @@ final class StepLimits {
         if (!isHolding()) {
             held.forEach(Runnable::run);
             held.clear();
+        } else if (wasCutShort(lapses.element())) {
+            restart.run();
+        } else if (lapses.element().mayRetry()) {
+            retry(lapses.element());
         } else if (lapses.element().from()
                 < (lapses.element().atLimit() ? map.fitsThrough(shard) : map.floorOf(shard))) {
             // Another replica got through, so no split can be dated early enough.
-            restart.accept(relaxedThrough);
+            restart.run();
         } else if (!asking && context.view().time() >= askAt && map.hasCheckpoints(shard)) {
             ask(lapses.element());
         }
     }
 
+    /** Whether a query leaves in the middle of the step, and still owes the windows before that. */
+    private boolean wasCutShort(Lapse lapse) {
+        return remaining(lapse).stream()
+                .flatMap(this::queriesOf)
+                .filter(query ->
+                        context.view().catalog().stop(query.id()) != null || map.departure(shard, query.id()) != null)
+                .mapToLong(query -> map.foldsUntil(shard, query))
+                .anyMatch(until -> lapse.from() < until && shard.lane().epochEnd(until - 1) < lapse.to());
+    }
+
+    private void retry(Lapse lapse) {
+        boolean couldBeShorter =
+                shard.lane().hasWindows() && lapse.to() > shard.lane().epochEnd(lapse.from());
+        if (!leeway.takesShortSteps() && (couldBeShorter || !lapse.atLimit())) {
+            leeway.shortenSteps();
+        } else {
+            leeway.stepAlone(lapse.from());
+        }
+        restart.run();
+    }
+
     private void ask(Lapse lapse) {
         List<Outgrowth> folds = remaining(lapse);
         long pieceBytes = context.environment().memory().pieceBytes();
-        long stateBytes = context.budget().stateBytes();
         List<Submission.Load> loads = folds.stream()
-                .map(Outgrowth::cost)
-                .map(fold -> new Submission.Load(
-                        fold.queryIds(),
-                        1
-                                + Math.max(
-                                        fold.outputBytes(),
-                                        lapse.atLimit()
-                                                ? fold.stateBytes()
-                                                : fold.stateBytes() * pieceBytes / stateBytes)))
+                .map(fold -> new Submission.Load(fold.cost().queryIds(), 1 + weigh(fold, lapse.atLimit())))
                 .toList();
         List<Bytes> bounds = folds.size() == 1 ? folds.get(0).keyBounds() : List.of();
         long epochEnd = shard.lane().epochEnd(lapse.from());
@@ -161,16 +214,31 @@ final class StepLimits {
                             asking = false;
                             askAt = context.view().time() + ASK_GAP_MS;
                             if (outcome instanceof Outcome.Done && map.changedAt() == knownChange && !lapse.atLimit()) {
-                                restart.accept(lapse.from() + RELAXED_MS);
+                                leeway.relax(lapse.from());
+                                restart.run();
                             }
                         });
     }
 
     private List<Outgrowth> remaining(Lapse lapse) {
         return lapse.folds().stream()
-                .filter(fold -> Arrays.stream(fold.cost().queryIds())
-                        .mapToObj(context.view().catalog()::query)
-                        .anyMatch(query -> query != null && map.foldsUntil(shard, query) > lapse.from()))
+                .filter(fold -> queriesOf(fold).anyMatch(query -> map.foldsUntil(shard, query) > lapse.from()))
                 .toList();
+    }
+
+    private Stream<QueryInfo> queriesOf(Outgrowth fold) {
+        return Arrays.stream(fold.cost().queryIds())
+                .mapToObj(context.view().catalog()::query)
+                .filter(Objects::nonNull);
+    }
+
+    /** In bytes. Short of the final limits, a whole budget of state or work weighs as one piece. */
+    private long weigh(Outgrowth fold, boolean atLimit) {
+        long pieceBytes = context.environment().memory().pieceBytes();
+        long stateBytes = fold.cost().stateBytes();
+        long state = atLimit
+                ? stateBytes
+                : stateBytes * pieceBytes / context.budget().stateBytes();
+        return Math.max(Math.max(fold.cost().outputBytes(), state), (long) (Math.min(1, fold.overwork()) * pieceBytes));
     }
 }

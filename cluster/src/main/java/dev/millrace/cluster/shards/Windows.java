@@ -64,6 +64,7 @@ final class Windows {
     private Stops stops;
     private final Handovers handovers = new Handovers();
     private final StepLimits limiter;
+    private final Departures departures;
     private final MemoryAccount.Share inboxes;
     private final MemoryAccount.Share room;
     private final AtomicLong growingBytes;
@@ -78,6 +79,8 @@ final class Windows {
     private long settledBytes;
 
     private volatile long retainedBytes;
+    private volatile boolean closed;
+    private int stalledCalls;
     private final Output output;
     private final Runnable onRoom;
     private List<Runnable> steps = new ArrayList<>();
@@ -89,8 +92,16 @@ final class Windows {
     private @Nullable QueryTally tally;
     private Advanced latest = new Advanced(ResultBlock.EMPTY, 0, List.of(), List.of(), Map.of(), List.of());
 
-    Windows(ShardId id, ShardContext context, StepLimits limiter, long startTime, Output output, Runnable onRoom) {
+    Windows(
+            ShardId id,
+            ShardContext context,
+            StepLimits limiter,
+            Departures departures,
+            long startTime,
+            Output output,
+            Runnable onRoom) {
         this.limiter = limiter;
+        this.departures = departures;
         this.output = output;
         this.onRoom = onRoom;
         queue = id.isForked()
@@ -103,6 +114,8 @@ final class Windows {
         reportedThrough = startTime;
         lane = id.lane();
         shard = Engine.newShard(id.lane(), context.view().shardMap().keysOf(id));
+        shard.pauseWith(bytes ->
+                context.environment().background().giveWay(bytes + Math.max(0, shard.retainedBytes() - retainedBytes)));
         stops = new Stops(shard);
     }
 
@@ -127,7 +140,10 @@ final class Windows {
     }
 
     void shed(long queryId) {
-        step(() -> shard.shed(queryId));
+        step(() -> {
+            shard.shed(queryId);
+            departures.forget(queryId);
+        });
     }
 
     void changeRulesAt(Edition edition, long time) {
@@ -191,7 +207,7 @@ final class Windows {
         mergingBytes.addAndGet(partial.length());
         growingBytes.addAndGet(STATE_PER_PARTIAL_BYTE * partial.length());
         step(() -> {
-            limits.applyTo(shard, settledBytes, room);
+            limit(limits, epochEnd);
             shard.merge(epochEnd, partial);
             inboxes.giveBack(partial.length());
             chargeState();
@@ -223,6 +239,10 @@ final class Windows {
     /** No window ends before this, as far as is known without waiting for the queue. */
     long quietUntil() {
         return changedSinceAdvance || queue.size() > 0 ? 0 : latest.nextWindowEnd();
+    }
+
+    int countStall() {
+        return isIdle() ? 0 : ++stalledCalls;
     }
 
     boolean isIdle() {
@@ -268,7 +288,7 @@ final class Windows {
         growingBytes.addAndGet(growthBytes);
         submit(
                 () -> {
-                    applied.applyTo(shard, settledBytes, room);
+                    limit(applied, to);
                     ResultBlock results = handovers.trim(shard.advanceTo(to), to);
                     chargeState();
                     settledBytes = retainedBytes;
@@ -285,7 +305,7 @@ final class Windows {
                             givenUp);
                 },
                 advanced -> {
-                    limiter.add(from, advanced.outgrown(), applied);
+                    limiter.add(from, to, advanced.outgrown(), applied);
                     limiter.release(() -> {
                         latest = advanced.withoutResults();
                         count(from, to, advanced.results());
@@ -349,6 +369,7 @@ final class Windows {
 
     /** Gives the memory back, once the tasks under way are done. A call that awaits its answer may keep this object for long. */
     void close() {
+        closed = true;
         flush();
         queue.post(() -> {
             shard = Engine.newShard(lane, KeyRange.ALL);
@@ -367,9 +388,16 @@ final class Windows {
                     return result;
                 },
                 result -> {
+                    stalledCalls = 0;
                     then.accept(result);
                     onRoom.run();
                 });
+    }
+
+    /** On the queue. A step under way ends at once for a query that has since left, and for all once the run has. */
+    private void limit(StepLimits.Limits limits, long to) {
+        limits.applyTo(shard, settledBytes, room);
+        shard.limitWork(limits.work(), queryId -> closed || departures.isAbandoned(queryId, to));
     }
 
     private void chargeState() {

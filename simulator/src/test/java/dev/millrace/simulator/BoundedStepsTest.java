@@ -1,0 +1,169 @@
+package dev.millrace.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.simulator.fleet.Host;
+import dev.millrace.simulator.fleet.Shape;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A step that is too costly or too large leaves its shard, or is tried again in another way. Work that was given up is not done again. */
+@Timeout(value = 40, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class BoundedStepsTest {
+    private static final String SECONDS = " FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end, id";
+    private static final String COUNT = "SELECT COUNT(*) AS n" + SECONDS;
+
+    /** Each group takes a tenth of a second, so the query would take many minutes. */
+    private static final String ENDLESS =
+            COUNT + " HAVING REPEAT(CAST(id * 0 + 1212121212 AS VARCHAR), 3000) ~ '(1|2){1,200}c'";
+
+    private static final int GROUPS = 5000;
+
+    @Test
+    void aCostlyQueryLeavesTheFoldThatItSharesAndOnceDroppedIsNeverRunAgain() {
+        Scene scene = new Scene(3, COUNT);
+        scene.sql(0, "CREATE QUERY p AS " + ENDLESS);
+        scene.subscribe(1);
+        scene.subscribe(1, "p");
+        // A simulated task cannot be interrupted, so the fork gets no turn until its query has been given up.
+        scene.world.runFor(2000);
+        forEachMachine(scene, host -> host.machine().setBackgroundWaitMicros(30_000_000));
+        scene.await(scene.ingest(0, LongStream.range(0, GROUPS)));
+        scene.world.runFor(2500);
+        assertThat(scene.windows()).singleElement().matches(window -> window.rowCount() == GROUPS);
+        assertThat(status(scene).heavyQueries())
+                .extracting(ClusterStatus.HeavyQuery::query)
+                .containsExactly("p");
+
+        scene.sql(0, "DROP QUERY p");
+        scene.world.runFor(15_000);
+        forEachMachine(scene, host -> host.machine().setBackgroundWaitMicros(0));
+        restartAll(scene);
+        scene.awaitReady();
+        scene.world.runFor(30_000);
+        assertGivenUp(scene, "p");
+    }
+
+    @Test
+    void aStepThatIsQueuedWhenItsQueryIsGivenUpDoesNoWork() {
+        Scene scene = new Scene(1, COUNT);
+        scene.sql(0, "CREATE QUERY p AS " + ENDLESS.replace("'1' SECOND", "'20' SECOND"));
+        scene.world.runFor(20_000 - scene.await(scene.ingest(0, 1, 1)).acceptedAt() % 20_000 + 100);
+        // A close of a few groups takes it to a fork, which then holds the many.
+        scene.await(scene.ingest(0, LongStream.range(0, 8)));
+        scene.world.runFor(22_000);
+        assertThat(status(scene).heavyQueries()).isNotEmpty();
+        long acceptedAt =
+                scene.await(scene.ingest(0, LongStream.range(0, 5000))).acceptedAt();
+        scene.world.runFor(20_000 - acceptedAt % 20_000 - 1500);
+        scene.machine(0).setBackgroundWaitMicros(30_000_000);
+        scene.world.runFor(2000);
+        scene.sql(0, "DROP QUERY p");
+        scene.world.runFor(15_000);
+        scene.machine(0).setBackgroundWaitMicros(0);
+        scene.world.runFor(150_000);
+        assertGivenUp(scene, "p");
+    }
+
+    /** The kills stand for a crash that the query's work causes, and that no limit foresaw. */
+    @Test
+    void aDroppedQueryWhoseReplayKeepsEndingTheNodeIsGivenUpInAFoundingShardToo() {
+        Scene scene = sceneWithADropThatIsNotReached();
+        for (int crash = 0; crash < 3; crash++) {
+            restartAll(scene);
+            scene.world.runFor(3000);
+        }
+        scene.machine(0).setCpuTaskMicros(0);
+        restartAll(scene);
+        assertOnlyTheDroppedQueryIsGivenUp(scene);
+    }
+
+    @Test
+    void oneThatIsMerelyInterruptedEndsAsUsual() {
+        Scene scene = sceneWithADropThatIsNotReached();
+        restartAll(scene);
+        scene.world.runFor(3000);
+        scene.machine(0).setCpuTaskMicros(0);
+        restartAll(scene);
+        scene.awaitReady();
+        scene.subscribe(0, "p");
+        scene.world.runFor(5000);
+        assertThat(scene.windows()).hasSize(1);
+        assertThat(scene.lines).anyMatch(ResultLine.Ended.class::isInstance);
+    }
+
+    @Test
+    void aLateForkClosesItsWindowsOneAtATimeRatherThanStop() {
+        Scene scene = new Scene(
+                Shape.ofNodes(1).withHeap(8 << 20),
+                "SELECT id, COUNT(*) AS n FROM HOP(s, accepted_at, INTERVAL '10 ms', INTERVAL '1200 ms')"
+                        + " GROUP BY window_end, id ORDER BY n DESC");
+        assertGivesWhole(scene, 2000, 120);
+    }
+
+    @Test
+    void aWindowThatIsTooLargeForAnOrdinaryStepIsGivenInOneByItself() {
+        String wide = "SELECT id, RPAD('', 100) AS t";
+        assertGivesWhole(new Scene(Shape.ofNodes(3).withHeap(8 << 20), wide + SECONDS + " ORDER BY id"), 4000, 1);
+        assertGivesWhole(new Scene(Shape.ofNodes(3).withHeap(8 << 20), wide + " FROM s"), 4000, 1);
+    }
+
+    private static void assertGivesWhole(Scene scene, int rows, int windows) {
+        scene.world.runFor(2000);
+        scene.subscribe(0);
+        scene.await(scene.ingest(0, LongStream.range(0, rows)));
+        scene.world.runFor(20_000);
+        assertThat(status(scene).stoppedQueries()).isEmpty();
+        assertThat(scene.windows().map(ResultLine.Window::rowCount))
+                .hasSize(windows)
+                .containsOnly(rows);
+    }
+
+    private static Scene sceneWithADropThatIsNotReached() {
+        Scene scene = new Scene(1, COUNT);
+        scene.sql(0, "CREATE QUERY p AS " + COUNT);
+        scene.world.runFor(2000);
+        scene.await(scene.ingest(0, LongStream.range(0, 10)));
+        scene.world.runFor(1500);
+        scene.sql(0, "DROP QUERY p");
+        scene.world.runFor(100);
+        scene.machine(0).setCpuTaskMicros(60_000_000);
+        return scene;
+    }
+
+    private static void assertOnlyTheDroppedQueryIsGivenUp(Scene scene) {
+        scene.world.runFor(30_000);
+        scene.awaitReady();
+        assertGivenUp(scene, "p");
+        scene.lines.clear();
+        scene.subscribe(0);
+        scene.world.runFor(2000);
+        assertThat(scene.windows()).singleElement().matches(window -> window.rowCount() == 10);
+    }
+
+    private static void assertGivenUp(Scene scene, String query) {
+        scene.lines.clear();
+        scene.subscribe(0, query);
+        scene.world.runFor(2000);
+        assertThat(scene.lines).anyMatch(ResultLine.Stopped.class::isInstance);
+        assertThat(status(scene).problems()).isEmpty();
+        assertThat(status(scene).shards()).allMatch(shard -> shard.lagMs() < 2000);
+    }
+
+    private static void restartAll(Scene scene) {
+        forEachMachine(scene, host -> host.machine().kill());
+        scene.world.runFor(100);
+    }
+
+    private static void forEachMachine(Scene scene, Consumer<Host> action) {
+        scene.fleet.hosts().forEach(action);
+    }
+
+    private static ClusterStatus status(Scene scene) {
+        return scene.await(scene.node(0).status());
+    }
+}
