@@ -82,6 +82,7 @@ final class SelfReport {
                 ready,
                 parts.log.auditedThrough(),
                 parts.tables.savedThrough(),
+                parts.tables.liveSavedThrough(),
                 parts.log.copiesShort(),
                 Math.round(parts.local.delayMs()),
                 parts.log.recordsEntered(),

@@ -9,6 +9,7 @@ import dev.millrace.cluster.view.ShardId;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -49,7 +50,8 @@ final class Housekeeping {
                 .filter(shard ->
                         !view.shardMap().isNewborn(shard) && !view.shardMap().isFinished(shard))
                 .mapToLong(this::savedThrough)
-                .reduce(Math.min(tablesSavedThrough(), view.shardMap().newbornsNeedLogFrom()), Math::min);
+                .reduce(view.shardMap().newbornsNeedLogFrom(), Math::min);
+        savedThrough = withTables(savedThrough);
         if (savedThrough > view.cut().time()) {
             decide.accept(new Decision.ShardsSaved(savedThrough));
         }
@@ -114,14 +116,22 @@ final class Housekeeping {
         return savedByThoseUp.filter(time -> time >= oldestAwaited).reduce(reachedBy(disks, saved), Math::min);
     }
 
+    /** A dropped table may have no room to be saved, and need not be once the cut can pass its end. */
+    private long withTables(long shardsSavedThrough) {
+        long withLive = Math.min(shardsSavedThrough, tablesSavedThrough(NodeReport.Health::liveTablesSavedThrough));
+        boolean passesDropped = view.catalog().tables().stream()
+                .allMatch(table -> table.droppedAt() == Long.MAX_VALUE || table.droppedAt() <= withLive);
+        return passesDropped ? withLive : Math.min(withLive, tablesSavedThrough(NodeReport.Health::tablesSavedThrough));
+    }
+
     /** Every node keeps the tables. Past the cut their changes may be deleted, so a majority, or three, must have saved them. */
-    private long tablesSavedThrough() {
+    private long tablesSavedThrough(ToLongFunction<NodeReport.Health> savedThrough) {
         if (view.catalog().tables().isEmpty()) {
             return view.time();
         }
         List<Member> active = view.topology().active();
         int disks = Math.min(ClusterView.COPIES, active.size() / 2 + 1);
-        return reachedBy(disks, healthOf(active).mapToLong(NodeReport.Health::tablesSavedThrough));
+        return reachedBy(disks, healthOf(active).mapToLong(savedThrough));
     }
 
     /** The highest value that at least {@code count} of these reach, or 0 if there are too few. */

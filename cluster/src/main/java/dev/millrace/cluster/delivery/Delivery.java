@@ -3,6 +3,7 @@ package dev.millrace.cluster.delivery;
 import dev.millrace.cluster.results.RecentWrites;
 import dev.millrace.cluster.results.ResultRoom;
 import dev.millrace.cluster.results.ResultStore;
+import dev.millrace.cluster.results.Unread;
 import dev.millrace.cluster.runtime.DiskUse;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
@@ -43,7 +44,8 @@ public final class Delivery {
                 messenger,
                 ticks.view(),
                 new ResultRoom(environment),
-                new RecentWrites(environment, ticks.view()));
+                new RecentWrites(environment, ticks.view()),
+                new Unread(ticks.view()));
         surveys = environment.newIoQueue();
         environment.loop().every(SURVEY_MS, this::survey);
         this.ticks = ticks;

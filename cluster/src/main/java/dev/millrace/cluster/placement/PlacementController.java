@@ -210,6 +210,8 @@ public final class PlacementController {
 
     private boolean hasExpiredIn(ShardId shard, QueryInfo query) {
         Fork next = map.departure(shard, query.id());
-        return next != null && next.edge() <= Math.min(view.cut().time(), view.expiredThrough(query.retentionMs()));
+        return next != null
+                && next.edge() <= Math.min(view.cut().time(), view.expiredThrough(query.retentionMs()))
+                && query.clock().endAt(next.edge(), view) <= view.derived().readThrough(query);
     }
 }

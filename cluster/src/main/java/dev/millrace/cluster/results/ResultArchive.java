@@ -19,12 +19,14 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongSortedMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +51,10 @@ final class ResultArchive {
     private final SealedFile manifestFile;
     private final List<Segment> segments = new ArrayList<>();
     private final ArchiveScrub scrub = new ArchiveScrub(this::open);
+
+    /** By id, the segments that are past retention and have only results that are still to be read. */
+    private Map<Long, LastWindows> overdue = Map.of();
+
     private Spans held = Spans.NONE;
     private long nextSegmentId;
     private LastWindows deleted = LastWindows.NONE;
@@ -185,23 +191,33 @@ final class ResultArchive {
         }
     }
 
-    /** Deletes the segments that are wholly past retention and before the cut. */
-    void expire(long now, long cutTime, RunningTime running) {
+    /**
+     * Deletes the segments that are wholly past retention and before the cut, but for the results that another query has yet to read.
+     *
+     * @param readThroughs see {@link Unread#readThroughs}
+     */
+    void expire(long now, long cutTime, RunningTime running, Map<Long, Long> readThroughs) {
+        Map<Long, LastWindows> known = overdue;
+        overdue = new TreeMap<>();
         for (Segment segment : List.copyOf(segments)) {
             long nowLessSkips = segment.from() + running.between(segment.from(), now);
             if (segment.expiresAt() < nowLessSkips && segment.to() < cutTime) {
-                try (SegmentFile file = open(segment.id())) {
-                    for (Chunk chunk :
-                            file.read(Chunk.Index.class, segment.chunks()).chunks()) {
-                        noteDeleted(file.read(LastWindows.class, chunk.lastWindows()));
-                    }
-                    segments.remove(segment);
-                    hasStrayFiles = true;
+                try {
+                    LastWindows last = known.get(segment.id());
+                    expire(segment, last != null ? last : lastWindowsIn(segment), readThroughs);
                 } catch (DamagedException e) {
                     dropDamaged(e.segmentId());
                 }
             }
         }
+    }
+
+    /** The ids of some queries whose results the last {@link #expire} had to keep. */
+    List<Long> keptForReaders() {
+        return overdue.values().stream()
+                .limit(1)
+                .flatMap(last -> Arrays.stream(last.queryIds()).boxed())
+                .toList();
     }
 
     void scrubALittle() {
@@ -259,6 +275,32 @@ final class ResultArchive {
         }
     }
 
+    private void expire(Segment segment, LastWindows last, Map<Long, Long> readThroughs) throws DamagedException {
+        LastWindows read =
+                last.without(queryId -> last.of(queryId) > readThroughs.getOrDefault(queryId, Long.MAX_VALUE));
+        if (read.queryIds().length == last.queryIds().length) {
+            noteDeleted(last);
+            segments.remove(segment);
+            hasStrayFiles = true;
+        } else if (read.queryIds().length == 0) {
+            overdue.put(segment.id(), last);
+        } else {
+            purge(
+                    segment,
+                    Arrays.stream(read.queryIds()).boxed().collect(Collectors.toMap(id -> id, id -> Long.MAX_VALUE)));
+        }
+    }
+
+    private LastWindows lastWindowsIn(Segment segment) throws DamagedException {
+        LastWindows last = LastWindows.NONE;
+        try (SegmentFile file = open(segment.id())) {
+            for (Chunk chunk : file.read(Chunk.Index.class, segment.chunks()).chunks()) {
+                last = last.merge(file.read(LastWindows.class, chunk.lastWindows()));
+            }
+        }
+        return last;
+    }
+
     private boolean purge(Segment old, Map<Long, Long> throughByQuery) throws DamagedException {
         try (SegmentFile source = open(old.id())) {
             SegmentPurge purge = new SegmentPurge(disk, throughByQuery, source, old);
@@ -294,7 +336,9 @@ final class ResultArchive {
 
     private void append(long classMs, Spans.Span span, List<StoredWindow> windows, Long2LongMap retentionsMs) {
         Segment old = segments.stream()
-                .filter(segment -> segment.retentionClassMs() == classMs && hasRoomFor(segment, span))
+                .filter(segment -> segment.retentionClassMs() == classMs
+                        && hasRoomFor(segment, span)
+                        && !overdue.containsKey(segment.id()))
                 .max(Comparator.comparingLong(Segment::to))
                 .orElse(null);
         long id = old == null ? nextSegmentId++ : old.id();

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -46,13 +47,19 @@ public final class ResultStore {
 
     /** What all of a node's stores share. */
     public record Host(
-            Environment environment, Messenger messenger, ClusterView view, ResultRoom room, RecentWrites writes) {}
+            Environment environment,
+            Messenger messenger,
+            ClusterView view,
+            ResultRoom room,
+            RecentWrites writes,
+            Unread unread) {}
 
     private final ClusterView view;
     private final WorkQueue io;
     private final ResultArchive archive;
     private final ResultRoom room;
     private final RecentWrites writes;
+    private final Unread unread;
     private final Purger purger;
     private final SpanCopy.Context copying;
     private final GapFiller filler;
@@ -66,6 +73,7 @@ public final class ResultStore {
     private Spans lost = Spans.NONE;
 
     private final List<Runnable> awaitingDisk = new ArrayList<>();
+    private List<Long> keptForReaders = List.of();
     private long unsavedFrom;
     private long unsavedBytes;
     private long expiredAt;
@@ -86,6 +94,7 @@ public final class ResultStore {
         view = host.view();
         room = host.room();
         writes = host.writes();
+        unread = host.unread();
         this.io = io;
         recent = new RecentResults(room);
         archive = new ResultArchive(environment, shard.toString());
@@ -290,9 +299,17 @@ public final class ResultStore {
         }
     }
 
-    /** A sentence for the operator, if results that should be kept are lost on every replica. */
+    /** A sentence for the operator, if results that should be kept are lost on every replica, or if some cannot expire. */
     public @Nullable String problem() {
-        return filler.problem();
+        QueryInfo kept = keptForReaders.stream()
+                .map(view.catalog()::query)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+        return filler.problem() != null || kept == null
+                ? filler.problem()
+                : "Results of query " + kept.name().written()
+                        + " are kept past their retention, since another query has yet to read them.";
     }
 
     /** Deletes everything. Later saves do nothing. */
@@ -342,12 +359,13 @@ public final class ResultStore {
         long now = view.time();
         long cutTime = view.cut().time();
         RunningTime running = view.running();
+        Map<Long, Long> readThroughs = unread.readThroughs();
         long knownAt = knownAt();
         useDisk(
                 () -> {
                     Long2LongMap added = archive.store(span, blocks, retentionsMs, purged);
                     archive.noteDeleted(deleted);
-                    archive.expire(now, cutTime, running);
+                    archive.expire(now, cutTime, running, readThroughs);
                     archive.scrubALittle();
                     archive.forgetQueries(forgotten);
                     List<QueryStop> unseen =
@@ -369,13 +387,16 @@ public final class ResultStore {
     }
 
     <T> void useDisk(Supplier<T> task, Consumer<T> then) {
-        record Outcome<T>(T result, Manifest manifest, long knownAt) {}
-        io.submit(() -> new Outcome<>(task.get(), archive.manifest(), archive.knownAt()), outcome -> {
-            onDisk = outcome.manifest();
-            knownOnDiskAt = outcome.knownAt();
-            filler.wake();
-            then.accept(outcome.result());
-        });
+        record Outcome<T>(T result, Manifest manifest, long knownAt, List<Long> keptForReaders) {}
+        io.submit(
+                () -> new Outcome<>(task.get(), archive.manifest(), archive.knownAt(), archive.keptForReaders()),
+                outcome -> {
+                    onDisk = outcome.manifest();
+                    knownOnDiskAt = outcome.knownAt();
+                    keptForReaders = outcome.keptForReaders();
+                    filler.wake();
+                    then.accept(outcome.result());
+                });
     }
 
     private void onWritten(long through) {

@@ -23,6 +23,9 @@ final class TableFiles {
     /** The table did not change after one tick and through another, which is true whatever the other file holds. */
     record Mark(long sinceTick, Position through) {}
 
+    /** The file of rows: as of which tick, and how large. */
+    record Stored(long tickIndex, long bytes) {}
+
     private final SealedFile rows;
     private final SealedFile mark;
 
@@ -59,17 +62,28 @@ final class TableFiles {
         }
     }
 
+    String name() {
+        return rows.path();
+    }
+
     SealedFile spool() {
         return rows.spool();
     }
 
-    /** A second copy of a table might not fit in memory, so it is encoded as it is written. Gives its size. */
-    long write(Position through, Table table) {
+    /** Only after {@link #read} has given a table. */
+    Stored stored() {
+        return new Stored(
+                rows.readWith(Codec.of(Position.class)::read).tickIndex(),
+                Objects.requireNonNull(rows.pieceAt(0)).fileBytes());
+    }
+
+    /** A second copy of a table might not fit in memory, so it is encoded as it is written. */
+    SealedFile.Write prepare(Position through, Table table) {
         ByteWriter head = new ByteWriter();
         Codec.of(Position.class).write(through, head);
         // Release 0.1.0 had the table's length here.
         head.putUnsigned(0);
-        return rows.writeFrom(sink -> {
+        return rows.prepare(sink -> {
             sink.accept(head.view());
             table.encode(sink);
         });

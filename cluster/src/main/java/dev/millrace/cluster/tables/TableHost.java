@@ -191,6 +191,14 @@ public final class TableHost implements Ticks.Listener, TableSource {
         return replicas.values().stream().mapToLong(TableReplica::savedThrough).reduce(view.time(), Math::min);
     }
 
+    /** The same for those that have not been dropped. */
+    public long liveSavedThrough() {
+        return replicas.values().stream()
+                .filter(replica -> !replica.isDropped())
+                .mapToLong(TableReplica::savedThrough)
+                .reduce(view.time(), Math::min);
+    }
+
     public boolean isCaughtUp() {
         return savedThrough() >= view.cut().time()
                 && replicas.values().stream().allMatch(replica -> replica.lagMs() < CAUGHT_UP_LAG_MS);

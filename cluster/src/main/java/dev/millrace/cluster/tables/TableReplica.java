@@ -118,6 +118,10 @@ final class TableReplica {
         return table.retainedBytes() + rest.rowCount() * rowBytes;
     }
 
+    boolean isDropped() {
+        return !view.catalog().isLive(stream);
+    }
+
     long savedThrough() {
         return saver.savedThrough();
     }
@@ -127,6 +131,10 @@ final class TableReplica {
         if (unfitBytes > 0) {
             return node.environment().address() + " has no room for a change of " + (unfitBytes >> 20)
                     + " MiB to table " + stream.name().written() + "; drop the table, or give the nodes more memory";
+        }
+        if (saver.lacksRoom() && !isDropped()) {
+            return node.environment().address() + " has no room on its disk to save table "
+                    + stream.name().written() + ", so no record can expire; free some space, or drop the table";
         }
         return lagMs() <= 0 || nowMs() - movedAtMs < REPORT_AFTER_MS
                 ? null
@@ -156,7 +164,7 @@ final class TableReplica {
         } else if (through.tickIndex() < view.tickIndex()) {
             readTicks();
         }
-        saver.saveIfDue(table, through, view.cut().time(), !view.catalog().isLive(stream));
+        saver.saveIfDue(table, through, view.cut().time(), isDropped());
     }
 
     private void askPeers() {
@@ -184,6 +192,7 @@ final class TableReplica {
                     if (saved == null) {
                         ask(peers.subList(1, peers.size()), cutTime);
                     } else {
+                        saver.noteChange();
                         restore(saved);
                     }
                 });
@@ -192,7 +201,6 @@ final class TableReplica {
     private void restore(TableFiles.SavedTable saved) {
         table = saved.table();
         unfitBytes = 0;
-        saver.noteChange();
         moveTo(saved.through());
         resume();
     }
@@ -269,7 +277,11 @@ final class TableReplica {
         growingBytes += loaded.bytes();
         writer.submit(() -> applied(before, horizon, loaded.changes()), changed -> {
             table = changed;
-            saver.noteChange();
+            if (loaded.changes().isEmpty()) {
+                saver.noteShrunk();
+            } else {
+                saver.noteChange();
+            }
             moveTo(loaded.through());
             resume();
         });

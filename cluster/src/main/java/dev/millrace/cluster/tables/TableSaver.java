@@ -1,9 +1,11 @@
 package dev.millrace.cluster.tables;
 
 import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.runtime.DiskAccount;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.storage.FileFetch;
+import dev.millrace.cluster.storage.SealedFile;
 import dev.millrace.engine.table.Table;
 import dev.millrace.records.Schema;
 import java.util.function.BooleanSupplier;
@@ -24,6 +26,7 @@ final class TableSaver {
     private static final int MOST_ASKERS = 16;
 
     private final Clock clock;
+    private final DiskAccount disk;
     private final TableFiles files;
     private final WorkQueue io;
     private final WorkQueue serving;
@@ -31,12 +34,21 @@ final class TableSaver {
     private long dueAtMs = Long.MIN_VALUE;
     private long rowsDueAtMs = Long.MIN_VALUE;
     private long rewriteAtMs = Long.MIN_VALUE;
-    private long writtenTick;
+    private TableFiles.Stored stored = new TableFiles.Stored(0, 0);
+    private double fileBytesPerByte = 1;
+    private long neededBytes;
+    private long asideBytes;
+
+    /** Since the file of rows was written. */
+    private boolean changed = true;
+
+    private boolean deleted;
     private boolean saving;
 
     /** {@code emptyThrough} is the last instant before the table was created, for which there is nothing to save. */
     TableSaver(Environment environment, int tableId, long emptyThrough) {
         clock = environment.clock();
+        disk = environment.diskAccount();
         files = new TableFiles(environment.disk(), tableId);
         io = environment.newBackgroundIoQueue();
         serving = environment.newIoQueue();
@@ -48,7 +60,20 @@ final class TableSaver {
     }
 
     void read(Schema schema, Consumer<TableFiles.@Nullable SavedTable> then) {
-        io.<TableFiles.@Nullable SavedTable>submit(() -> files.read(schema), then);
+        io.<Runnable>submit(
+                () -> {
+                    TableFiles.SavedTable saved = files.read(schema);
+                    if (saved == null) {
+                        return () -> then.accept(null);
+                    }
+                    TableFiles.Stored file = files.stored();
+                    return () -> {
+                        noteStored(file, saved.table());
+                        changed = false;
+                        then.accept(saved);
+                    };
+                },
+                Runnable::run);
     }
 
     /** Beside the saves, since one may take minutes. */
@@ -65,9 +90,20 @@ final class TableSaver {
                 files.spool(), io, requestAt, (in, mark) -> TableFiles.decode(schema, in, mark), isWanted);
     }
 
-    /** Call when the table has changed, or was replaced. */
+    /** Call when the table has changed, or was replaced by another node's. */
     void noteChange() {
+        changed = true;
+        noteShrunk();
+    }
+
+    /** Call when it has only forgotten old versions. */
+    void noteShrunk() {
         rewriteAtMs = Long.MIN_VALUE;
+    }
+
+    /** Whether its changes are waiting for room on the disk. */
+    boolean lacksRoom() {
+        return neededBytes > 0;
     }
 
     /**
@@ -75,32 +111,81 @@ final class TableSaver {
      * since it keeps its memory until the cut has passed it.
      */
     void saveIfDue(Table table, Position through, long cutTime, boolean isDropped) {
+        long nextBytes = Math.max(neededBytes, (long) (table.retainedBytes() * fileBytesPerByte));
+        if (nextBytes != asideBytes) {
+            asideBytes = nextBytes;
+            disk.setAside(files.name(), stored.bytes(), nextBytes);
+        }
         long nowMs = clock.steadyMs();
         boolean isUnchanged = nowMs < rewriteAtMs;
         if (saving
                 || through.time() <= savedThrough
                 || through.time() < cutTime
-                || (nowMs < (isUnchanged || isDropped ? dueAtMs : rowsDueAtMs) && savedThrough >= cutTime)) {
+                || (nowMs < (isUnchanged || isDropped ? dueAtMs : rowsDueAtMs)
+                        && (savedThrough >= cutTime || lacksRoom()))) {
             return;
         }
         saving = true;
         if (isUnchanged) {
-            TableFiles.Mark mark = new TableFiles.Mark(writtenTick, through);
-            io.run(() -> files.write(mark), () -> onSaved(through, 0));
+            mark(through);
         } else {
-            rewriteAtMs = nowMs + REWRITE_AFTER_MS;
-            writtenTick = through.tickIndex();
-            io.submit(() -> files.write(through, table), bytes -> onSaved(through, bytes));
+            rewrite(table, through);
         }
     }
 
     void delete() {
+        deleted = true;
+        disk.setAside(files.name(), 0, 0);
         io.post(files::delete);
     }
 
+    private void mark(Position through) {
+        TableFiles.Mark mark = new TableFiles.Mark(stored.tickIndex(), through);
+        io.run(() -> files.write(mark), () -> onSaved(through, 0));
+    }
+
+    /** With no room, a table that is as on disk makes do with a mark. */
+    private void rewrite(Table table, Position through) {
+        record Outcome(boolean written, long bytes) {}
+        boolean hadChanged = changed;
+        changed = false;
+        rewriteAtMs = clock.steadyMs() + REWRITE_AFTER_MS;
+        io.submit(
+                () -> {
+                    SealedFile.Write write = files.prepare(through, table);
+                    return new Outcome(disk.trySave(write.fileBytes(), write.action()), write.fileBytes());
+                },
+                outcome -> {
+                    if (deleted) {
+                        return;
+                    }
+                    if (outcome.written()) {
+                        noteStored(new TableFiles.Stored(through.tickIndex(), outcome.bytes()), table);
+                        onSaved(through, outcome.bytes());
+                    } else if (hadChanged) {
+                        noteChange();
+                        neededBytes = outcome.bytes();
+                        restAfter(outcome.bytes());
+                    } else {
+                        mark(through);
+                    }
+                });
+    }
+
+    private void noteStored(TableFiles.Stored file, Table table) {
+        stored = file;
+        fileBytesPerByte = file.bytes() > DiskAccount.FEW_BYTES ? (double) file.bytes() / table.retainedBytes() : 1;
+        neededBytes = 0;
+        asideBytes = 0;
+    }
+
     private void onSaved(Position through, long bytes) {
-        saving = false;
         savedThrough = through.time();
+        restAfter(bytes);
+    }
+
+    private void restAfter(long bytes) {
+        saving = false;
         dueAtMs = clock.steadyMs() + GAP_MS;
         rowsDueAtMs = Math.max(rowsDueAtMs, dueAtMs + GAP_MS * (bytes / BYTES_PER_GAP));
     }

@@ -37,6 +37,7 @@ public record NodeReport(
      *
      * @param auditedThrough the tick through which it has compared its disk with the log
      * @param tablesSavedThrough its disk has every table through this time
+     * @param liveTablesSavedThrough the same for those that have not been dropped
      * @param slownessMs see {@link SlownessMeter}
      * @param resultDelays the windows that it has handed to subscribers, by delay. Empty until there is one
      */
@@ -44,6 +45,7 @@ public record NodeReport(
             boolean ready,
             long auditedThrough,
             long tablesSavedThrough,
+            long liveTablesSavedThrough,
             long copiesShort,
             long backlogMs,
             long recordsEntered,
@@ -58,7 +60,7 @@ public record NodeReport(
             List<String> problems,
             Accounts accounts) {
         public static final Health UNKNOWN = new Health(
-                false, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), new long[0], List.of(), List.of(), Accounts.UNKNOWN);
+                false, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), new long[0], List.of(), List.of(), Accounts.UNKNOWN);
     }
 
     /**

@@ -45,6 +45,39 @@ public final class DerivedStreams {
                 .toList();
     }
 
+    /** The query's windows that end after this have yet to be read into some derived stream. */
+    public long readThrough(QueryInfo query) {
+        long through = Long.MAX_VALUE;
+        for (DerivedStream stream : idsByInput.isEmpty() ? List.<DerivedStream>of() : reading(query.name())) {
+            DerivedStream.State state = state(stream.streamId());
+            for (int input = 0; input < stream.lives().length; input++) {
+                if (state.failure() == null
+                        && stream.lives()[input] == query.startsAt()
+                        && stream.plan()
+                                .inputs()
+                                .get(input)
+                                .query()
+                                .key()
+                                .equals(query.name().key())) {
+                    through = Math.min(through, Math.max(state.place().through(), startOf(stream.streamId(), input)));
+                }
+            }
+        }
+        return through;
+    }
+
+    /** By id, {@link #readThrough} of every registration that is being read. */
+    public Map<Long, Long> readThroughs(Catalog catalog) {
+        Map<Long, Long> throughs = new HashMap<>();
+        all().stream()
+                .flatMap(stream -> stream.plan().inputs().stream())
+                .map(Derivation.Input::query)
+                .distinct()
+                .flatMap(name -> catalog.lives(name).stream())
+                .forEach(life -> throughs.put(life.id(), readThrough(life)));
+        return throughs;
+    }
+
     public void add(DerivedStream stream) {
         byId.put(stream.streamId(), stream);
         stream.plan()

@@ -1,0 +1,22 @@
+# L6: writers outside the disk account
+
+**How it showed.** On disks that records had filled to their 429, an `UPDATE` of one row, 25 MB of `UPSERT`, or Raft's next snapshot ended every node, and again
+at each start. With one fork at work, such disks never freed at all.
+
+| Cause | Fix | Test in `DiskWritersTest` |
+|---|---|---|
+| A table's save wrote a second copy unasked, and every start forced one | `DiskAccount.setAside` keeps room for the next save of each large file, and `trySave` books it. An unchanged table with no room writes only its mark | `recordsLeaveRoom...`, `anUnchangedTable...` |
+| A dropped table had to be saved before the cut could pass it | The cut passes it once every shard is saved past its end | `aChangedTable...` |
+| Statements were in no account, and each byte is written five times on a voter | The leader's `StatementGate` weighs them against the nodes' reports, and proposes a refusal in their place | `statementsThatAdd...` |
+| Raft's snapshot was written unasked, and its drafts were never deleted | It waits for room, or takes its twin's. A start deletes drafts, and takes a log of any length | `raftsSnapshot...` |
+| Each start took an eighth of what was then free | The file `room` keeps the most that the node has had. A folder of 0.2.0 counts what it has stored | `theReserve...` |
+| Under 1.5 reserves no fork took a step, so the cut stood and nothing expired | Only a fork with a query that is about to be stopped waits early. Small saves go on below the others | `recordsExpire...` |
+
+**Wrong first thoughts.** Refusing statements on the receiving node is not enough, since every node writes every tick. Answering at the leader without the log is
+wrong too: an earlier copy of the request may be in it. Sizing the reserve by the disk's capacity would refuse all records on a large disk that was nearly full to begin with.
+
+**What is left.** If another program takes the room that was set aside, a changed table waits, and no record expires until it is dropped or room is made. `status` says so.
+Ticks still use up the last 1/64 in the end, at some tens of MB a day.
+
+**Cost.** Records are refused earlier, by the size of the largest table, checkpoint or snapshot. `CREATE` and writes by SQL can now get 429 `disk_full`.
+One node that is all but full refuses them for the whole cluster.

@@ -1,0 +1,254 @@
+package dev.millrace.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.cluster.Node;
+import dev.millrace.cluster.NodeOptions;
+import dev.millrace.cluster.access.NodeApi;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.simulator.fleet.Host;
+import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.simulator.world.FakeDisk;
+import dev.millrace.testkit.KnownBug;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Whatever writes to a nearly full disk, no node exits, and what no query needs is freed. */
+final class DiskWritersTest {
+    private static final long MIB = 1 << 20;
+    private static final String ALERT = "SELECT id FROM s WHERE id < 1000";
+    private static final String PAD = "x".repeat(1000);
+
+    /** The reserve is half of this memory. */
+    private static final Shape SMALL = new Shape(3, 0, 1, 8 * MIB, NodeOptions.DEFAULT_SHARD_BUDGET);
+
+    private static final Shape ROOM_FOR_A_TABLE = new Shape(3, 0, 1, 64 * MIB, NodeOptions.DEFAULT_SHARD_BUDGET);
+
+    private Scene scene;
+    private List<NodeApi> started;
+
+    @Test
+    void recordsLeaveRoomToSaveATableAgain() {
+        start(SMALL);
+        createTable(1200);
+        leaveRoom(12 * MIB);
+        long reserveBytes = status().nodes().get(0).disk().reserveBytes();
+        assertThat(reserveBytes).isGreaterThan(5 * MIB);
+        fillWithRecords("1 day");
+
+        scene.sql(0, "UPDATE t SET note = 'y' WHERE id = 1");
+        scene.world.runFor(30_000);
+        assertCutMoves();
+        assertNoExit();
+    }
+
+    @Test
+    void anUnchangedTableNeedsNoRoomAtAStart() {
+        start(ROOM_FOR_A_TABLE);
+        createTable(6000);
+        leaveRoom(5 * MIB);
+        restartAll();
+        scene.world.runFor(30_000);
+        assertCutMoves();
+        assertNoExit();
+    }
+
+    @Test
+    void aChangedTableWaitsForRoomAndItsDropFreesTheDisk() {
+        start(ROOM_FOR_A_TABLE);
+        createTable(6000);
+        scene.sql(0, "UPDATE t SET note = 'y' WHERE id = 1; UPDATE t SET note = 'y' WHERE id = 2");
+        scene.world.runFor(6000);
+        scene.sql(0, "UPDATE t SET note = 'z' WHERE id = 1");
+        leaveRoom(5 * MIB);
+        scene.world.runFor(15_000);
+        assertThat(status().problems()).anyMatch(problem -> problem.contains("to save table t"));
+
+        scene.sql(0, "DROP TABLE t");
+        scene.world.runFor(30_000);
+        assertCutMoves();
+        forEachDisk(disk -> assertThat(disk.paths()).noneMatch(path -> path.startsWith("tables/")));
+        assertNoExit();
+    }
+
+    @KnownBug("L6")
+    @Test
+    void statementsThatAddAreRefusedAndThoseThatFreeAreNot() {
+        start(SMALL);
+        createTable(1);
+        leaveRoom(5 * MIB);
+        scene.world.runFor(6000);
+        String upsert = "UPSERT INTO t VALUES (1, '" + PAD.repeat(40) + "')";
+
+        MillraceException refusal = sendUntilRefused(() -> scene.node(1).sql(upsert, null));
+
+        assertThat(refusal.retryAfterMs()).isPositive();
+        scene.sql(1, "DROP QUERY q; PURGE QUERY q; DROP TABLE t");
+        assertNoExit();
+    }
+
+    @Test
+    void raftsSnapshotWaitsForRoom() {
+        start(ROOM_FOR_A_TABLE);
+        for (int first = 0; first < 60; first += 10) {
+            scene.sql(
+                    0,
+                    IntStream.range(first, first + 10)
+                            .mapToObj(n -> "CREATE QUERY p" + n + " AS SELECT id /* " + PAD.repeat(20) + " */ FROM s")
+                            .collect(Collectors.joining(";")));
+        }
+        scene.world.runFor(2000);
+        leaveRoom(MIB);
+        started.forEach(node -> scene.fleet.world().after(0, ((Node) node)::takeSnapshot));
+        scene.world.runFor(10_000);
+        scene.sql(0, "DROP QUERY p0");
+        assertNoExit();
+
+        leaveRoom(100 * MIB);
+        scene.world.runFor(10_000);
+        forEachDisk(disk -> assertThat(disk.paths()).contains("raft/snapshot", "raft/snapshot.twin"));
+    }
+
+    @Test
+    void theReserveSurvivesARestart() {
+        start(new Shape(1, 0, 1, 2048 * MIB, NodeOptions.DEFAULT_SHARD_BUDGET));
+        long reserveBytes = status().nodes().get(0).disk().reserveBytes();
+        leaveRoom(reserveBytes);
+        restartAll();
+        scene.world.runFor(2000);
+        assertThat(status().nodes().get(0).disk().reserveBytes()).isEqualTo(reserveBytes);
+    }
+
+    @Test
+    void recordsExpireFromFullDisksWhileAForkIsAtWork() {
+        start(SMALL.withShardBudget(9));
+        scene.sql(
+                0,
+                "CREATE QUERY n AS SELECT COUNT(*) AS n FROM HOP(s, accepted_at, INTERVAL '0.2' SECOND, INTERVAL '2' MINUTE) GROUP BY window_end");
+        for (int second = 0; second < 6; second++) {
+            scene.await(scene.ingest(0, LongStream.range(1000, 1200)));
+            scene.world.runFor(1000);
+        }
+        assertThat(status().heavyQueries()).isNotEmpty();
+        leaveRoom(9 * MIB);
+        fillWithRecords("20 seconds");
+
+        scene.world.runFor(45_000);
+        scene.await(scene.ingest(0, 1, 1));
+        assertCutMoves();
+    }
+
+    @Test
+    void resultsOutlastTheirRetentionWhileAnotherQueryHasYetToReadThem() {
+        start(SMALL);
+        String windows =
+                " WITH (retention = '2 seconds') AS SELECT id FROM HOP(s, accepted_at, INTERVAL '1' SECOND, INTERVAL '15' SECOND) GROUP BY window_end, id;";
+        scene.sql(
+                0,
+                "CREATE QUERY low" + windows + "CREATE QUERY unread" + windows
+                        + "CREATE QUERY high AS SELECT COUNT(*) AS n FROM low GROUP BY window_end");
+        scene.world.runFor(1000);
+        scene.await(scene.ingest(0, LongStream.range(1000, 1100)));
+        leaveRoom(3 * MIB);
+        scene.world.runFor(60_000);
+        assertThat(status().problems()).anyMatch(problem -> problem.contains("query low are kept past"));
+        assertThatThrownBy(() -> scene.subscribe(0, "unread")).rootCause().hasMessageContaining("deleted");
+
+        leaveRoom(100 * MIB);
+        restartAll();
+        scene.subscribe(0, "high");
+        scene.world.runFor(30_000);
+        assertThat(scene.lines).noneMatch(ResultLine.Stopped.class::isInstance);
+        assertThat(scene.results()).hasSize(15).containsOnly(100L);
+        assertThatThrownBy(() -> scene.subscribe(0, "low")).rootCause().hasMessageContaining("deleted");
+    }
+
+    private void start(Shape shape) {
+        scene = new Scene(shape, ALERT);
+        started = nodes();
+    }
+
+    private void restartAll() {
+        scene.fleet.hosts().forEach(host -> host.machine().kill());
+        scene.world.runUntil(() -> scene.fleet.hosts().stream().allMatch(host -> host.node() != null), 10_000);
+        started = nodes();
+        scene.world.runFor(5000);
+    }
+
+    /** Each row takes a kB. */
+    private void createTable(int rows) {
+        scene.sql(0, "CREATE TABLE t (id BIGINT PRIMARY KEY, note VARCHAR)");
+        for (int first = 0; first < rows; first += 200) {
+            String csv = IntStream.range(first, Math.min(rows, first + 200))
+                    .mapToObj(id -> id + "," + id + PAD + "\n")
+                    .collect(Collectors.joining("", "id,note\n", ""));
+            scene.await(ingest("t", csv));
+            scene.world.runFor(200);
+        }
+        scene.world.runFor(12_000);
+    }
+
+    private void fillWithRecords(String retention) {
+        scene.sql(0, "CREATE STREAM r (pad VARCHAR) WITH (retention = '" + retention + "')");
+        String csv = IntStream.range(0, 100).mapToObj(n -> n + PAD + "\n").collect(Collectors.joining("", "pad\n", ""));
+        sendUntilRefused(() -> ingest("r", csv));
+    }
+
+    private MillraceException sendUntilRefused(Supplier<CompletableFuture<?>> request) {
+        for (int sent = 0; sent < 500; sent++) {
+            try {
+                scene.await(request.get());
+                scene.world.runFor(50);
+            } catch (CompletionException refused) {
+                assertThat(refused.getCause())
+                        .isInstanceOfSatisfying(
+                                MillraceException.class,
+                                error -> assertThat(error.code()).isEqualTo(ErrorCode.DISK_FULL));
+                return (MillraceException) refused.getCause();
+            }
+        }
+        throw new AssertionError("nothing was refused");
+    }
+
+    private CompletableFuture<?> ingest(String stream, String csv) {
+        return scene.node(0).ingest(stream, RecordFormat.CSV, Bytes.of(csv.getBytes(StandardCharsets.UTF_8)), null);
+    }
+
+    private void leaveRoom(long bytes) {
+        forEachDisk(disk -> disk.setCapacityBytes(disk.usedBytes() + bytes));
+    }
+
+    private void assertCutMoves() {
+        assertThat(((Node) scene.node(0)).view().cut().time()).isGreaterThan(scene.world.wallMs() - 21_000);
+    }
+
+    private void assertNoExit() {
+        assertThat(nodes()).isEqualTo(started);
+    }
+
+    private List<NodeApi> nodes() {
+        return scene.fleet.hosts().stream().map(Host::node).toList();
+    }
+
+    private void forEachDisk(Consumer<FakeDisk> action) {
+        scene.fleet.hosts().forEach(host -> action.accept(host.machine().disk()));
+    }
+
+    private ClusterStatus status() {
+        return scene.await(scene.node(0).status());
+    }
+}
