@@ -122,7 +122,7 @@ public final class SqlRequests {
         Definitions defined = new Definitions();
         try {
             statements = SqlCompiler.compile(
-                    request.text(), known::stream, known::results, known, whileThereIsRoom(defined));
+                    request.text(), known::stream, known::results, known, whileThereIsRoom(request, defined));
             if (!(statements.get(0) instanceof Statement.Ask)) {
                 request.caller().require(Role.DEFINE);
             }
@@ -160,16 +160,9 @@ public final class SqlRequests {
         return new ClosedWindows(ticks, statements, request.reply()::completeExceptionally).before(submit);
     }
 
-    /** Plans take many times the room of their text, so a request that cannot fit is refused before it has them all. */
-    private Consumer<Statement> whileThereIsRoom(Definitions defined) {
-        long[] bytes = {0};
-        return statement -> {
-            bytes[0] += statement instanceof Statement.Ask ? 0 : meter.bytesOf(defined.take(statement));
-            MillraceException noRoom = meter.refusalOf(bytes[0]);
-            if (noRoom != null) {
-                throw noRoom;
-            }
-        };
+    private Consumer<Statement> whileThereIsRoom(Request request, Definitions defined) {
+        Consumer<List<Definition>> tally = meter.newTally(request.text().length());
+        return statement -> tally.accept(statement instanceof Statement.Ask ? List.of() : defined.take(statement));
     }
 
     /** A copy that is held up elsewhere might compile later, and one may have been applied already. The sequencer knows. */

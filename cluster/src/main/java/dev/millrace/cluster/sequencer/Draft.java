@@ -8,6 +8,7 @@ import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
@@ -42,12 +43,14 @@ final class Draft {
     private final QueryDrafts queries;
     private final TableDrafts tables;
     private final DerivedDrafts derived;
+    private final boolean dropsOrphans;
     private final LateStarts lateStarts;
     /** How many more definitions belong to a statement that its guard has stopped. */
     private int skipping;
 
     Draft(ClusterView view, Registry registry, long time) {
         catalog = view.catalog();
+        dropsOrphans = view.follows(Edition.THIRD);
         endings = new Arrears(view, time);
         streams = new StreamDrafts(view, registry, time, steps::add);
         derived = new DerivedDrafts(view, streams, steps::add);
@@ -141,7 +144,9 @@ final class Draft {
         long endsAt =
                 live != null ? endings.endOf(live) : toldEnds.getOrDefault(dropped.id(), catalog.toldEnd(dropped));
         toldEnds.put(dropped.id(), endsAt);
-        if (dropped.name().isInternal()) {
+        // Release 0.2.0 could leave a subquery with no reader.
+        if (dropped.name().isInternal()
+                && !(dropsOrphans && derived.reading(name).isEmpty())) {
             throw refusal(
                     ErrorCode.BAD_SQL,
                     line,
