@@ -3,6 +3,11 @@ package dev.millrace.simulator.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.UUID;
+import dev.millrace.records.text.Precision;
+import dev.millrace.records.text.LineProtocol;
+import dev.millrace.records.Schema;
+import dev.millrace.records.Name;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.records.Ack;
@@ -94,17 +99,28 @@ final class KilledDataTest {
         assertThat(List.of(repeat.duplicate(), repeat.firstOffset(), repeat.acceptedAt()))
                 .containsExactly(true, 0L, fact("first_accepted_at"));
 
-        Condition body = new Condition.Unseen(fact("body_high"), fact("body_low"));
-        assertThat(send("points", new ProducerNumber("line protocol", 0, body), "meter_id,kw\n1,4")
-                        .duplicate())
-                .as("a line-protocol body is known again")
-                .isTrue();
+        Condition body = lineProtocolBody();
+        List<String> points = Survey.ofLogs(site, List.of("points"));
+        send("points", new ProducerNumber("line protocol", 0, body), "meter_id,kw\n1,4");
+        assertThat(Survey.ofLogs(site, List.of("points"))).as("a line-protocol body is known again").isEqualTo(points);
 
         Condition move = new Condition.Move("file", "8", "9");
         assertThat(send("imported", new ProducerNumber("connector", 0, move), "k\n3")
                         .firstOffset())
                 .isEqualTo(3);
         assertThatThrownBy(() -> site.as("gone")).hasMessageContaining("revoked");
+    }
+
+    /** Release 0.1.0 knew whole bodies, and later ones know each point. */
+    private Condition lineProtocolBody() {
+        String point = facts.getProperty("point");
+        if (point == null) {
+            return new Condition.Unseen(fact("body_high"), fact("body_low"));
+        }
+        Name stream = Name.unquoted("points");
+        Map<String, LineProtocol.Target> targets = Map.of("points", new LineProtocol.Target(stream, new Schema(List.of(), true)));
+        Bytes body = Bytes.of(point.getBytes(StandardCharsets.UTF_8));
+        return LineProtocol.sort(body, targets, Precision.MILLISECONDS, 0, "", new UUID(0, 0)).rows().get(stream).points();
     }
 
     private void assertTheStoppedQueryStaysStopped() {
