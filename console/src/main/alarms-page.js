@@ -4,6 +4,7 @@ import { drawAlarms } from "./alarm-table.js";
 import { byId, html, render } from "./dom.js";
 import { counted, whole } from "./format.js";
 import { Pager } from "./pager.js";
+import { MOST_KEPT } from "./raised.js";
 import { queryLink } from "./routes.js";
 
 const KEYS_IN_PAGE = 100;
@@ -43,6 +44,9 @@ export class AlarmsPage {
       return (
         !raised.isWhole && `These are ${whole(found.length)} of ${counted(count, "raised key")}. Search for others.`
       );
+    }
+    if (!isSeeking && !raised.isWhole && found.length >= MOST_KEPT) {
+      return `These are ${whole(found.length)} of the keys that match. Search more narrowly for others.`;
     }
     return isSeeking ? "Searching" : found.length === 0 && count > 0 && "No raised key matches.";
   }

@@ -10,8 +10,14 @@ import { stopwatch } from "./time.js";
 const REFILL_MS = 30_000;
 const SEARCH_MS = 2000;
 
+/** And between those that learn whether new raises are shelved, unless there are many alarms or keys to read. */
+const SHELVES_MS = 5000;
+const FEW_ALARMS = 100;
+
 export class Alarms {
-  raised = new Raised();
+  raised = this.#newReading();
+  /** The names that two alarms share, one quoted and one not. Their lines cannot be told apart, so neither is followed. */
+  ambiguous = [];
   #cluster;
   #feed = null;
   #version = null;
@@ -74,10 +80,10 @@ export class Alarms {
     }
     if (alarms === 0) {
       this.close();
-      this.raised = new Raised();
+      this.raised = this.#newReading();
     } else if (!this.#feed) {
       this.#feed = new Feed(this.#cluster, this);
-    } else if (version !== this.#version || this.#lacksRows()) {
+    } else if (version !== this.#version || this.#lacksRows() || this.#lacksShelves()) {
       this.#cursors = null;
       this.#feed.reconnect();
     }
@@ -94,12 +100,14 @@ export class Alarms {
     if (this.#cursors?.size > 0 && this.raised === this.#opening) {
       return [...this.#cursors].map(([name, after]) => ({ name, after: Math.max(after, this.#progress) }));
     }
-    this.#opening = new Raised();
+    this.#opening = this.#newReading(this.raised);
     this.#opening.words = this.#words;
     this.#cursors = new Map();
     this.#progress = 0;
     this.#sinceRead = stopwatch();
-    return (await ask("SHOW ALARMS", signal)).map(({ name }) => ({ name, raised: true }));
+    const byName = Map.groupBy(await ask("SHOW ALARMS", signal), ({ name }) => name);
+    this.ambiguous = [...byName.keys()].filter((name) => byName.get(name).length > 1);
+    return [...byName.keys()].filter((name) => !this.ambiguous.includes(name)).map((name) => ({ name, raised: true }));
   }
 
   /** A new reading replaces the old only once it is whole, which the first progress shows. */
@@ -119,6 +127,19 @@ export class Alarms {
   recover() {
     this.#cursors = null;
     return false;
+  }
+
+  #newReading(earlier) {
+    return new Raised((alarm) => this.typesOf(alarm), earlier);
+  }
+
+  #lacksShelves() {
+    const isCheap = this.raised.isWhole && this.#cluster.overview.alarms <= FEW_ALARMS;
+    return (
+      this.raised === this.#opening &&
+      this.raised.hasNewRaises &&
+      this.#sinceRead() > (isCheap ? SHELVES_MS : REFILL_MS)
+    );
   }
 
   /** Rows that were let go are sought, or are needed because most of those that were kept have cleared. */

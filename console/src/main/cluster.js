@@ -21,6 +21,7 @@ export class Cluster {
   /** Why the last poll brought no news. */
   failure = null;
   #ageMs = stopwatch();
+  #now = stopwatch();
 
   /** Polls until the node refuses the token, and then gives that refusal. */
   async watch(onNews) {
@@ -49,7 +50,7 @@ export class Cluster {
 
   /** The cluster's time, so that nothing depends on this computer's clock being right. */
   get now() {
-    return (this.overview?.time ?? 0) + this.ageMs;
+    return this.#now();
   }
 
   /** The result delays of the last few seconds, which are steadier than those of one. */
@@ -58,8 +59,10 @@ export class Cluster {
   }
 
   /** An answer is news only if the cluster's time has moved. It counts as old as its request, plus its newest tick. */
-  #take({ cluster: overview, ...session }, sinceAsked) {
+  #take({ cluster: overview, now, ...session }, sinceAsked) {
     this.session = session;
+    const halfTripMs = sinceAsked() / 2;
+    this.#now = () => now + sinceAsked() - halfTripMs;
     if (overview.time === this.overview?.time) {
       this.failure = "the cluster's time stands still";
       return;

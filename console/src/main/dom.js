@@ -8,19 +8,22 @@ export const html = (tag, attributes, ...children) => fill(document.createElemen
 
 export const svg = (tag, attributes, ...children) => fill(document.createElementNS(SVG, tag), attributes, children);
 
-/** Gives the parent these children. It changes the old ones in place, which keeps focus, selection and scrolling. */
+/**
+ * Gives the parent these children. It changes the old ones in place, which keeps focus, selection and scrolling.
+ * An element with a `data-key` only ever stands for that key.
+ */
 export function render(parent, ...children) {
   patchChildren(parent, html("div", {}, children));
 }
 
-/** A column is `{title, number}`, and a cell is anything that can be a child. */
-export function table(columns, rows) {
+/** A column is `{title, number}`, and a cell is anything that can be a child. Rows may have keys. */
+export function table(columns, rows, keys = []) {
   const classOf = (index) => ({ class: columns[index].number && "number" });
   const heads = columns.map((column, index) => html("th", { scope: "col", ...classOf(index) }, column.title));
-  const body = rows.map((row) =>
+  const body = rows.map((row, place) =>
     html(
       "tr",
-      {},
+      { "data-key": keys[place] },
       row.map((cell, index) => html("td", classOf(index), cell)),
     ),
   );
@@ -41,17 +44,34 @@ function fill(element, attributes, children) {
   return element;
 }
 
+const keyOf = (node) => node.dataset?.key;
+
+/** What is left over goes first, so that the rest need not be moved, which would take their focus. */
 function patchChildren(parent, model) {
-  const wanted = [...model.childNodes];
   const present = [...parent.childNodes];
-  wanted.forEach((node, index) => (present[index] ? patch(present[index], node) : parent.append(node)));
-  present.slice(wanted.length).forEach((node) => node.remove());
+  const keyed = new Map(present.map((node) => [keyOf(node), node]));
+  const plain = present.filter((node) => keyOf(node) === undefined).values();
+  const pairs = [...model.childNodes].map((wanted) => {
+    const old = keyOf(wanted) === undefined ? plain.next().value : keyed.get(keyOf(wanted));
+    return [old?.nodeName === wanted.nodeName ? old : wanted, wanted];
+  });
+  const used = new Set(pairs.map(([node]) => node));
+  present.filter((node) => !used.has(node)).forEach((node) => node.remove());
+  let next = parent.firstChild;
+  for (const [node, wanted] of pairs) {
+    if (node === next) {
+      next = node.nextSibling;
+    } else {
+      parent.insertBefore(node, next);
+    }
+    if (node !== wanted) {
+      patch(node, wanted);
+    }
+  }
 }
 
 function patch(node, model) {
-  if (node.nodeName !== model.nodeName) {
-    node.replaceWith(model);
-  } else if (node.nodeType === Node.TEXT_NODE) {
+  if (node.nodeType === Node.TEXT_NODE) {
     if (node.data !== model.data) {
       node.data = model.data;
     }

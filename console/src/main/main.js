@@ -26,7 +26,10 @@ const signedIn = new AbortController();
 const PAGES = {
   overview: () => overview.draw(),
   alarms: () => alarmsPage.draw(),
-  queries: () => panel.draw(),
+  queries: () => {
+    search.follow(cluster.overview?.query_version);
+    panel.draw();
+  },
 };
 
 /** The banner comes last, so that a page that fails to draw goes stale. */

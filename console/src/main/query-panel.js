@@ -53,6 +53,7 @@ export class QueryPanel {
     this.#request.abort();
     this.#live?.close();
     [this.#name, this.#live, this.#held, this.#failure, this.#idleness] = [name, null, null, null, null];
+    byId("drop-dialog").close();
     byId("query").hidden = name === null;
     byId("no-query").hidden = name !== null;
     byId("query-drop").hidden = true;
@@ -91,6 +92,14 @@ export class QueryPanel {
     }
   }
 
+  /** The question was about a definition that has since been changed. */
+  #withdrawDrop() {
+    if (byId("drop-dialog").open) {
+      byId("drop-dialog").close();
+      render(byId("drop-error"), "The query was changed meanwhile, so it was not dropped.");
+    }
+  }
+
   #newestVersion() {
     return this.#cluster.overview?.query_version;
   }
@@ -121,7 +130,8 @@ export class QueryPanel {
     this.#raised.show(kind === "alarm" ? listedName : null);
     this.#failure = null;
     this.#idleness = stopReason ? `The query has stopped: ${stopReason}` : resultsAfter === null ? WAITING : null;
-    if (this.#live?.resultsAfter !== resultsAfter) {
+    if ((this.#live?.resultsAfter ?? null) !== resultsAfter) {
+      this.#withdrawDrop();
       this.#live?.close();
       this.#live = resultsAfter === null ? null : new LiveResults(this.#cluster, this.#name, slideMs, resultsAfter);
       this.#held = null;

@@ -1,13 +1,15 @@
 // What is raised now. The counts are exact, but only some rows are kept, since an outage can raise millions.
 
+import { namesOf } from "./json.js";
 import { identity, text } from "./values.js";
 
 export const MOST_KEPT = 10_000;
+const PART_OF_TIME = /\d[-:]|[-:]\d|^utc$/;
 const HANDLING = ["_acknowledged_at", "_shelved_until"];
 
 /** An alarm's row has its keys, then `alarm`, `at` and `since`, and then what it reports. */
 export function partsOf(row) {
-  const columns = Object.entries(row);
+  const columns = namesOf(row).map((name) => [name, row[name]]);
   const keyCount = columns.findIndex(([name]) => name === "alarm");
   return {
     keys: columns.slice(0, keyCount),
@@ -25,9 +27,22 @@ export class Raised {
   lost = new Set();
   /** The rows that have all these words in their alarm's name or their key are the last to be let go. */
   words = [];
+  /** Whether a key has been raised since the reading. A change does not say whether its key is shelved. */
+  hasNewRaises = false;
   #entries = new Map();
   /** Until when each key is shelved, which outlasts its raise. */
-  #shelves = new Map();
+  #shelves;
+  #typesOf;
+
+  /** A reading tells only of the shelves of raised keys, so it goes on with those that an earlier one knew. */
+  constructor(typesOf, earlier) {
+    this.#typesOf = typesOf;
+    this.#shelves = new Map([...(earlier?.#shelves ?? [])].filter(([, until]) => until > Date.now()));
+  }
+
+  entry(id) {
+    return this.#entries.get(id);
+  }
 
   /** Whether every raised key has its row here. */
   get isWhole() {
@@ -37,7 +52,7 @@ export class Raised {
   /** Takes any line of a subscription that began with what was raised. */
   take(line) {
     if (line.raised ?? line.rows) {
-      (line.raised ?? line.rows).forEach((row) => this.#change(line.query, row, line.gap));
+      (line.raised ?? line.rows).forEach((row) => this.#change(line.query, row, line.gap, line.raised !== undefined));
     } else if (line.lost) {
       this.lost.add(line.query);
     } else if (line.error) {
@@ -52,7 +67,7 @@ export class Raised {
   matching(words) {
     const isExact = ({ values }) => words.some((word) => values.includes(word));
     return this.#newestFirst()
-      .filter((entry) => matches(entry, words))
+      .filter((entry) => this.#matches(entry, words))
       .sort((one, other) => isExact(other) - isExact(one));
   }
 
@@ -65,7 +80,7 @@ export class Raised {
       .map(({ entry }) => entry);
   }
 
-  #change(alarm, row, gap) {
+  #change(alarm, row, gap, isReading) {
     const keys = partsOf(row).keys;
     const id = [alarm, ...keys.map(([, value]) => value)].map(identity).join();
     const step = row.alarm === "raised" ? 1 : -1;
@@ -81,14 +96,28 @@ export class Raised {
     const sought = [alarm, ...keys.map(([name]) => name), ...values].join(" ").toLowerCase();
     if (row._shelved_until) {
       this.#shelves.set(id, row._shelved_until);
+    } else if (isReading) {
+      this.#shelves.delete(id);
     }
+    this.hasNewRaises ||= !isReading;
     if (
       this.#entries.set(id, { id, alarm, row, gap, values, sought, shelvedUntil: this.#shelves.get(id) ?? 0 }).size >
       2 * MOST_KEPT
     ) {
-      const kept = this.byTurns().sort((one, other) => matches(other, this.words) - matches(one, this.words));
+      const kept = this.byTurns().sort(
+        (one, other) => this.#matches(other, this.words) - this.#matches(one, this.words),
+      );
       this.#keep(kept.slice(0, MOST_KEPT));
     }
+  }
+
+  /** A time is also found as it is shown. Only a word that could be part of one needs the columns' types. */
+  #matches({ alarm, row, sought }, words) {
+    const shown = () =>
+      partsOf(row).keys.map(([name, value]) => text(value, this.#typesOf(alarm).get(name)).toLowerCase());
+    return words.every(
+      (word) => sought.includes(word) || (PART_OF_TIME.test(word) && shown().some((each) => each.includes(word))),
+    );
   }
 
   #forget(alarm) {
@@ -111,5 +140,3 @@ export class Raised {
     );
   }
 }
-
-const matches = ({ sought }, words) => words.every((word) => sought.includes(word));

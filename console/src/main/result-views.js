@@ -3,6 +3,7 @@
 import { chart } from "./chart.js";
 import { empty, html, table } from "./dom.js";
 import { instant, tick, whole } from "./format.js";
+import { namesOf } from "./json.js";
 import { cell, identity, isNumeric, text } from "./values.js";
 
 const MOST_SERIES = 6;
@@ -15,9 +16,7 @@ const tag = (mark) => html("span", { class: "tag", title: MEANINGS[mark] }, mark
 
 /** The newest window comes first, and whole. */
 export function resultTable({ windows, newest }, described, pager) {
-  const columns = Object.keys(newest.rows[0]).map(
-    (name) => described.find((column) => column.name === name) ?? { name },
-  );
+  const columns = namesOf(newest.rows[0]).map((name) => described.find((column) => column.name === name) ?? { name });
   const all = windows
     .with(-1, newest)
     .toReversed()

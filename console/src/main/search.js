@@ -15,6 +15,8 @@ export class Search {
   #matches = [];
   #chosen = null;
   #refreshing = null;
+  #version;
+  #isFinding = false;
 
   constructor() {
     byId("search").addEventListener("input", () => this.refresh());
@@ -23,14 +25,26 @@ export class Search {
 
   mark(chosen) {
     this.#chosen = chosen;
+    const copies = (query) => this.#matches.filter(({ name }) => name === query.name).indexOf(query);
     render(
       byId("matches"),
-      this.#matches.map((query) => html("li", {}, entry(query, query.name === chosen))),
+      this.#matches.map((query) =>
+        html("li", { "data-key": `${query.name} ${copies(query)}` }, entry(query, query.name === chosen)),
+      ),
     );
   }
 
+  /** Searches again once any definition has changed. */
+  follow(version) {
+    if (version !== this.#version && !this.#isFinding) {
+      this.#version = version;
+      this.refresh();
+    }
+  }
+
   refresh() {
-    this.#refreshing = this.#find();
+    this.#isFinding = true;
+    const finding = (this.#refreshing = this.#find().finally(() => (this.#isFinding &&= finding !== this.#refreshing)));
   }
 
   /** The arrows run through the box and its matches, and Enter in the box opens the first match of what it holds. */

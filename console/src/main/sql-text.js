@@ -2,6 +2,14 @@
 
 export const quoteName = (name) => `"${name.replaceAll('"', '""')}"`;
 
+/** A number that is no exact integer is a DOUBLE, so it gets an exponent. A large BIGINT is a BigInt. */
+export function literal(value) {
+  if (typeof value === "string") {
+    return `'${value.replaceAll("'", "''")}'`;
+  }
+  return typeof value === "number" && !Number.isSafeInteger(value) ? value.toExponential() : String(value);
+}
+
 /** The pattern of SHOW that matches this text, with a wildcard on both sides if one is given. */
 export const likeLiteral = (text, wildcard = "") =>
   `'${wildcard}${text.replace(/[\\%_]/g, "\\$&").replaceAll("'", "''")}${wildcard}'`;

@@ -31,7 +31,7 @@ public record Overview(
         List<String> problems) {
 
     /** The leader's overview, and the node that passed it on. */
-    public record Relayed(String node, Overview cluster) {}
+    public record Relayed(String node, long now, Overview cluster) {}
 
     /** The windows that all nodes handed to subscribers, by how late they were. The last count has no bound. */
     public record Delays(List<Long> boundsMs, List<Long> counts) {}

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The console's files, which hold no data and need no token, and the figures that it polls for. */
 final class ConsoleEndpoints {
-    /** Who answered and who asked, beside what every node would say. Without tokens there is no user. */
-    record OverviewReply(String node, @Nullable String user, List<String> roles, Overview cluster) {}
+    /** Who answered and who asked, beside what every node would say. Without tokens there is no user. The overview may be a second older than {@code now}. */
+    record OverviewReply(String node, @Nullable String user, List<String> roles, long now, Overview cluster) {}
 
     private static final Pattern FILE_NAME = Pattern.compile("[a-z-]+\\.(html|js|css|svg)");
     private static final Map<String, String> MEDIA_TYPES = Map.of(
@@ -64,7 +64,7 @@ final class ConsoleEndpoints {
         List<String> roles = caller.roles().stream().map(Role::wireName).toList();
         String user = caller.isNamed() ? caller.user() : null;
         return Call.withoutBody(() -> request.reply(
-                request.node().overview(), seen -> new OverviewReply(seen.node(), user, roles, seen.cluster())));
+                request.node().overview(), seen -> new OverviewReply(seen.node(), user, roles, seen.now(), seen.cluster())));
     }
 
     private static Call serve(String name) {

@@ -23,15 +23,29 @@ public record ResultSchema(List<Column> columns, Cadence cadence, List<Integer> 
         List<Expr> outputs = plan.source().equals(plan) ? plan.outputs() : List.of();
         return new ResultSchema(
                 IntStream.range(0, types.size())
-                        .mapToObj(column -> new Column(Name.unquoted(columnNames.get(column)), types.get(column)))
+                        .mapToObj(column -> new Column(nameOf(columnNames.get(column), columnNames), types.get(column)))
                         .toList(),
                 Cadence.of(plan),
                 plan instanceof QueryPlan.Windowed ? positions(outputs, WINDOW_END::equals) : List.of(),
                 positions(outputs, Expr.NullLiteral.class::isInstance));
     }
 
+    /** The log holds it, so it leaves out which names are quoted, as release 0.2.0 did. */
     public int checksum() {
-        return Codec.of(ResultSchema.class).encode(this).checksum();
+        List<Column> unquoted = columns.stream()
+                .map(column -> new Column(Name.unquoted(column.name().written()), column.type()))
+                .toList();
+        return Codec.of(ResultSchema.class)
+                .encode(new ResultSchema(unquoted, cadence, endColumns, nullColumns))
+                .checksum();
+    }
+
+    /** A result's column is named in any case, unless that could mean another of them. */
+    private static Name nameOf(String written, List<String> all) {
+        String key = Name.unquoted(written).key();
+        return new Name(
+                written,
+                all.stream().anyMatch(other -> !other.equals(written) && Name.unquoted(other).key().equals(key)));
     }
 
     private static List<Integer> positions(List<Expr> outputs, Predicate<Expr> test) {
