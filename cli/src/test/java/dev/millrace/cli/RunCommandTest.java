@@ -178,6 +178,27 @@ class RunCommandTest {
     }
 
     /** The result's lines, without the header. */
+    @Test
+    void aDateThatCouldBeginWithItsYearNeedsItsOrder() throws IOException {
+        String sql = READINGS.formatted("") + "CREATE QUERY q AS SELECT ts FROM r";
+        String data = write("dates.csv", "ts,k,v\n26-10-24 10:00,1,1\n26-10-25 10:00,1,1\n");
+        assertFails(run("run", write("q.sql", sql), data, "--zone=UTC"), 1, "--dates ymd");
+        assertThat(csv(sql, data, "--zone=UTC", "--dates=ymd")).allMatch(line -> line.startsWith("2026-10-2"));
+        assertThat(csv(sql, write("dates.csv", "ts,k,v\n26-10-99 10:00,1,1\n"), "--zone=UTC"))
+                .singleElement()
+                .asString()
+                .startsWith("1999-10-26");
+    }
+
+    @Test
+    void titleLinesMayBeAsWideAsTheHeader() throws IOException {
+        String sql = READINGS.formatted("") + "CREATE QUERY q AS SELECT v FROM r";
+        String records = "ts,k,v\n2026-06-23T00:00:00Z,1,120\n";
+        assertThat(csv(sql, write("wide.csv", "Export|v3\n\n,Inverter 1,Inverter 1\n,Phase,Total\n" + records)))
+                .containsExactly("120.0");
+        assertFails(run("run", write("q.sql", sql), write("wide.csv", ",1,Total\n" + records)), 1, "header");
+    }
+
     private List<String> csv(String sql, String... arguments) throws IOException {
         Stream<String> command = Stream.of("run", write("q.sql", sql), "--as=csv");
         return succeed(Stream.concat(command, Stream.of(arguments)).toArray(String[]::new))

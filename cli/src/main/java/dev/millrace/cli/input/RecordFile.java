@@ -260,7 +260,7 @@ public final class RecordFile<T> implements Parts<T> {
         }
     }
 
-    /** A day past the 12th shows the order of all the file's dates, if it comes in the first part. */
+    /** A day past the 12th shows the order of all the file's dates, if it comes in the first part and cannot be a year. */
     private void settleDateOrder(RecordSplitter.Piece piece) {
         if (!times().hasOrder()
                 && schema.types().contains(ColumnType.TIMESTAMP)
@@ -268,7 +268,8 @@ public final class RecordFile<T> implements Parts<T> {
             long dayFirst = linesRead(piece, DateOrder.DMY);
             long monthFirst = linesRead(piece, DateOrder.MDY);
             // Where both orders fail, either lets the real fault be named.
-            if (Math.min(dayFirst, monthFirst) < Long.MAX_VALUE) {
+            if (Math.min(dayFirst, monthFirst) < Long.MAX_VALUE
+                    && (linesRead(piece, DateOrder.YMD) < Math.max(dayFirst, monthFirst) || !DateOrder.mayHaveYearFirst(piece.body()))) {
                 dialect = dialect.withTimes(times().withOrder(dayFirst > monthFirst ? DateOrder.DMY : DateOrder.MDY));
             }
         }

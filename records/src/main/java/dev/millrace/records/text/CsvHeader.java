@@ -163,7 +163,29 @@ record CsvHeader(int line, int end, char separator, boolean padded, List<String>
         List<String> fields = split(text, separator, padded);
         return width(fields) >= width(names)
                 && width(fields) <= names.size()
-                && IntStream.range(0, width(fields)).noneMatch(index -> isLabel(schema, index, fields.get(index)));
+                && IntStream.range(0, width(fields)).noneMatch(index -> isLabel(schema, index, fields.get(index)))
+                && !labelsItsNumbers(schema, fields);
+    }
+
+    /** Nothing where a record would have its time, and words wherever it would have a number. */
+    private boolean labelsItsNumbers(Schema schema, List<String> fields) {
+        List<String> values = IntStream.range(0, width(fields))
+                .filter(index -> columns[index] != ColumnFinder.NONE
+                        && schema.columns().get(columns[index]).type() != ColumnType.VARCHAR
+                        && schema.columns().get(columns[index]).type() != ColumnType.BOOLEAN
+                        && !fields.get(index).isEmpty())
+                .mapToObj(fields::get)
+                .toList();
+        return !values.isEmpty()
+                && IntStream.range(0, width(fields)).anyMatch(index -> lacksItsTime(schema, fields, index))
+                && values.stream().allMatch(field -> Character.isLetter(field.charAt(0))
+                        && !CsvParser.isNullWord(field.toCharArray(), 0, field.length()));
+    }
+
+    private boolean lacksItsTime(Schema schema, List<String> fields, int index) {
+        return columns[index] != ColumnFinder.NONE
+                && schema.columns().get(columns[index]).type() == ColumnType.TIMESTAMP
+                && fields.get(index).isEmpty();
     }
 
     /** A word where a record would have its time. */

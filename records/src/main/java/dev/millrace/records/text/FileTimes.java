@@ -167,7 +167,7 @@ public final class FileTimes {
             throw TextValues.refuse(
                     text,
                     CalendarTime.needsOrder(text) && order == null
-                            ? "could have the day or the month first. Give --dates dmy or --dates mdy"
+                            ? "could have the day or the month first. Give --dates dmy or --dates mdy, or --dates ymd if it begins with the year"
                             : "is not a date and time, such as 2027-01-31T08:30:00Z");
         }
         ZoneOffset offset = time.offset();

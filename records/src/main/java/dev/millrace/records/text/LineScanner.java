@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * measurement[,tag=text]... field=value[,field=value]... [timestamp]
  * </pre>
  *
- * A string value may hold line breaks. If a point's syntax is bad, only its first line is given up, so a quote that is
- * never closed costs no other point.
+ * A string value may hold line breaks. A point whose syntax is bad is given up with the lines inside its strings, which
+ * are text and never points. A quote that is not closed where a value can end opens no string, and so costs no other point.
  */
 final class LineScanner {
     enum Kind {
@@ -93,14 +93,35 @@ final class LineScanner {
         String fault = readParts();
         if (fault != null) {
             int reached = at;
-            at = pointStart;
-            skipLine();
+            reached = Math.max(reached, skipBadPoint());
             mayReadAgain -= Math.max(0, reached - at);
             if (mayReadAgain < 0) {
                 throw new MillraceException(ErrorCode.LIMIT_EXCEEDED, "too many lines leave a quote open");
             }
         }
         return fault;
+    }
+
+    /** Goes to the end of the point's last line. Returns how far it had to look. */
+    private int skipBadPoint() {
+        int furthest = pointStart;
+        at = pointStart;
+        Span string = new Span();
+        while (at < limit && bytes[at] != '\n') {
+            if (bytes[at++] == '=' && take('"')) {
+                int opened = at;
+                if (!readString(string)) {
+                    // Nothing shows where a point with a quote that never closes was meant to end.
+                    at = pointStart;
+                    skipLine();
+                    return limit;
+                }
+                boolean isString = at == limit || (bytes[at] & 0xFF) <= ' ' || bytes[at] == ',';
+                furthest = Math.max(furthest, at);
+                at = isString ? at : opened;
+            }
+        }
+        return furthest;
     }
 
     /** All of the point that was last read. */

@@ -1,5 +1,9 @@
 package dev.millrace.records.text;
 
+import java.util.regex.Pattern;
+import java.nio.charset.StandardCharsets;
+import java.math.MathContext;
+import java.math.BigDecimal;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -28,9 +32,16 @@ final class PointFingerprints {
     private static final Hasher128 REJECTED = Hashing.xxh3_128(7);
     private static final Hasher128 POINT = Hashing.xxh3_128(8);
 
+    /** A double holds any number of so many digits. */
+    private static final MathContext EXACT_DIGITS = new MathContext(15);
+
+    private static final int MOST_NUMBER_CHARS = 400;
+    private static final Pattern NUMBER = Pattern.compile("[+-]?(\\d+[iu]|(\\d+(\\.\\d*)?|\\.\\d+)([eE][+-]?\\d{1,3})?)");
+
     private final LineScanner line;
     private final UUID delivery;
     private final int scale;
+    private final int secondsInUnit;
     private final ByteBuffer summed = ByteBuffer.allocate(3 * Long.BYTES);
     private long high;
     private long low;
@@ -40,16 +51,14 @@ final class PointFingerprints {
     PointFingerprints(LineScanner line, Precision precision, UUID delivery) {
         this.line = line;
         this.delivery = delivery;
-        // The power of ten of a unit in nanoseconds. Minutes and hours have none, and get scales that no stamp can
-        // reach.
+        // The power of ten of a unit in nanoseconds, once minutes and hours are counted in seconds.
         scale = switch (precision) {
             case NANOSECONDS -> 0;
             case MICROSECONDS -> 3;
             case MILLISECONDS -> 6;
-            case SECONDS -> 9;
-            case MINUTES -> 1 << 29;
-            case HOURS -> 1 << 30;
+            case SECONDS, MINUTES, HOURS -> 9;
         };
+        secondsInUnit = precision == Precision.HOURS ? 3600 : precision == Precision.MINUTES ? 60 : 1;
     }
 
     /** Of the point that was last read, which has a stamp and became a row. */
@@ -58,9 +67,17 @@ final class PointFingerprints {
         for (int index = 0; index < line.pairCount(); index++) {
             sum(line.pair(index));
         }
-        int digitsEnd = beforeZeros(line.stamp);
-        sum(STAMP, line.stamp.start, digitsEnd);
-        finish(scale + line.stamp.end - digitsEnd, out);
+        if (secondsInUnit == 1) {
+            int digitsEnd = beforeZeros(line.stamp);
+            sum(STAMP, line.stamp.start, digitsEnd);
+            finish(scale + line.stamp.end - digitsEnd, out);
+        } else {
+            BigDecimal seconds = new BigDecimal(line.name(line.stamp))
+                    .multiply(BigDecimal.valueOf(secondsInUnit))
+                    .stripTrailingZeros();
+            sum(STAMP, seconds.unscaledValue().toString());
+            finish(scale - seconds.scale(), out);
+        }
     }
 
     /** A rejected point is known by its whole text, and so is never taken for the row that it may become later. */
@@ -86,9 +103,45 @@ final class PointFingerprints {
             sum(TRUE_FIELD, pair.key.start, pair.key.end);
         } else if (spells(value, "false")) {
             sum(FALSE_FIELD, pair.key.start, pair.key.end);
-        } else {
+        } else if (isPlain(value)) {
             sum(FIELD, pair.key.start, significantEnd(value));
+        } else {
+            String key = new String(line.bytes, pair.key.start, value.start - pair.key.start, StandardCharsets.ISO_8859_1);
+            sum(FIELD, key + plainly(line.name(value)));
         }
+    }
+
+    /** Whether it is a few digits with at most a point, and no needless sign or zero before them. */
+    private boolean isPlain(Span number) {
+        int first = number.start + (line.bytes[number.start] == '-' ? 1 : 0);
+        boolean isZero = true;
+        for (int at = first; at < number.end; at++) {
+            byte next = line.bytes[at];
+            if (next != '.' && (next < '0' || next > '9')) {
+                return false;
+            }
+            isZero &= next == '.' || next == '0';
+        }
+        return first < number.end
+                && number.end - first <= EXACT_DIGITS.getPrecision()
+                && !(isZero && first > number.start)
+                && line.bytes[first] != '.'
+                && (line.bytes[first] != '0' || first + 1 == number.end || line.bytes[first + 1] == '.');
+    }
+
+    /** One spelling for each number. A fraction is the double that it is read as, and a long's digits are all kept. */
+    private static String plainly(String written) {
+        if (written.length() > MOST_NUMBER_CHARS || !NUMBER.matcher(written).matches()) {
+            return written; // A field that is ignored need not be a number.
+        }
+        BigDecimal number = new BigDecimal(written.replaceFirst("[iu]$", "")).stripTrailingZeros();
+        double nearest = number.doubleValue();
+        if ((number.scale() > 0 || Math.abs(nearest) > 0x1p64) && Double.isFinite(nearest)) {
+            BigDecimal exact = new BigDecimal(nearest);
+            BigDecimal brief = exact.round(EXACT_DIGITS);
+            number = (brief.doubleValue() == nearest ? brief : exact).stripTrailingZeros();
+        }
+        return number.toPlainString();
     }
 
     private boolean spells(Span value, String word) {
@@ -118,7 +171,14 @@ final class PointFingerprints {
     }
 
     private void sum(Hasher128 hasher, int from, int to) {
-        HashValue128 hash = hasher.hashBytesTo128Bits(line.bytes, from, to - from);
+        sum(hasher.hashBytesTo128Bits(line.bytes, from, to - from));
+    }
+
+    private void sum(Hasher128 hasher, String bytes) {
+        sum(hasher.hashBytesTo128Bits(bytes.getBytes(StandardCharsets.ISO_8859_1)));
+    }
+
+    private void sum(HashValue128 hash) {
         high += hash.getMostSignificantBits();
         low += hash.getLeastSignificantBits();
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import dev.millrace.records.Column;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
@@ -67,6 +68,14 @@ class LineProtocolTest {
     void stampsAreInThePrecisionsUnit(String precision, long millis) {
         Sorted sorted = sort("m id=1 7000000".getBytes(UTF_8), Precision.named(precision));
         assertThat(show(SCHEMA, sorted.rows().get(M).rows())).containsExactly("1|null|null|null|" + millis);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"m,id= note=%s 1", "m note=%s 1 2", "m kw=,note=%s 1", "m note=%s,kw 1", "m,note=%s 1 2"})
+    void theLinesInsideABadPointsStringAreNoPoints(String point) {
+        Sorted sorted = sort(point.formatted("\"it said \\\" \nm id=7 1\nand stopped\"") + "\nm id=8 1");
+        assertThat(show(SCHEMA, sorted.rows().get(M).rows())).containsExactly("8|null|null|null|0");
+        assertThat(sorted.rejected()).containsOnlyKeys(M);
     }
 
     @Test

@@ -26,6 +26,10 @@ class PointFingerprintsTest {
     @CsvSource(delimiter = '|', textBlock = """
             m,a=1,b=2 x=1,y=2 @ | m,b=2,a=1 y=2,x=1 @
             m kw=2.50,x=3.0 @   | m kw=2.5,x=3   @
+            m kw=0.00001 @      | m kw=1e-05 @
+            m kw=12500000 @     | m kw=1.25E7 @
+            m kw=17,x=3u @      | m kw=17i,x=003 @
+            m kw=0.1,x=-0.0 @   | m kw=0.10000000000000001,x=0 @
             m ok=t,x=FALSE @    | m ok=True,x=f @
             """)
     void spellingsOfOnePointAgree(String one, String other) {
@@ -40,6 +44,8 @@ class PointFingerprintsTest {
             m id=1 @000000000        | m id=10 @000000000
             m x=1.5e1 @000000000     | m x=1.5e10 @000000000
             m x=1 @000000000         | m x="1" @000000000
+            m x=9007199254740993i @000000000 | m x=9007199254740992i @000000000
+            m x=0.1 @000000000       | m x=0.10000000000000002 @000000000
             m x=t @000000000         | m x=f @000000000
             m x=t @000000000         | m x=tx @000000000
             m x=1,y=2 @000000000     | m x=2,y=1 @000000000
@@ -81,6 +87,11 @@ class PointFingerprintsTest {
                 .isNotEqualTo(taken("m,host=a id=1 @", "s"));
         assertThat(rejected("m id= @").points()).isNotNull();
         assertThat(rejected("m id=").points()).isNull();
+    }
+
+    @Test
+    void aStampInMinutesIsTheSameAsInSeconds() {
+        assertThat(taken("m id=1 30023070", "m")).isEqualTo(taken("m id=1 @", "s"));
     }
 
     private static Bytes of(Condition.Points points, int row) {

@@ -1,0 +1,17 @@
+# E8: a date read from the wrong end, text read as points, and a point counted twice
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| `26-10-24` became 26 October 2024 | Only day-first and month-first were tried | Year-first is tried too, and if it fits as well, the file needs `--dates` | `RunCommandTest.aDateThatCouldBeginWithItsYearNeedsItsOrder` |
+| A line inside a rejected point's string was stored as a reading | Only a bad point's first line was given up | It is given up to its end, by its quotes | `LineProtocolTest.theLinesInsideABadPointsStringAreNoPoints` |
+| `1e-05` and `0.00001`, or `17i` and `17`, counted twice. So did a stamp in minutes and in seconds | Fingerprints were of the text | A number that is not in its plain spelling is put in it first | `PointFingerprintsTest` |
+
+## Tried and left
+
+- Giving up everything to the last closed string, where a later quote never closes, turned a body of 10,000 such lines into one rejected point. A test of the cost guard caught it. Such a point still gives up only its first line,
+  since nothing shows where it was meant to end.
+- Names in another case still count as another point. Two columns may differ only in case, so folding them could take two readings for one.
+
+## Cost
+
+Most files with two-digit years now need `--dates`. Plain numbers keep their fingerprints, but a point with `i`, `u` or an exponent has a new one, so a retry of it across the upgrade would count twice.
