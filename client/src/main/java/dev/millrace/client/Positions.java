@@ -1,5 +1,8 @@
 package dev.millrace.client;
 
+import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.HashSet;
 import dev.millrace.client.transport.Json;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
@@ -18,6 +21,13 @@ final class Positions {
     private final Map<String, Integer> indexByName = new HashMap<>();
     private final long[] after;
     private final BitSet live = new BitSet();
+
+    /** Those that have ended are still asked for, since a later query may take the name, until the cluster has forgotten them. */
+    private final BitSet forgotten = new BitSet();
+
+    /** The lines that have told of each name's ends since its last window. A node that is resumed on may send them again. */
+    private final Map<Integer, Set<String>> endsTold = new HashMap<>();
+
     private final BitSet awaitingRaised = new BitSet();
     private long progress = UNKNOWN;
 
@@ -52,12 +62,16 @@ final class Positions {
     }
 
     synchronized boolean isNew(int index, long windowEnd) {
-        return live.get(index) && windowEnd > Math.max(after[index], progress);
+        return windowEnd > Math.max(after[index], progress);
     }
 
     synchronized void onWindowHandled(int index, long windowEnd) {
         after[index] = windowEnd;
         awaitingRaised.clear(index);
+        if (!live.get(index) || !endsTold.isEmpty()) {
+            live.set(index);
+            endsTold.remove(index);
+        }
     }
 
     synchronized void skipThrough(int index, long windowEnd) {
@@ -75,11 +89,31 @@ final class Positions {
         return further;
     }
 
-    /** Returns whether the query was live until now. */
-    synchronized boolean end(int index) {
-        boolean wasLive = live.get(index);
-        live.clear(index);
-        return wasLive;
+    /** Returns whether this end is news. A query that has stopped does not end again when it is dropped. */
+    synchronized boolean end(int index, String line, boolean goesOn) {
+        boolean isNews = endsTold.computeIfAbsent(index, unused -> new HashSet<>()).add(line) && live.get(index);
+        live.set(index, goesOn);
+        return isNews;
+    }
+
+    /** Stops asking for the ended queries that a refusal is about, or for all of them. Returns whether there was any. */
+    synchronized boolean forgetEnded(String refusal) {
+        List<Integer> ended = IntStream.range(0, names.size())
+                .filter(index -> !live.get(index) && !forgotten.get(index))
+                .boxed()
+                .toList();
+        List<String> words = List.of(refusal.split("\\s"));
+        List<Integer> named = ended.stream().filter(index -> words.contains(names.get(index))).toList();
+        (named.isEmpty() ? ended : named).forEach(forgotten::set);
+        return !ended.isEmpty();
+    }
+
+    /** What to ask a node for. */
+    synchronized List<Cursor> toResume() {
+        return IntStream.range(0, names.size())
+                .filter(index -> !forgotten.get(index))
+                .mapToObj(this::cursor)
+                .toList();
     }
 
     synchronized boolean allEnded() {

@@ -27,6 +27,7 @@ final class ResultLine {
     Map<String, Object> after = Map.of();
     Map<String, Object> lost = Map.of();
     long endsAt = ABSENT;
+    boolean goesOn;
     boolean partial;
     boolean gap;
     int heldBack;
@@ -42,6 +43,7 @@ final class ResultLine {
                 case "window_start" -> line.windowStart = parser.getLongValue();
                 case "window_end" -> line.windowEnd = parser.getLongValue();
                 case "partial" -> line.partial = value == JsonToken.VALUE_TRUE;
+                case "goes_on" -> line.goesOn = value == JsonToken.VALUE_TRUE;
                 case "gap" -> line.gap = value == JsonToken.VALUE_TRUE;
                 case "as_of" -> line.asOf = parser.getLongValue();
                 case "held_back" -> line.heldBack = parser.getIntValue();

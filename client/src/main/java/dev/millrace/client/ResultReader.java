@@ -1,5 +1,7 @@
 package dev.millrace.client;
 
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.ErrorCode;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -57,7 +59,7 @@ final class ResultReader implements LineFeed.Reader {
         try (JsonGenerator json = Json.FACTORY.createGenerator(body)) {
             json.writeStartObject();
             json.writeArrayFieldStart("queries");
-            for (Cursor cursor : positions.cursors()) {
+            for (Cursor cursor : positions.toResume()) {
                 json.writeStartObject();
                 json.writeStringField("name", cursor.query());
                 if (cursor.raised()) {
@@ -160,18 +162,22 @@ final class ResultReader implements LineFeed.Reader {
         if (!line.lost.isEmpty()) {
             return onLoss(index, Json.field(line.lost, "from", Long.class), Json.field(line.lost, "to", Long.class));
         }
-        if ((line.error == null && line.endsAt == ResultLine.ABSENT) || !positions.end(index)) {
+        if (line.error == null && line.endsAt == ResultLine.ABSENT) {
             return false;
         }
-        if (line.error != null) {
-            listener.onQueryError(query, line.error.error());
-        } else {
+        MillraceException stop = line.error == null ? null : line.error.error();
+        boolean isNews = positions.end(index, stop == null ? Long.toString(line.endsAt) : stop.toString(), line.goesOn);
+        if (isNews && stop == null) {
             listener.onQueryEnded(query, line.endsAt);
+        } else if (isNews && stop != null && line.goesOn) {
+            listener.onQueryRestarted(query, stop);
+        } else if (isNews && stop != null) {
+            listener.onQueryError(query, stop);
         }
         if (positions.allEnded()) {
             feed.done().complete(null);
         }
-        return true;
+        return isNews;
     }
 
     private boolean onLoss(int index, long from, long to) {
@@ -204,6 +210,12 @@ final class ResultReader implements LineFeed.Reader {
             stale = false;
             listener.onLive();
         }
+    }
+
+    @Override
+    public boolean recoversFrom(MillraceException refusal) {
+        return (refusal.code() == ErrorCode.UNKNOWN_QUERY || refusal.code() == ErrorCode.PAST_RETENTION)
+                && positions.forgetEnded(String.valueOf(refusal.getMessage()));
     }
 
     @Override

@@ -17,7 +17,7 @@ public final class Subscription implements AutoCloseable {
     }
 
     /**
-     * Completes when the subscription is closed or all its queries have ended. Fails with whatever else ended it, such as
+     * Completes when the subscription is closed or all its queries have ended with no later one of their names. Fails with whatever else ended it, such as
      * an unknown query, a position past retention, or the listener's exception.
      */
     public CompletableFuture<Void> done() {

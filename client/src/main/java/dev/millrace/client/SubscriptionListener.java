@@ -34,12 +34,20 @@ public interface SubscriptionListener {
     /** No later window ends at or before this time. Called about every 100 ms, even if the time is unchanged. */
     default void onProgress(long progress) {}
 
-    /** The query was dropped, and all its windows have been given. */
+    /** The query was dropped, and all its windows have been given. Those of a later query of that name follow. */
     default void onQueryEnded(String query, long endsAt) {}
 
     /** The query has stopped. Unless this is overridden, so does the subscription, so that it cannot go unnoticed. */
     default void onQueryError(String query, MillraceException error) {
         throw ResultLine.stopped(query, error);
+    }
+
+    /**
+     * The query stopped, and has since been replaced, so results are missing between the two. Unless this is overridden, it is
+     * told to {@link #onQueryError}. If it returns, the new query's windows follow.
+     */
+    default void onQueryRestarted(String query, MillraceException error) {
+        onQueryError(query, error);
     }
 
     /** Results are not getting through, so silence means nothing until {@link #onLive}. The client keeps trying. */

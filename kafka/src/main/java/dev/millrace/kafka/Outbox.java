@@ -1,5 +1,6 @@
 package dev.millrace.kafka;
 
+import dev.millrace.records.MillraceException;
 import dev.millrace.client.SubscriptionListener;
 import dev.millrace.client.Window;
 import java.util.ArrayList;
@@ -35,6 +36,11 @@ final class Outbox implements SubscriptionListener, AutoCloseable {
     @Override
     public void onQueryEnded(String query, long endsAt) {
         log.accept(query + " was dropped");
+    }
+
+    @Override
+    public void onQueryRestarted(String query, MillraceException error) {
+        log.accept(query + " had stopped (" + error.getMessage() + "), and gave nothing until it was replaced");
     }
 
     @Override

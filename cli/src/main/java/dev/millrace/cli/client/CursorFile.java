@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** Where each query's printing has got to, as one JSON object of names and positions. It is for one thread at a time. */
+/** Where each query's printing has got to, as one JSON object of names and positions. Thread-safe. */
 final class CursorFile {
     private final Path path;
     private final Map<String, Long> positions = new TreeMap<>();
@@ -37,11 +37,11 @@ final class CursorFile {
         save();
     }
 
-    Optional<Cursor> cursorOf(String query) {
+    synchronized Optional<Cursor> cursorOf(String query) {
         return Optional.ofNullable(positions.get(query)).map(after -> Cursor.after(query, after));
     }
 
-    void advance(String query, long position) {
+    synchronized void advance(String query, long position) {
         Long before = positions.get(query);
         if (before == null || before < position) {
             positions.put(query, position);
@@ -50,7 +50,7 @@ final class CursorFile {
     }
 
     /** A crash leaves the old file or the new. */
-    void save() {
+    synchronized void save() {
         if (!changed) {
             return;
         }

@@ -1,5 +1,6 @@
 package dev.millrace.cli.client;
 
+import java.util.concurrent.locks.LockSupport;
 import dev.millrace.cli.output.Terminal;
 import dev.millrace.client.Raised;
 import dev.millrace.client.Subscription;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Prints what a subscription brings. The cursor file never gets ahead of what has been printed. */
 final class TailPrinter implements SubscriptionListener {
     private static final long STOP_WAIT_MS = 1000;
+    private static final long SAVE_MS = 100;
 
     private final PrintWriter out;
     private final PrintWriter err;
@@ -54,11 +56,20 @@ final class TailPrinter implements SubscriptionListener {
             Runtime.getRuntime().addShutdownHook(new Thread(this::stop));
         }
         try {
+            saveUntilDone(followed);
             followed.await();
         } finally {
             stop();
         }
         return !anyStopped;
+    }
+
+    /** On the caller's thread, since the subscription's may be stuck on a full pipe, or far behind its next progress. */
+    private void saveUntilDone(Subscription followed) {
+        while (cursors != null && !followed.done().isDone()) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(SAVE_MS));
+            cursors.save();
+        }
     }
 
     @Override
@@ -94,11 +105,8 @@ final class TailPrinter implements SubscriptionListener {
         Subscription followed = subscription;
         CursorFile file = cursors;
         if (file != null && followed != null) {
-            unlessStopped(() -> {
-                followed.cursors()
-                        .forEach(cursor -> cursor.after().ifPresent(after -> file.advance(cursor.query(), after)));
-                file.save();
-            });
+            unlessStopped(() -> followed.cursors()
+                    .forEach(cursor -> cursor.after().ifPresent(after -> file.advance(cursor.query(), after))));
         }
     }
 
@@ -111,6 +119,11 @@ final class TailPrinter implements SubscriptionListener {
     public void onQueryError(String query, MillraceException error) {
         anyStopped = true;
         note(query + " has stopped: " + error.getMessage());
+    }
+
+    @Override
+    public void onQueryRestarted(String query, MillraceException error) {
+        note(query + " had stopped (" + error.getMessage() + "), and gave nothing until it was replaced");
     }
 
     @Override
@@ -146,16 +159,16 @@ final class TailPrinter implements SubscriptionListener {
         }
     }
 
-    /** If printing is stuck on a full pipe, the file stays as it was last saved. */
+    /** If printing is stuck on a full pipe, the window that it is in the middle of comes again. */
     private void stop() {
         try {
-            if (cursors != null && printing.tryLock(STOP_WAIT_MS, TimeUnit.MILLISECONDS)) {
-                try {
-                    enough.complete(null);
-                    cursors.save();
-                } finally {
+            if (cursors != null) {
+                boolean isLocked = printing.tryLock(STOP_WAIT_MS, TimeUnit.MILLISECONDS);
+                enough.complete(null);
+                if (isLocked) {
                     printing.unlock();
                 }
+                cursors.save();
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

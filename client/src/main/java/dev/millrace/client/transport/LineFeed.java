@@ -32,6 +32,11 @@ public final class LineFeed {
             return true;
         }
 
+        /** Whether the next request will differ so that this final refusal no longer applies. */
+        default boolean recoversFrom(MillraceException refusal) {
+            return false;
+        }
+
         /** The node ended its reply in good order. Returns whether that completes the feed. */
         boolean onEnd();
 
@@ -97,7 +102,9 @@ public final class LineFeed {
 
     /** For the reader to call when a line holds an error. */
     public void onRefused(Refusal refusal) {
-        if (!refusal.retryable()) {
+        if (!refusal.retryable() && reader.recoversFrom(refusal.error())) {
+            moveOn(String.valueOf(refusal.error().getMessage()), 0);
+        } else if (!refusal.retryable()) {
             done.completeExceptionally(refusal.error());
         } else if (current != null) {
             current.node.onFailedToServe();

@@ -61,9 +61,19 @@ public sealed interface ResultLine
         }
     }
 
-    record Ended(QueryInfo query) implements ResultLine {}
+    /** With {@code goesOn}, the name is known to have a later query, whose lines follow. */
+    record Ended(QueryInfo query, boolean goesOn) implements ResultLine {
+        public Ended(QueryInfo query) {
+            this(query, false);
+        }
+    }
 
-    record Stopped(QueryInfo query, String message) implements ResultLine {}
+    /** For {@code goesOn}, see {@link Ended}. */
+    record Stopped(QueryInfo query, String message, boolean goesOn) implements ResultLine {
+        public Stopped(QueryInfo query, String message) {
+            this(query, message, false);
+        }
+    }
 
     /** The last line. */
     record Failed(MillraceException error) implements ResultLine {}

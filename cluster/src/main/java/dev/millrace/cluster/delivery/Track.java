@@ -147,13 +147,13 @@ final class Track {
         if (stop != null && !stopped && stop.at() <= life.endsAt() && through >= stop.at() - 1) {
             stopped = true;
             leaveLegs();
-            subscription.send(new ResultLine.Stopped(life, stop.message()));
+            subscription.send(new ResultLine.Stopped(life, stop.message(), hasLaterQuery()));
         }
         if (life.isDropped() && (stopped || through >= life.endsAt()) && lives.remove(life.id()) != null) {
             leaveLegs();
             if (life.ending() == QueryInfo.Ending.DROPPED && !wasAbandoned()) {
                 subscription.send(new ResultLine.Ended(
-                        life.endingAt(subscription.view().catalog().toldEnd(life))));
+                        life.endingAt(subscription.view().catalog().toldEnd(life)), !lives.isEmpty()));
             }
         }
         if (lives.isEmpty()) {
@@ -173,6 +173,12 @@ final class Track {
             return settle();
         }
         return life.isDropped() || (stop != null && !stopped) || staysThrough() != Stay.STILL_THERE;
+    }
+
+    /** A life that only moved is the same query as the next. */
+    private boolean hasLaterQuery() {
+        return lives.headMap(lives.lastKey()).values().stream()
+                .anyMatch(each -> each.isDropped() && each.ending() != QueryInfo.Ending.MOVED);
     }
 
     private void takeRecordedStop() {

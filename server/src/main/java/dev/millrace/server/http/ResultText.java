@@ -31,7 +31,9 @@ final class ResultText {
             @Nullable Long logProgress,
             @Nullable Map<String, Long> after) {}
 
-    record EndLine(String query, long endsAt) {}
+    record EndLine(String query, long endsAt, @Nullable Boolean goesOn) {}
+
+    record StopLine(String query, ErrorDocument.Detail error, @Nullable Boolean goesOn) {}
 
     private final Map<List<String>, SerializableString[]> escapedNames = new HashMap<>();
 
@@ -152,19 +154,24 @@ final class ResultText {
         rows = new ValuesText(escapedNames.computeIfAbsent(names, JsonValues::fieldNames), first, moreBytes);
     }
 
-    private static Record documentOf(ResultLine line) {
+    private Record documentOf(ResultLine line) {
         if (line instanceof ResultLine.Progress progress) {
             Map<String, Long> after = new LinkedHashMap<>();
             progress.ahead().forEach(cursor -> after.put(cursor.name(), cursor.after()));
             return new ProgressLine(progress.time(), progress.logTime(), after.isEmpty() ? null : after);
         }
         if (line instanceof ResultLine.Ended ended) {
-            return new EndLine(ended.query().name().written(), ended.query().endsAt());
+            return new EndLine(ended.query().name().written(), ended.query().endsAt(), told(ended.goesOn()));
         }
         if (line instanceof ResultLine.Stopped stopped) {
             MillraceException error = new MillraceException(ErrorCode.LIMIT_EXCEEDED, stopped.message());
-            return ErrorDocument.of(stopped.query().name().written(), error);
+            return new StopLine(stopped.query().name().written(), ErrorDocument.of(null, error).error(), told(stopped.goesOn()));
         }
         return ErrorDocument.of(null, ((ResultLine.Failed) line).error());
+    }
+
+    /** Whether a name goes on depends on when it is asked. A plain line is the same for ever, so only the compact form tells. */
+    private @Nullable Boolean told(boolean goesOn) {
+        return goesOn && frames != null ? true : null;
     }
 }

@@ -1,0 +1,34 @@
+# E3: followers never got past a DROP and CREATE, or a replaced query
+
+## How it showed
+
+After `DROP QUERY sag; CREATE QUERY sag ...`, `kafka out` and `tail --cursor` never gave the new query, however often they were restarted. After a stop and
+`CREATE OR REPLACE`, `kafka out` exited with the old error at every start. And while `tail` caught up into a slow reader it saved no cursor, so a kill repeated thousands of windows.
+
+## Cause
+
+The node sends the new query's windows after the old one's last line, but the Java client took that line for the end of the name, and threw the rest away. No cursor moved
+past it. `tail` saved its file only on a `progress` line, which waits behind the backlog.
+
+## Fix
+
+- In the compact form of a subscription, an `ends_at` or `error` line has `goes_on` if the name has a later query. The client then keeps the name live, so the subscription does not complete.
+- A name that has ended is still asked for while others are live, so a later `CREATE` is followed too. It is left out only once the cluster refuses it as unknown or expired.
+- A stop that has since been replaced goes to `onQueryRestarted`. `tail` and `kafka out` say so and go on. For other programs it goes to `onQueryError` as before, so it cannot pass unnoticed.
+- `tail` saves every 100 ms, on a thread that printing cannot block.
+
+## Tried and left
+
+`goes_on` is not in plain NDJSON. Whether a name goes on depends on when one asks, and a plain line must be the same on every node for ever. A plain subscriber needs no such field, since
+it just reads on.
+
+## Tests
+
+`SubscriptionTest.aNameIsFollowedFromQueryToQueryUntilTheClusterForgetsIt`, and in `ResumingTest`: `tailGoesOnThroughADropAndACreate`, `tailGoesOnThroughAStopAndAReplacement` and
+`tailSavesItsCursorWhileItsReaderIsStuck`.
+
+One assertion of `resumesElsewhereAfterAnErrorASilenceAndABrokenLine` changed. It required the client to leave an ended name out when it resumes, which is this bug. It now requires that name, at its exact cursor.
+
+## Cost
+
+A program that waits for a subscription to complete now waits on if the name was created again. `tail` may take 100 ms longer to exit.
