@@ -348,6 +348,38 @@ class KafkaTest {
                 .isEqualTo(LongStream.range(YEAR_2020, YEAR_2020 + 9000).boxed().toList());
     }
 
+    @Test
+    void aKeysChangesKeepTheirOrderAcrossAnAddedPartition() throws Exception {
+        client.sql("CREATE TABLE rekeyed (id BIGINT PRIMARY KEY, feeder INT)");
+        createTopics(2, "rekeyed");
+        try (KafkaProducer<String, String> producer = broker.producer(Map.of())) {
+            for (int change = 0; change < 4; change++) {
+                String row = "{\"id\": %d, \"feeder\": %d}".formatted(change / 2, 17 + change % 2);
+                int partition = change == 0 || change == 3 ? 0 : 1;
+                producer.send(new ProducerRecord<>("rekeyed", partition, YEAR_2020 + change, null, row));
+            }
+        }
+        connector("in", "rekeyed", "--topic=rekeyed");
+        await(() -> Logs.sizeOf(client, "rekeyed") == 4);
+        List<String> rows = new ArrayList<>();
+        client.readTable("rekeyed", rows::add);
+        assertThat(rows).hasSize(2).allMatch(row -> row.contains("18"));
+    }
+
+    @Test
+    void aSecondCopyStandsByUntilTheFirstIsGone() throws Exception {
+        client.sql("CREATE STREAM watched (id BIGINT)");
+        createTopics(2, "watched");
+        ChildJvm first = connector("in", "watched", "--topic=watched");
+        first.awaitOutput("Reading");
+        connector("in", "watched", "--topic=watched").awaitOutput("Standing by");
+        first.close();
+        connectors.remove(first);
+        send("watched", 1, null, "{\"id\": 1}");
+        await(() -> Logs.sizeOf(client, "watched") > 0);
+        assertThat(Logs.column(client, "watched", "id")).containsExactly(1L);
+    }
+
     /** Sets up what a connector leaves if it dies after noting where a round will take a partition. */
     @Test
     void aRoundThatWasNotWrittenMovesNothing() throws Exception {

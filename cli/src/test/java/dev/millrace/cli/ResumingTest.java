@@ -222,8 +222,13 @@ class ResumingTest {
         String cursor = "--cursor=" + dir.resolve("renewed.cursor");
         succeed("sql", url, "CREATE STREAM lives (n INT); " + create);
         for (int n = 0; n < 3; n++) {
-            succeed("ingest", url, "lives", Files.writeString(dir.resolve("life.csv"), "n\n" + n).toString());
-            assertThat(succeed("tail", url, "renewed", cursor, "--from-start", "-n1")).endsWith("n=" + n + "\n");
+            succeed(
+                    "ingest",
+                    url,
+                    "lives",
+                    Files.writeString(dir.resolve("life.csv"), "n\n" + n).toString());
+            assertThat(succeed("tail", url, "renewed", cursor, "--from-start", "-n1"))
+                    .endsWith("n=" + n + "\n");
             succeed("sql", url, "DROP QUERY renewed; " + create);
         }
         succeed("sql", url, "DROP QUERY renewed");
@@ -232,26 +237,48 @@ class ResumingTest {
 
     @Test
     void tailGoesOnThroughAStopAndAReplacement() throws IOException {
-        String pairs = "QUERY pairs AS SELECT COUNT(*) AS n FROM each a JOIN each b USING (window_end, n) GROUP BY window_end";
+        String pairs =
+                "QUERY pairs AS SELECT COUNT(*) AS n FROM each a JOIN each b USING (window_end, n) GROUP BY window_end";
         succeed("sql", url, "CREATE STREAM flood (n INT); CREATE QUERY each AS SELECT n FROM flood; CREATE " + pairs);
-        succeed("ingest", url, "flood", Files.writeString(dir.resolve("flood.csv"), "n" + "\n1".repeat(4000)).toString());
+        succeed(
+                "ingest",
+                url,
+                "flood",
+                Files.writeString(dir.resolve("flood.csv"), "n" + "\n1".repeat(4000))
+                        .toString());
         assertThat(run("tail", url, "pairs", "--from-start").err()).contains("pairs has stopped");
         succeed("sql", url, "CREATE OR REPLACE " + pairs);
-        succeed("ingest", url, "flood", Files.writeString(dir.resolve("flood.csv"), "n\n1\n1").toString());
+        succeed(
+                "ingest",
+                url,
+                "flood",
+                Files.writeString(dir.resolve("flood.csv"), "n\n1\n1").toString());
         assertThat(succeed("tail", url, "pairs", "--from-start", "-n1")).endsWith("n=4\n");
     }
 
     @Test
     void tailSavesItsCursorWhileItsReaderIsStuck() throws Exception {
-        succeed("sql", url, "CREATE STREAM backlog (ts TIMESTAMP, note VARCHAR, WATERMARK FOR ts AS ts);"
-                + "CREATE QUERY seconds AS SELECT MAX(note) AS note FROM TUMBLE(backlog, ts, INTERVAL '1' SECOND) GROUP BY window_end");
-        Stream<String> rows = IntStream.range(0, 500).mapToObj(second -> (1_700_000_000_000L + 1000L * second) + "," + PADDING);
-        succeed("ingest", url, "backlog", Files.write(dir.resolve("backlog.csv"), Stream.concat(Stream.of("ts,note"), rows).toList()).toString());
+        succeed(
+                "sql",
+                url,
+                "CREATE STREAM backlog (ts TIMESTAMP, note VARCHAR, WATERMARK FOR ts AS ts);"
+                        + "CREATE QUERY seconds AS SELECT MAX(note) AS note FROM TUMBLE(backlog, ts, INTERVAL '1' SECOND) GROUP BY window_end");
+        Stream<String> rows =
+                IntStream.range(0, 500).mapToObj(second -> (1_700_000_000_000L + 1000L * second) + "," + PADDING);
+        succeed(
+                "ingest",
+                url,
+                "backlog",
+                Files.write(
+                                dir.resolve("backlog.csv"),
+                                Stream.concat(Stream.of("ts,note"), rows).toList())
+                        .toString());
         succeed("tail", url, "seconds", "--from-start", "-n499");
         Path cursor = dir.resolve("seconds.cursor");
         Process tail = start("tail", url, "seconds", "--from-start", "--cursor=" + cursor);
         try {
-            while (tail.isAlive() && !(Files.exists(cursor) && Files.readString(cursor).contains("17000000"))) {
+            while (tail.isAlive()
+                    && !(Files.exists(cursor) && Files.readString(cursor).contains("17000000"))) {
                 Thread.sleep(20);
             }
             assertThat(tail.isAlive()).isTrue();
@@ -262,9 +289,16 @@ class ResumingTest {
 
     @Test
     void aReaderTellsApartColumnsThatDifferOnlyInCase() throws IOException {
-        succeed("sql", url, "CREATE STREAM cased (n INT); CREATE QUERY both_cases AS SELECT n AS id, n + 1 AS \"ID\" FROM cased;"
-                + "CREATE QUERY apart AS SELECT id AS small, \"ID\" AS big FROM both_cases");
-        succeed("ingest", url, "cased", Files.writeString(dir.resolve("cased.csv"), "n\n1").toString());
+        succeed(
+                "sql",
+                url,
+                "CREATE STREAM cased (n INT); CREATE QUERY both_cases AS SELECT n AS id, n + 1 AS \"ID\" FROM cased;"
+                        + "CREATE QUERY apart AS SELECT id AS small, \"ID\" AS big FROM both_cases");
+        succeed(
+                "ingest",
+                url,
+                "cased",
+                Files.writeString(dir.resolve("cased.csv"), "n\n1").toString());
         assertThat(succeed("tail", url, "apart", "--from-start", "-n1")).contains("small=1", "big=2");
     }
 

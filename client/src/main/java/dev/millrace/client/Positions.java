@@ -1,16 +1,16 @@
 package dev.millrace.client;
 
-import java.util.stream.IntStream;
-import java.util.Set;
-import java.util.HashSet;
 import dev.millrace.client.transport.Json;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /** How far a subscription has got in each of its queries. Thread-safe. */
 final class Positions {
@@ -91,7 +91,8 @@ final class Positions {
 
     /** Returns whether this end is news. A query that has stopped does not end again when it is dropped. */
     synchronized boolean end(int index, String line, boolean goesOn) {
-        boolean isNews = endsTold.computeIfAbsent(index, unused -> new HashSet<>()).add(line) && live.get(index);
+        boolean isNews =
+                endsTold.computeIfAbsent(index, unused -> new HashSet<>()).add(line) && live.get(index);
         live.set(index, goesOn);
         return isNews;
     }
@@ -103,7 +104,8 @@ final class Positions {
                 .boxed()
                 .toList();
         List<String> words = List.of(refusal.split("\\s"));
-        List<Integer> named = ended.stream().filter(index -> words.contains(names.get(index))).toList();
+        List<Integer> named =
+                ended.stream().filter(index -> words.contains(names.get(index))).toList();
         (named.isEmpty() ? ended : named).forEach(forgotten::set);
         return !ended.isEmpty();
     }

@@ -1,7 +1,5 @@
 package dev.millrace.client;
 
-import dev.millrace.records.MillraceException;
-import dev.millrace.records.ErrorCode;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -9,6 +7,8 @@ import dev.millrace.client.transport.Json;
 import dev.millrace.client.transport.LineFeed;
 import dev.millrace.client.transport.Request;
 import dev.millrace.client.transport.Route;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
 import dev.millrace.records.WindowFrames;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;

@@ -215,16 +215,26 @@ class SubscriptionTest {
                     cluster.client.subscribe(List.of(Cursor.fromStart("a"), Cursor.fromStart("b")), recorder);
             String end = "{'query':'b','ends_at':15}\n";
             cluster.next().write(window("b", 10) + end + Received.error(ErrorCode.UNAVAILABLE));
-            cluster.next().write(end + window("b", 20) + "{'query':'b','ends_at':25}\n" + Received.error(ErrorCode.UNAVAILABLE));
+            cluster.next()
+                    .write(end + window("b", 20) + "{'query':'b','ends_at':25}\n"
+                            + Received.error(ErrorCode.UNAVAILABLE));
             cluster.next().refuse(ErrorCode.UNKNOWN_QUERY);
             Received last = cluster.next();
-            last.write("{'query':'a','error':{'code':'limit_exceeded'},'goes_on':true}\n" + window("a", 30) + "{'query':'a','ends_at':35}\n");
+            last.write("{'query':'a','error':{'code':'limit_exceeded'},'goes_on':true}\n" + window("a", 30)
+                    + "{'query':'a','ends_at':35}\n");
             subscription.await();
 
             assertThat(last.json()).isEqualTo("{'queries':[{'name':'a','after':0}]}");
             assertThat(events)
                     .filteredOn(event -> event.contains(" "))
-                    .containsExactly("b 10 [{n=1}]", "b ended 15", "b 20 [{n=1}]", "b ended 25", "a stopped LIMIT_EXCEEDED", "a 30 [{n=1}]", "a ended 35");
+                    .containsExactly(
+                            "b 10 [{n=1}]",
+                            "b ended 15",
+                            "b 20 [{n=1}]",
+                            "b ended 25",
+                            "a stopped LIMIT_EXCEEDED",
+                            "a 30 [{n=1}]",
+                            "a ended 35");
         }
     }
 }

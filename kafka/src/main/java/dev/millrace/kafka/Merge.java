@@ -1,14 +1,13 @@
 package dev.millrace.kafka;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -16,10 +15,14 @@ import org.jspecify.annotations.Nullable;
  * Takes the partitions' messages in the order of their stamps, so that none moves the watermark past another's rows.
  *
  * <p>A message waits while some partition may yet give an earlier one. Only an <em>idle</em> partition is passed over: it
- * has given no stamp in {@link #IDLE_NANOS} while others had messages, and a broker says that it has nothing unread.
+ * has given no stamp in {@link #IDLE_NANOS} while others had messages, and has been read to where a broker said it ended after the
+ * message was fetched.
  */
 final class Merge {
     static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** A broker's word that a partition ended at this offset, asked for at this time. */
+    private record End(long offset, long askedAtNanos) {}
 
     private final List<PartitionFeed> feeds;
     private final Function<List<TopicPartition>, Map<TopicPartition, Long>> endOffsets;
@@ -28,7 +31,11 @@ final class Merge {
     private long busySinceNanos;
 
     private long lastBusyNanos;
-    private Set<PartitionFeed> idle = Set.of();
+    private final Map<PartitionFeed, End> endsToReach = new HashMap<>();
+
+    /** Each may be passed by the messages that were fetched by this time. */
+    private final Map<PartitionFeed, Long> idle = new HashMap<>();
+
     private @Nullable PartitionFeed awaited;
 
     /** The list may grow. */
@@ -42,9 +49,14 @@ final class Merge {
         lastBusyNanos = nowNanos;
     }
 
-    /** Call it after each fetch, since a partition must be known to be empty later than what passes it was read. */
-    void findIdle(long nowNanos) {
-        idle = Set.of();
+    /**
+     * Call it after each fetch, since a partition must be known to be empty later than what passes it was read.
+     *
+     * @param patienceNanos how long a partition must have been silent
+     */
+    void findIdle(long patienceNanos, long nowNanos) {
+        idle.clear();
+        feeds.forEach(feed -> feed.settleAfter(IDLE_NANOS, nowNanos));
         if (feeds.stream().noneMatch(feed -> feed.isWaiting() && feed.stamp() != MessageStamps.NONE)) {
             return;
         }
@@ -53,14 +65,31 @@ final class Merge {
         }
         lastBusyNanos = nowNanos;
         List<PartitionFeed> silent = feeds.stream()
-                .filter(feed -> !feed.isWaiting() && nowNanos - feed.heardAtNanos() >= IDLE_NANOS)
+                .filter(feed -> !feed.isWaiting() || feed.stamp() == MessageStamps.NONE)
+                .filter(feed -> nowNanos - feed.heardAtNanos() >= patienceNanos)
                 .toList();
-        if (!silent.isEmpty() && nowNanos - busySinceNanos >= IDLE_NANOS) {
+        endsToReach.keySet().retainAll(silent);
+        if (feeds.size() > 1 && !silent.isEmpty() && nowNanos - busySinceNanos >= patienceNanos) {
+            silent.forEach(this::noteIfReadToItsEnd);
             Map<TopicPartition, Long> ends =
                     endOffsets.apply(silent.stream().map(feed -> feed.partition).toList());
-            idle = silent.stream()
-                    .filter(feed -> feed.reached().offset() >= ends.getOrDefault(feed.partition, Long.MAX_VALUE))
-                    .collect(Collectors.toSet());
+            for (PartitionFeed feed : silent) {
+                Long end = ends.get(feed.partition);
+                if (end != null) {
+                    endsToReach.merge(
+                            feed, new End(end, nowNanos), (old, latest) -> latest.offset <= old.offset ? latest : old);
+                    noteIfReadToItsEnd(feed);
+                }
+            }
+        }
+    }
+
+    /** A partition that keeps getting messages with no stamp is never at its present end, but it does reach an earlier one. */
+    private void noteIfReadToItsEnd(PartitionFeed feed) {
+        End end = endsToReach.get(feed);
+        if (end != null && feed.fetchedUpTo() >= end.offset) {
+            idle.put(feed, end.askedAtNanos);
+            endsToReach.remove(feed);
         }
     }
 
@@ -70,13 +99,22 @@ final class Merge {
         Comparator<PartitionFeed> order =
                 Comparator.comparingLong(PartitionFeed::stamp).thenComparing(feed -> !feed.isWaiting());
         PriorityQueue<PartitionFeed> queue = new PriorityQueue<>(order);
-        feeds.stream().filter(feed -> !idle.contains(feed)).forEach(queue::add);
+        queue.addAll(feeds);
+        long passedAsOfNanos = Long.MAX_VALUE;
         PartitionFeed first = queue.poll();
-        while (first != null && first.isWaiting() && taker.test(first)) {
-            first.pass();
-            if (!queue.isEmpty() && order.compare(first, queue.element()) > 0) {
-                queue.add(first);
-                first = queue.remove();
+        while (first != null) {
+            Long emptyAtNanos = idle.get(first);
+            if (!first.isWaiting() && emptyAtNanos != null && !first.holdsAny()) {
+                passedAsOfNanos = Math.min(passedAsOfNanos, emptyAtNanos);
+                first = queue.poll();
+            } else if (first.isWaiting() && first.fetchedAtNanos() <= passedAsOfNanos && taker.test(first)) {
+                first.pass();
+                if (!queue.isEmpty() && order.compare(first, queue.element()) > 0) {
+                    queue.add(first);
+                    first = queue.remove();
+                }
+            } else {
+                break;
             }
         }
         awaited = queue.stream().anyMatch(PartitionFeed::isWaiting) ? first : null;

@@ -22,8 +22,17 @@ final class MessageStamps {
 
     private MessageStamps() {}
 
-    /** @param before the highest stamp of the partition's earlier messages, or {@link #NONE} */
-    static long[] of(List<ConsumerRecord<byte[], byte[]>> messages, Schema stream, long before, long now) {
+    /**
+     * A table has no watermark, but a key's changes may lie in two partitions once one has been added. So they go by Kafka's times.
+     *
+     * @param before the highest stamp of the partition's earlier messages, or {@link #NONE}
+     * @param watermark the stream's. No waiting saves a row that is behind it
+     */
+    static long[] of(
+            List<ConsumerRecord<byte[], byte[]>> messages, Schema stream, long before, long watermark, long now) {
+        if (stream.isTable()) {
+            return messages.stream().mapToLong(ConsumerRecord::timestamp).toArray();
+        }
         long[] stamps = new long[messages.size()];
         Arrays.fill(stamps, NONE);
         Watermark rule = stream.watermark();
@@ -31,8 +40,8 @@ final class MessageStamps {
             return stamps;
         }
         read(messages, new Schema(List.of(stream.columns().get(rule.column())), true), stamps);
-        Arrays.setAll(stamps, at -> rule.isLate(stamps[at], now, 0) ? NONE : Math.min(stamps[at], now));
-        long highest = Math.max(0, before);
+        Arrays.setAll(stamps, at -> rule.isLate(stamps[at], now, watermark) ? NONE : Math.min(stamps[at], now));
+        long highest = Math.max(watermark, before);
         for (int at = 0; at < stamps.length; at++) {
             if (stamps[at] > highest + rule.maxJumpMs() && comesBack(stamps, at, highest, rule)) {
                 stamps[at] = NONE;
@@ -40,6 +49,20 @@ final class MessageStamps {
             highest = Math.max(highest, stamps[at]);
         }
         return stamps;
+    }
+
+    /** The place of the last stamp, if it is a jump that no later message has yet shown to be right or wrong. Otherwise -1. */
+    static int unsettledJump(long[] stamps, Schema stream, long before, long watermark) {
+        Watermark rule = stream.watermark();
+        int last = stamps.length - 1;
+        while (last >= 0 && stamps[last] == NONE) {
+            last--;
+        }
+        if (rule == null || last < 0 || stamps.length - last > LOOKAHEAD) {
+            return -1;
+        }
+        long highest = Arrays.stream(stamps, 0, last).reduce(Math.max(watermark, before), Math::max);
+        return highest > 0 && stamps[last] > highest + rule.maxJumpMs() ? last : -1;
     }
 
     /** The stream would not believe such a stamp. Waiting for it would make the rows behind it late. */

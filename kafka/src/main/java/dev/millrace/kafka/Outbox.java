@@ -1,8 +1,8 @@
 package dev.millrace.kafka;
 
-import dev.millrace.records.MillraceException;
 import dev.millrace.client.SubscriptionListener;
 import dev.millrace.client.Window;
+import dev.millrace.records.MillraceException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

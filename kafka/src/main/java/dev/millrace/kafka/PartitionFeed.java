@@ -2,6 +2,7 @@ package dev.millrace.kafka;
 
 import dev.millrace.records.Schema;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 
@@ -12,6 +13,12 @@ final class PartitionFeed {
     private List<ConsumerRecord<byte[], byte[]>> messages = List.of();
     private long[] stamps = {};
     private int next;
+
+    /** The messages from here on begin with a jump, and wait for a later one to show whether it was a wrong clock. */
+    private int settled;
+
+    private long doubtedSinceNanos;
+    private long fetchedAtNanos;
 
     /** Where the fetched messages end. Aborted transactions, their markers and compaction leave gaps in offsets. */
     private Mark end = Mark.NONE;
@@ -36,16 +43,52 @@ final class PartitionFeed {
     }
 
     /** Call it only when none are waiting. */
-    void take(List<ConsumerRecord<byte[], byte[]>> fetched, Mark after, Schema stream, long nowMs, long nowNanos) {
-        messages = fetched;
-        stamps = MessageStamps.of(fetched, stream, highestPassed, nowMs);
+    void take(
+            List<ConsumerRecord<byte[], byte[]>> fetched,
+            Mark after,
+            Schema stream,
+            long watermark,
+            long nowMs,
+            long nowNanos) {
+        long doubted = holdsAny() ? head().offset() : -1;
+        messages = holdsAny()
+                ? Stream.concat(messages.subList(next, messages.size()).stream(), fetched.stream())
+                        .toList()
+                : fetched;
+        stamps = MessageStamps.of(messages, stream, highestPassed, watermark, nowMs);
         next = 0;
         end = after;
+        fetchedAtNanos = nowNanos;
+        int jump = MessageStamps.unsettledJump(stamps, stream, highestPassed, watermark);
+        settled = jump < 0 ? messages.size() : jump;
+        if (jump >= 0 && messages.get(jump).offset() != doubted) {
+            doubtedSinceNanos = nowNanos;
+        }
         for (int at = 0; at < stamps.length; at++) {
             if (stamps[at] != MessageStamps.NONE) {
-                hear(fetched.get(at).offset() + 1, nowNanos);
+                hear(messages.get(at).offset() + 1, nowNanos);
             }
         }
+    }
+
+    /** A jump that nothing has followed for so long is taken as it is. */
+    void settleAfter(long patienceNanos, long nowNanos) {
+        if (settled < messages.size() && nowNanos - doubtedSinceNanos >= patienceNanos) {
+            settled = messages.size();
+        }
+    }
+
+    long fetchedAtNanos() {
+        return fetchedAtNanos;
+    }
+
+    /** The first offset that has not been fetched. */
+    long fetchedUpTo() {
+        return end.offset();
+    }
+
+    boolean holdsAny() {
+        return next < messages.size();
     }
 
     /** Whether some offsets before {@code after} would have given no message. Call it before they are taken. */
@@ -53,8 +96,9 @@ final class PartitionFeed {
         return after.offset() - end.offset() > messageCount;
     }
 
+    /** Whether its first message is ready for its turn. */
     boolean isWaiting() {
-        return next < messages.size();
+        return next < settled;
     }
 
     ConsumerRecord<byte[], byte[]> head() {
@@ -68,14 +112,14 @@ final class PartitionFeed {
 
     void pass() {
         highestPassed = Math.max(highestPassed, stamps[next++]);
-        if (!isWaiting()) {
+        if (!holdsAny()) {
             release();
         }
     }
 
     /** After the messages that have been passed. */
     Mark reached() {
-        if (!isWaiting()) {
+        if (!holdsAny()) {
             return end;
         }
         ConsumerRecord<byte[], byte[]> last = messages.get(next - 1);
@@ -83,7 +127,7 @@ final class PartitionFeed {
     }
 
     boolean hasPassedAny() {
-        return next > 0 || !isWaiting();
+        return next > 0 || !holdsAny();
     }
 
     /** When it last gave a message with a stamp. */
@@ -101,6 +145,7 @@ final class PartitionFeed {
     private void release() {
         messages = List.of();
         stamps = new long[0];
+        settled = 0;
         next = 0;
     }
 }

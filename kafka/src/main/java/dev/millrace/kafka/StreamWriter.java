@@ -102,13 +102,22 @@ final class StreamWriter {
         return count;
     }
 
-    Schema schema() {
+    /** See {@link TopicPositions#standBy}. */
+    void standBy(Runnable onRival) {
+        positions.standBy(onRival);
+    }
+
+    void showSignOfLife() {
+        positions.showSignOfLife();
+    }
+
+    StreamDescription stream() {
         StreamDescription stream = rows.client().describe(rows.stream());
         if (stream.createdAt() != streamCreatedAt) {
             throw new ConnectorFailure(rows.stream()
                     + " was dropped and created again. Start again to read the topic into the new stream");
         }
-        return stream.schema();
+        return stream;
     }
 
     private boolean write(Slice slice, List<PartitionFeed> feeds) {

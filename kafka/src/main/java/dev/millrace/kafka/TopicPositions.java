@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
@@ -22,10 +23,16 @@ import java.util.function.Function;
  * a partition    mark, or a note: mark after the round "/" round "/" mark before it
  * </pre>
  *
- * After any failure, such as that another copy has moved a position, go on with {@link #takeOver}.
+ * One copy writes, and the others stand by while the topic's position keeps moving. After any failure, such as that another copy
+ * has moved a position, go on with {@link #standBy} and {@link #takeOver}.
  */
 final class TopicPositions {
     private static final String SEPARATOR = "/";
+    private static final long SIGN_OF_LIFE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long LOOK_MS = 100;
+
+    /** They are counted, and not timed, so that a stall of the cluster does not look like the writer's. */
+    private static final int QUIET_LOOKS = 10;
 
     private final Source topic;
     private final Function<Integer, Source> sourceOfPartition;
@@ -34,6 +41,8 @@ final class TopicPositions {
 
     /** The last that was written. */
     private String round = "";
+
+    private long writtenAtNanos;
 
     TopicPositions(Source.Destination stream, String name) {
         topic = new Source(stream, name);
@@ -44,9 +53,34 @@ final class TopicPositions {
         return marks.get(partition);
     }
 
-    /** Reads the positions. Its empty round proves that none was written meanwhile, and dooms any that is under way. */
-    void takeOver(int partitionCount) {
+    /** Waits until no other copy has written for over a second. It calls back the first time that it sees one write. */
+    void standBy(Runnable onRival) {
         Brokers.await(topic.load());
+        boolean hasSeenRival = false;
+        for (int quiet = 0; quiet < QUIET_LOOKS && !topic.position().isEmpty(); ) {
+            String seen = topic.position();
+            Attempts.sleep(LOOK_MS);
+            Brokers.await(topic.load());
+            quiet = topic.position().equals(seen) ? quiet + 1 : 0;
+            if (quiet == 0 && !hasSeenRival) {
+                hasSeenRival = true;
+                onRival.run();
+            }
+        }
+    }
+
+    /** Writes an empty round, unless one was written lately. */
+    void showSignOfLife() {
+        if (System.nanoTime() - writtenAtNanos > SIGN_OF_LIFE_NANOS) {
+            write(Source.NO_ROWS, Map.of());
+        }
+    }
+
+    /**
+     * Reads the partitions' positions. Its empty round proves that none was written since this copy last looked, so of two that take
+     * over at once, one fails.
+     */
+    void takeOver(int partitionCount) {
         int count = partitionCount;
         if (!topic.position().isEmpty()) {
             String[] parts = topic.position().split(SEPARATOR, -1);
@@ -83,6 +117,7 @@ final class TopicPositions {
         Brokers.awaitAll(notes);
         Ack ack = Brokers.await(topic.move(rows, partitions.size() + SEPARATOR + next));
         round = next;
+        writtenAtNanos = System.nanoTime();
         targets.forEach(marks::set);
         return ack;
     }

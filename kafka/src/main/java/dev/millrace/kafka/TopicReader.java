@@ -1,5 +1,6 @@
 package dev.millrace.kafka;
 
+import dev.millrace.client.StreamDescription;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
@@ -24,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 /** One attempt of a {@link TopicImport}. It ends only by throwing. */
 final class TopicReader {
     private static final Duration POLL = Duration.ofMillis(250);
-    private static final long YIELD_MS = 2000;
     private static final long RECHECK_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long REPORT_WAIT_NANOS = 6 * Merge.IDLE_NANOS;
 
@@ -64,6 +64,7 @@ final class TopicReader {
     }
 
     void run(boolean showsProgress) {
+        standBy();
         while (true) {
             try {
                 takeOver();
@@ -73,11 +74,19 @@ final class TopicReader {
                 if (failure.code() != ErrorCode.POSITION_MOVED && failure.code() != ErrorCode.COLUMNS_CHANGED) {
                     throw failure;
                 }
-                announce();
-                writer.schema(); // It was another copy, unless the stream has been replaced.
-                Attempts.sleep(YIELD_MS);
+                writer.stream(); // It was another copy or a new column, unless the stream has been replaced.
+                if (failure.code() == ErrorCode.POSITION_MOVED) {
+                    standBy();
+                }
             }
         }
+    }
+
+    private void standBy() {
+        writer.standBy(() -> {
+            announce();
+            log.accept("Standing by, while another copy writes");
+        });
     }
 
     private void announce() {
@@ -101,7 +110,7 @@ final class TopicReader {
         }
         markNewPartitions();
         writer.adoptTopic();
-        boolean losesTombstones = writer.schema().isTable()
+        boolean losesTombstones = writer.stream().schema().isTable()
                 && Topics.cleanupPolicy(topic.admin(), topic.name()).contains(TopicConfig.CLEANUP_POLICY_COMPACT);
         tombstones = losesTombstones ? TombstoneWatch.load(topic, writer.readThrough()) : null;
         feeds.forEach(this::seek);
@@ -130,13 +139,14 @@ final class TopicReader {
         while (true) {
             // The partition that has just run dry may be idle already.
             ConsumerRecords<byte[], byte[]> polled = poll(moved ? Duration.ZERO : POLL);
-            boolean hasWork = !polled.nextOffsets().isEmpty() || feeds.stream().anyMatch(PartitionFeed::isWaiting);
+            boolean hasWork = !polled.nextOffsets().isEmpty() || feeds.stream().anyMatch(PartitionFeed::holdsAny);
             boolean isDue = System.nanoTime() - recheckedAtNanos > RECHECK_NANOS;
             // Only now is it known that the messages are this topic's, and that no new partition has earlier ones.
             if ((hasWork || isDue) && topic.partitionCount() > feeds.size()) {
                 return;
             }
             moved = hasWork && write(polled);
+            writer.showSignOfLife();
             if (!hasWork || moved || merge.awaited() == null) {
                 unhinderedAtNanos = System.nanoTime();
             }
@@ -168,7 +178,9 @@ final class TopicReader {
     }
 
     private boolean write(ConsumerRecords<byte[], byte[]> polled) {
-        Schema schema = writer.schema();
+        StreamDescription stream = writer.stream();
+        Schema schema = stream.schema();
+        long watermark = stream.onTime() == null ? 0 : stream.onTime().from();
         long nowMs = System.currentTimeMillis();
         long nowNanos = System.nanoTime();
         polled.nextOffsets().forEach((partition, next) -> {
@@ -176,9 +188,10 @@ final class TopicReader {
             if (feed.hasHole(polled.records(partition).size(), Mark.of(next))) {
                 onHole(feed);
             }
-            feed.take(polled.records(partition), Mark.of(next), schema, nowMs, nowNanos);
+            feed.take(polled.records(partition), Mark.of(next), schema, watermark, nowMs, nowNanos);
         });
-        merge.findIdle(nowNanos);
+        // A key's earlier change was in Kafka before its later one, so a table need not wait for more to come.
+        merge.findIdle(schema.isTable() ? 0 : Merge.IDLE_NANOS, nowNanos);
         return writer.write(merge, feeds, schema);
     }
 

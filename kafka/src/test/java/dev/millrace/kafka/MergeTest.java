@@ -31,6 +31,7 @@ class MergeTest {
     private final Map<TopicPartition, Long> ends = new HashMap<>();
     private final Merge merge = new Merge(feeds, asked -> ends, 0);
     private boolean followsData = true;
+    private long watermark;
     private long nowNanos;
 
     MergeTest() {
@@ -126,9 +127,50 @@ class MergeTest {
         assertThat(due()).containsExactly(9, 10);
     }
 
+    @Test
+    void aPartitionWhoseRowsAreAllLateHoldsNothingUp() {
+        watermark = START_MS;
+        fetch(0, 9);
+        List<Integer> passed = new ArrayList<>();
+        for (int second = 0; second < 7; second++) {
+            fetch(1, -DAY + second);
+            passed.addAll(dueAfter(1));
+        }
+        assertThat(passed).contains(9);
+    }
+
+    @Test
+    void aPartitionThatIsNeverAtItsEndIsIdleIfItGivesNoStamps() {
+        fetch(0, 9);
+        List<Integer> passed = new ArrayList<>();
+        for (int second = 0; second < 8; second++) {
+            fetch(1, NO_STAMP);
+            ends.merge(feeds.get(1).partition, 1L, Long::sum);
+            passed.addAll(due());
+            nowNanos += TimeUnit.SECONDS.toNanos(1);
+        }
+        assertThat(passed).contains(9);
+    }
+
+    @Test
+    void aWildStampAtTheEndOfAFetchLetsNoRowsPassThoseBehindIt() {
+        fetch(0, 1, 500 * DAY);
+        fetch(1, 2, 4, 6);
+        assertThat(dueAfter(2)).containsExactly(1);
+        fetch(0, 3, 5);
+        assertThat(due()).containsExactly(500 * DAY, 2, 3, 4, 5);
+    }
+
+    @Test
+    void aJumpThatNothingFollowsGoesInAfterAll() {
+        fetch(0, 1, 500 * DAY);
+        fetch(1, 2);
+        assertThat(dueAfter(11)).containsExactly(1, 2, 500 * DAY);
+    }
+
     private void fetch(int partition, int... seconds) {
         PartitionFeed feed = feeds.get(partition);
-        long offset = feed.reached().offset();
+        long offset = feed.fetchedUpTo();
         List<ConsumerRecord<byte[], byte[]>> messages = new ArrayList<>();
         for (int second : seconds) {
             String value = second == NO_STAMP ? "{" : "{\"ts\": " + (START_MS + 1000L * second) + "}";
@@ -137,7 +179,7 @@ class MergeTest {
         Watermark rule = new Watermark(0, followsData, 0, 60_000, 1000L * DAY);
         Schema schema =
                 new Schema(List.of(new Column(Name.unquoted("ts"), ColumnType.TIMESTAMP)), false, 0, List.of(), rule);
-        feed.take(messages, Mark.at(offset), schema, START_MS + 1000L * NOW, nowNanos);
+        feed.take(messages, Mark.at(offset), schema, watermark, START_MS + 1000L * NOW, nowNanos);
         ends.put(feed.partition, offset);
     }
 
@@ -152,7 +194,7 @@ class MergeTest {
 
     private List<Integer> due() {
         List<Integer> seconds = new ArrayList<>();
-        merge.findIdle(nowNanos);
+        merge.findIdle(Merge.IDLE_NANOS, nowNanos);
         merge.drain(feed -> seconds.add(Integer.valueOf(new String(feed.head().key(), StandardCharsets.UTF_8))));
         return seconds;
     }

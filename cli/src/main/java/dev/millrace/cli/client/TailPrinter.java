@@ -1,6 +1,5 @@
 package dev.millrace.cli.client;
 
-import java.util.concurrent.locks.LockSupport;
 import dev.millrace.cli.output.Terminal;
 import dev.millrace.client.Raised;
 import dev.millrace.client.Subscription;
@@ -11,6 +10,7 @@ import java.io.PrintWriter;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 

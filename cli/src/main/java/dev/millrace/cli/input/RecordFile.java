@@ -269,7 +269,8 @@ public final class RecordFile<T> implements Parts<T> {
             long monthFirst = linesRead(piece, DateOrder.MDY);
             // Where both orders fail, either lets the real fault be named.
             if (Math.min(dayFirst, monthFirst) < Long.MAX_VALUE
-                    && (linesRead(piece, DateOrder.YMD) < Math.max(dayFirst, monthFirst) || !DateOrder.mayHaveYearFirst(piece.body()))) {
+                    && (linesRead(piece, DateOrder.YMD) < Math.max(dayFirst, monthFirst)
+                            || !DateOrder.mayHaveYearFirst(piece.body()))) {
                 dialect = dialect.withTimes(times().withOrder(dayFirst > monthFirst ? DateOrder.DMY : DateOrder.MDY));
             }
         }

@@ -38,7 +38,8 @@ public final class OverviewService {
         this.reports = reports;
         messenger.answer(AskOverview.class, Overview.Relayed.class, (from, request, reply) -> {
             if (messenger.address().equals(sequencer.leader())) {
-                reply.accept(new Overview.Relayed(request.askedOf(), ticks.view().time() + ticks.silenceMs(), current()));
+                reply.accept(
+                        new Overview.Relayed(request.askedOf(), ticks.view().time() + ticks.silenceMs(), current()));
             }
         });
         messenger.answer(

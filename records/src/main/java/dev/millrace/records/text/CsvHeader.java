@@ -178,8 +178,9 @@ record CsvHeader(int line, int end, char separator, boolean padded, List<String>
                 .toList();
         return !values.isEmpty()
                 && IntStream.range(0, width(fields)).anyMatch(index -> lacksItsTime(schema, fields, index))
-                && values.stream().allMatch(field -> Character.isLetter(field.charAt(0))
-                        && !CsvParser.isNullWord(field.toCharArray(), 0, field.length()));
+                && values.stream()
+                        .allMatch(field -> Character.isLetter(field.charAt(0))
+                                && !CsvParser.isNullWord(field.toCharArray(), 0, field.length()));
     }
 
     private boolean lacksItsTime(Schema schema, List<String> fields, int index) {

@@ -25,6 +25,7 @@ public enum DateOrder {
     }
 
     private static String openingOf(Bytes text) {
-        return new String(text.array(), text.offset(), Math.min(text.length(), SEARCHED_BYTES), StandardCharsets.ISO_8859_1);
+        return new String(
+                text.array(), text.offset(), Math.min(text.length(), SEARCHED_BYTES), StandardCharsets.ISO_8859_1);
     }
 }

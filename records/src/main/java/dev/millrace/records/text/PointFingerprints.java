@@ -1,9 +1,5 @@
 package dev.millrace.records.text;
 
-import java.util.regex.Pattern;
-import java.nio.charset.StandardCharsets;
-import java.math.MathContext;
-import java.math.BigDecimal;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -12,8 +8,12 @@ import dev.millrace.records.text.LineScanner.Pair;
 import dev.millrace.records.text.LineScanner.Span;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.UUID;
+import java.util.regex.Pattern;
 
 /**
  * Gives each point of a body 128 bits that say which point it is. They come from its text and not from its row, which
@@ -36,7 +36,8 @@ final class PointFingerprints {
     private static final MathContext EXACT_DIGITS = new MathContext(15);
 
     private static final int MOST_NUMBER_CHARS = 400;
-    private static final Pattern NUMBER = Pattern.compile("[+-]?(\\d+[iu]|(\\d+(\\.\\d*)?|\\.\\d+)([eE][+-]?\\d{1,3})?)");
+    private static final Pattern NUMBER =
+            Pattern.compile("[+-]?(\\d+[iu]|(\\d+(\\.\\d*)?|\\.\\d+)([eE][+-]?\\d{1,3})?)");
 
     private final LineScanner line;
     private final UUID delivery;
@@ -106,7 +107,8 @@ final class PointFingerprints {
         } else if (isPlain(value)) {
             sum(FIELD, pair.key.start, significantEnd(value));
         } else {
-            String key = new String(line.bytes, pair.key.start, value.start - pair.key.start, StandardCharsets.ISO_8859_1);
+            String key =
+                    new String(line.bytes, pair.key.start, value.start - pair.key.start, StandardCharsets.ISO_8859_1);
             sum(FIELD, key + plainly(line.name(value)));
         }
     }

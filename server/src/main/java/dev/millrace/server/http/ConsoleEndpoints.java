@@ -64,7 +64,8 @@ final class ConsoleEndpoints {
         List<String> roles = caller.roles().stream().map(Role::wireName).toList();
         String user = caller.isNamed() ? caller.user() : null;
         return Call.withoutBody(() -> request.reply(
-                request.node().overview(), seen -> new OverviewReply(seen.node(), user, roles, seen.now(), seen.cluster())));
+                request.node().overview(),
+                seen -> new OverviewReply(seen.node(), user, roles, seen.now(), seen.cluster())));
     }
 
     private static Call serve(String name) {

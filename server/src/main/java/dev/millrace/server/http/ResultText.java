@@ -33,7 +33,10 @@ final class ResultText {
 
     record EndLine(String query, long endsAt, @Nullable Boolean goesOn) {}
 
-    record StopLine(String query, ErrorDocument.Detail error, @Nullable Boolean goesOn) {}
+    record StopLine(
+            String query,
+            ErrorDocument.Detail error,
+            @Nullable Boolean goesOn) {}
 
     private final Map<List<String>, SerializableString[]> escapedNames = new HashMap<>();
 
@@ -165,13 +168,16 @@ final class ResultText {
         }
         if (line instanceof ResultLine.Stopped stopped) {
             MillraceException error = new MillraceException(ErrorCode.LIMIT_EXCEEDED, stopped.message());
-            return new StopLine(stopped.query().name().written(), ErrorDocument.of(null, error).error(), told(stopped.goesOn()));
+            return new StopLine(
+                    stopped.query().name().written(),
+                    ErrorDocument.of(null, error).error(),
+                    told(stopped.goesOn()));
         }
         return ErrorDocument.of(null, ((ResultLine.Failed) line).error());
     }
 
     /** Whether a name goes on depends on when it is asked. A plain line is the same for ever, so only the compact form tells. */
     private @Nullable Boolean told(boolean goesOn) {
-        return goesOn && frames != null ? true : null;
+        return (goesOn && frames != null) ? true : null;
     }
 }

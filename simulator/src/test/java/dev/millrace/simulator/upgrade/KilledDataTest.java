@@ -3,16 +3,15 @@ package dev.millrace.simulator.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.UUID;
-import dev.millrace.records.text.Precision;
-import dev.millrace.records.text.LineProtocol;
-import dev.millrace.records.Schema;
-import dev.millrace.records.Name;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.records.Ack;
 import dev.millrace.records.Condition;
+import dev.millrace.records.Name;
 import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.Schema;
+import dev.millrace.records.text.LineProtocol;
+import dev.millrace.records.text.Precision;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.world.DiskArchive;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -102,7 +102,9 @@ final class KilledDataTest {
         Condition body = lineProtocolBody();
         List<String> points = Survey.ofLogs(site, List.of("points"));
         send("points", new ProducerNumber("line protocol", 0, body), "meter_id,kw\n1,4");
-        assertThat(Survey.ofLogs(site, List.of("points"))).as("a line-protocol body is known again").isEqualTo(points);
+        assertThat(Survey.ofLogs(site, List.of("points")))
+                .as("a line-protocol body is known again")
+                .isEqualTo(points);
 
         Condition move = new Condition.Move("file", "8", "9");
         assertThat(send("imported", new ProducerNumber("connector", 0, move), "k\n3")
@@ -118,9 +120,13 @@ final class KilledDataTest {
             return new Condition.Unseen(fact("body_high"), fact("body_low"));
         }
         Name stream = Name.unquoted("points");
-        Map<String, LineProtocol.Target> targets = Map.of("points", new LineProtocol.Target(stream, new Schema(List.of(), true)));
+        Map<String, LineProtocol.Target> targets =
+                Map.of("points", new LineProtocol.Target(stream, new Schema(List.of(), true)));
         Bytes body = Bytes.of(point.getBytes(StandardCharsets.UTF_8));
-        return LineProtocol.sort(body, targets, Precision.MILLISECONDS, 0, "", new UUID(0, 0)).rows().get(stream).points();
+        return LineProtocol.sort(body, targets, Precision.MILLISECONDS, 0, "", new UUID(0, 0))
+                .rows()
+                .get(stream)
+                .points();
     }
 
     private void assertTheStoppedQueryStaysStopped() {

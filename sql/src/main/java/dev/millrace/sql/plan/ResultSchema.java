@@ -45,7 +45,9 @@ public record ResultSchema(List<Column> columns, Cadence cadence, List<Integer> 
         String key = Name.unquoted(written).key();
         return new Name(
                 written,
-                all.stream().anyMatch(other -> !other.equals(written) && Name.unquoted(other).key().equals(key)));
+                all.stream()
+                        .anyMatch(other -> !other.equals(written)
+                                && Name.unquoted(other).key().equals(key)));
     }
 
     private static List<Integer> positions(List<Expr> outputs, Predicate<Expr> test) {
