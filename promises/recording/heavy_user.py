@@ -9,8 +9,6 @@ from .definers import Definer
 _BODIES = 4
 _TIMEOUT_S = 15
 _UNREAD_COPIES = 4
-# Each replica deletes in the background.
-_PURGE_MS = 30_000
 
 
 def use_heavily(run, random):
@@ -60,21 +58,10 @@ def read_windows(url, heard, until, random):
 def _purge(run, random, definer, stream, names):
     definer.apply(random, f"DROP STREAM {stream} CASCADE")
     definer.apply(random, ";".join(f"PURGE QUERY {name}" for name in names))
-    deadline = api.now() + _PURGE_MS
 
-    def attempt():
-        reply = _first_answer(random.choice(run.urls), names[0])
-        return reply if reply.is_final and (reply.status != 200 or api.now() > deadline) else None
+    def subscribe(url):
+        with api.subscribe(url, {names[0]: 0}) as lines:
+            return api.Reply(200, lines.sent, api.now()) if lines.status == 200 else lines.whole()
 
-    run.probe("purged_results", f"subscribing to {names[0]}", run.insist(stream, attempt), 410, "past_retention")
-
-
-def _first_answer(url, name):
-    """A deletion may be told in the status, or in the first line that is not progress."""
-    with api.subscribe(url, {name: 0}) as lines:
-        if lines.status != 200:
-            return lines.whole()
-        line = next((line for line, _ in map(api.without_rows, lines) if "progress" not in line), None)
-        is_gone = line and line.get("error", {}).get("code") == "past_retention"
-        status = 410 if is_gone else 200 if line and "query" in line else api.NO_REPLY
-        return api.Reply(status, lines.sent, api.now(), line or {})
+    reply = run.final_reply(stream, random, subscribe)
+    run.probe("purged_results", f"subscribing to {names[0]}", reply, 410, "past_retention")

@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
  * @param query the newest life, which may have been dropped
  * @param firstId the oldest life that counts
  * @param beginsAfter that life gave no window at or before this
- * @param keptAfter windows at or before this may be past their retention
+ * @param keptAfter windows at or before this may have been purged, or be past their retention
  * @param through no later window had closed by {@code time}
  * @param time the log's time
  * @param leftOut why the name's kept windows that end by {@code beginsAfter} are not among them
@@ -59,6 +59,7 @@ public record KeptResults(
         long beginsAfter = Math.max(0, lives.get(first).givesEndsAfter());
         long keptAfter = beginsAfter;
         for (QueryInfo life : lives.subList(first, lives.size())) {
+            keptAfter = Math.max(keptAfter, view.purges().throughEnd(life, view));
             long expired = Math.min(view.expiredThrough(life.retentionMs()), life.endsAt());
             if (expired > life.givesAfter()) {
                 keptAfter = Math.max(keptAfter, life.clock().endAt(expired, view));

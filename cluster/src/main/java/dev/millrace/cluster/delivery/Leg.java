@@ -121,6 +121,7 @@ final class Leg {
                 queries,
                 bookmarks,
                 subscription.pageBytes(strands.size()),
+                subscription.isForUser(),
                 page -> onPage(queries, page),
                 this::fail);
     }

@@ -10,7 +10,6 @@ import dev.millrace.sql.plan.QueryPlan;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -45,13 +44,20 @@ record Start(List<QueryInfo> lives, long after, boolean fromNow) {
             throw new MillraceException(
                     ErrorCode.BAD_REQUEST, cursor.name() + ": " + QueryPlan.Latest.GIVES_NO_RESULTS);
         }
-        long now = lives.get(lives.size() - 1).clock().endAt(view.time(), view);
-        long after = Objects.requireNonNullElse(cursor.after(), now);
+        QueryInfo newest = lives.get(lives.size() - 1);
+        if (cursor.after() == null) {
+            // The name may have come from a quicker clock, whose windows are no part of now.
+            return new Start(
+                    List.of(newest),
+                    Math.max(newest.givesEndsAfter(), newest.clock().endAt(view.time(), view)),
+                    true);
+        }
+        long after = cursor.after();
         if (after < 0) {
             throw new MillraceException(ErrorCode.BAD_REQUEST, "\"after\" of query " + cursor.name() + " is negative");
         }
         if (after > 0) {
-            lives = withExpired(lives, view.catalog());
+            lives = withExpired(lives, after, view.catalog());
         }
         QueryInfo oldest = lives.get(0);
         if (after > 0 && after < Math.min(view.catalog().forgottenThrough(oldest.name()), oldest.givesEndsAfter())) {
@@ -65,14 +71,16 @@ record Start(List<QueryInfo> lives, long after, boolean fromNow) {
         while (first < lives.size() - 1 && hasPassed(after, lives.get(first), lives.get(first + 1), view)) {
             first++;
         }
-        return new Start(lives.subList(first, lives.size()), after, cursor.after() == null);
+        return new Start(lives.subList(first, lives.size()), after, false);
     }
 
-    /** Less the expired lives that the kept ones do not follow on from, since a cursor cannot be in both. */
-    private static List<QueryInfo> withExpired(List<QueryInfo> kept, Catalog catalog) {
+    /** Back to the life that the cursor is in. A name may have been used again on an earlier clock, and a cursor cannot be in both. */
+    private static List<QueryInfo> withExpired(List<QueryInfo> kept, long after, Catalog catalog) {
         List<QueryInfo> lives = catalog.rememberedLives(kept.get(0).name());
         int first = lives.size() - kept.size();
         while (first > 0
+                && (after < lives.get(first).givesEndsAfter()
+                        || lives.get(first).measured() == null)
                 && (lives.get(first).clock().mayFollow(lives.get(first - 1).clock())
                         || catalog.stream(lives.get(first).registration().streamId())
                                 .schema()

@@ -4,16 +4,20 @@ import dev.millrace.cluster.results.ReadReply;
 import dev.millrace.cluster.results.ReadResults;
 import dev.millrace.cluster.results.ReadRows;
 import dev.millrace.cluster.results.ReplicaRead;
+import dev.millrace.cluster.results.StoredWindow;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.Stay;
+import dev.millrace.engine.ResultBlock;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads stored results for a subscriber: it keeps trying for a while, and names what went wrong. */
 final class StoredReader {
@@ -50,6 +54,7 @@ final class StoredReader {
             List<QueryInfo> queries,
             List<Bookmark> bookmarks,
             int maxBytes,
+            boolean isForUser,
             Consumer<ReadReply.Page> onPage,
             Consumer<MillraceException> onError) {
         long[] afters = bookmarks.stream().mapToLong(Bookmark::place).toArray();
@@ -65,7 +70,12 @@ final class StoredReader {
                     return;
                 }
             }
-            onPage.accept(page);
+            MillraceException purged = isForUser ? purgedIn(page.results(), request, queries, bookmarks) : null;
+            if (purged == null) {
+                onPage.accept(page);
+            } else {
+                onError.accept(purged);
+            }
         };
         ask(shard, request.start(), request, reply -> checked.accept((ReadReply.Page) reply), onError);
     }
@@ -78,6 +88,26 @@ final class StoredReader {
                 request,
                 reply -> onPiece.accept(((ReadReply.Piece) reply).bytes()),
                 onError);
+    }
+
+    /** Whether the stay's fork is gone, and may have had a window that the cursor wants. */
+    static boolean hasRetiredWith(Stay stay, QueryInfo life, Bookmark cursor, ClusterView view) {
+        return stay.retired() && view.catalog().lastEnds().in(stay.shard(), life.id()) > cursor.end();
+    }
+
+    /** Replicas delete what is purged in their own time, and no user is given it meanwhile. */
+    private @Nullable MillraceException purgedIn(
+            ResultBlock block, ReadResults request, List<QueryInfo> queries, List<Bookmark> bookmarks) {
+        for (int window = 0; window < block.windowCount(); window++) {
+            if (block.windowEnds()[window] <= view.purges().through(block.queryIds()[window])) {
+                int query = request.indexOf(block.queryIds()[window]);
+                if (StoredWindow.of(block, window).end() > bookmarks.get(query).end()) {
+                    return pastRetention(
+                            queries.get(query), bookmarks.get(query).end());
+                }
+            }
+        }
+        return null;
     }
 
     static MillraceException pastRetention(QueryInfo query, long after) {

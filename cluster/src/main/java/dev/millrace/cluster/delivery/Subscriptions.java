@@ -12,8 +12,6 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Fork;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
-import dev.millrace.cluster.view.ShardId;
-import dev.millrace.cluster.view.Stay;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.engine.Lane;
 import dev.millrace.records.ErrorCode;
@@ -23,14 +21,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /** The subscriptions on this node: how they begin, and what ticks and time do to them. */
 final class Subscriptions implements Ticks.Listener {
@@ -85,7 +80,12 @@ final class Subscriptions implements Ticks.Listener {
             return;
         }
         OpenSubscription subscription = new OpenSubscription(this, environment, view, starts, subscriber);
-        checkRetention(starts, () -> reply.complete(subscription), reply::completeExceptionally);
+        if (subscriber.isUser()) {
+            new RetentionCheck(view, reader, () -> reply.complete(subscription), reply::completeExceptionally)
+                    .start(starts);
+        } else {
+            reply.complete(subscription);
+        }
     }
 
     @Override
@@ -240,59 +240,6 @@ final class Subscriptions implements Ticks.Listener {
                             + Limits.FOLLOWED_QUERIES_PER_NODE + " queries in all; use another node",
                     RETRY_AFTER_MS);
         }
-    }
-
-    /** A 410 must come before the reply's head, so cursors old enough to have lost something are tried first. */
-    private void checkRetention(List<Start> starts, Runnable then, Consumer<MillraceException> otherwise) {
-        Map<ShardId, Map<QueryInfo, Bookmark>> doubtful = new LinkedHashMap<>();
-        for (Start start : starts) {
-            for (QueryInfo life : start.lives()) {
-                Bookmark bookmark = Bookmark.of(life, start.after(), view);
-                long after = bookmark.place();
-                long expired = Math.min(
-                        view.expiredThrough(life.retentionMs()), view.cut().time());
-                if (after >= Math.min(Math.max(expired, view.purges().through(life.id())), life.endsAt())) {
-                    continue;
-                }
-                Change.QueryStopped stopped = view.catalog().stop(life.id());
-                long lastPlace = stopped == null
-                        ? life.endsAt()
-                        : Math.min(life.endsAt(), stopped.stop().at() - 1);
-                for (Stay stay : view.shardMap().stays(life)) {
-                    long from = Math.max(after, stay.after());
-                    if (from >= Math.min(stay.through(), lastPlace)) {
-                        continue;
-                    }
-                    if (stay.retired()) {
-                        otherwise.accept(StoredReader.pastRetention(life, bookmark.end()));
-                        return;
-                    }
-                    doubtful.computeIfAbsent(
-                                    stay.shard(), shard -> new TreeMap<>(Comparator.comparingLong(QueryInfo::id)))
-                            .put(life, new Bookmark(from, bookmark.end()));
-                }
-            }
-        }
-        tryEach(doubtful.entrySet().iterator(), then, otherwise);
-    }
-
-    private void tryEach(
-            Iterator<Map.Entry<ShardId, Map<QueryInfo, Bookmark>>> shards,
-            Runnable then,
-            Consumer<MillraceException> otherwise) {
-        if (!shards.hasNext()) {
-            then.run();
-            return;
-        }
-        Map.Entry<ShardId, Map<QueryInfo, Bookmark>> next = shards.next();
-        Map<QueryInfo, Bookmark> cursors = next.getValue();
-        reader.read(
-                next.getKey(),
-                List.copyOf(cursors.keySet()),
-                List.copyOf(cursors.values()),
-                1,
-                page -> tryEach(shards, then, otherwise),
-                otherwise);
     }
 
     private long untilNextBeatMs() {

@@ -17,7 +17,7 @@ public record ReadResults(ShardId shard, long[] queryIds, long[] afters, int max
     }
 
     /** Negative if the query was not asked for. */
-    int indexOf(long queryId) {
+    public int indexOf(long queryId) {
         return Arrays.binarySearch(queryIds, queryId);
     }
 }

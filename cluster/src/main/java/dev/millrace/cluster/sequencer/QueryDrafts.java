@@ -186,12 +186,17 @@ final class QueryDrafts {
                     purge.line(),
                     "no such query: " + purge.name().written());
         }
+        QueryInfo newest = existing.life().definition();
         // To purge twice in a tick changes nothing, so no edition is needed to leave the second out.
         if (purged.add(purge.name().key())) {
             catalog.lives(purge.name())
                     .forEach(life -> steps.accept(new Step(new Change.ResultsPurged(life.id(), time), "")));
+            if (newest.measured() != null && view.follows(Edition.THIRD)) {
+                long end = Math.max(newest.givesEndsAfter(), newest.clock().endAt(time, view));
+                steps.accept(new Step(new Change.PurgedEnds(newest.id(), end), ""));
+            }
         }
-        return existing.life().definition().name();
+        return newest.name();
     }
 
     /** The live queries that read the stream, or whose replacements do. */

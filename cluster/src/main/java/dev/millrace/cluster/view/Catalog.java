@@ -41,7 +41,8 @@ public final class Catalog {
             .thenComparingLong(expiry -> expiry.query().id()));
     private final Map<Long, Expiry> expiriesById = new HashMap<>();
     private final ForgottenLives forgotten = new ForgottenLives();
-    private final ExpiredLives expired = new ExpiredLives(forgotten::add);
+    private final LastEnds lastEnds = new LastEnds();
+    private final ExpiredLives expired = new ExpiredLives(life -> forgotten.add(life, lastEnds.forget(life.id())));
     private RunningTime running = RunningTime.UNBROKEN;
 
     private final Map<String, QueryInfo> understudiesByKey = new LinkedHashMap<>();
@@ -226,9 +227,13 @@ public final class Catalog {
         return Objects.requireNonNullElse(Name.find(livesByKey, text), List.of());
     }
 
-    /** No life of this name that has been forgotten ended after this time. It is 0 if none has been. */
+    /** No life of this name that has been forgotten has a window that ends after this. */
     public long forgottenThrough(Name name) {
         return forgotten.through(name);
+    }
+
+    public LastEnds lastEnds() {
+        return lastEnds;
     }
 
     ForgottenLives forgotten() {
@@ -357,6 +362,7 @@ public final class Catalog {
     private void expire(QueryInfo query) {
         remove(query.id());
         if (query.isUnderstudy()) {
+            lastEnds.forget(query.id());
             return;
         }
         List<QueryInfo> lives = new ArrayList<>();

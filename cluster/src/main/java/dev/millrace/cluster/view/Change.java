@@ -63,7 +63,9 @@ public sealed interface Change
                 Change.Chained,
                 Change.LossNamed,
                 Change.LossAcceptedAt,
-                Change.ShardRestarted {
+                Change.ShardRestarted,
+                Change.LastWindowsFound,
+                Change.PurgedEnds {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -201,6 +203,12 @@ public sealed interface Change
     record ShardsLate(long ms) implements Change {}
     /** The registration's stored windows that are placed at or before this time, which is the tick's, are to be deleted. */
     record ResultsPurged(long queryId, long through) implements Change {}
+
+    /** On measured time, the same PURGE covers the name's windows that end by this. */
+    record PurgedEnds(long queryId, long through) implements Change {}
+
+    /** It comes just before the fork is retired or, with none, before the queries expire. See {@link LastEnds}. */
+    record LastWindowsFound(@Nullable ShardId retired, long[] queryIds, long[] ends) implements Change {}
 
     /** It follows the stream's creation, and its first {@link DerivedMoved} follows it. */
     record StreamDerived(DerivedStream stream) implements Change {}

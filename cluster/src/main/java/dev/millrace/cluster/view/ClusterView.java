@@ -346,6 +346,10 @@ public final class ClusterView {
             catalog.expire(expired.queryIds());
         } else if (change instanceof Change.ResultsPurged purged) {
             purges.add(purged);
+        } else if (change instanceof Change.PurgedEnds purged) {
+            purges.add(purged);
+        } else if (change instanceof Change.LastWindowsFound found) {
+            catalog.lastEnds().add(found);
         } else if (change instanceof Change.TimeUncounted uncounted) {
             catalog.leaveUncounted(uncounted.skip());
         } else if (change instanceof Change.TokenChanged changed) {
@@ -453,6 +457,7 @@ public final class ClusterView {
         changes.add(catalog.expiredSnapshot());
         changes.addAll(catalog.stops());
         changes.addAll(catalog.readerEnds());
+        changes.addAll(catalog.lastEnds().toChanges());
         changes.addAll(catalog.replacedRules().all());
         changes.addAll(purges.toChanges());
         changes.addAll(derived.toChanges());

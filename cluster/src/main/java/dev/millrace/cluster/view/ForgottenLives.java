@@ -6,22 +6,23 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** For each name, when the last life that the catalog has forgotten ended. Past a limit, the oldest share one time. */
+/** For each name, where the last window ended of the lives that the catalog has forgotten. Past a limit, the oldest share one time. */
 final class ForgottenLives {
     private static final int MOST_NAMES = 10_000;
 
     private final Map<String, Long> endsByKey = new LinkedHashMap<>();
     private long othersThrough;
 
-    /** No forgotten life of the name ended after this. */
+    /** No forgotten life of the name has a window that ends after this. */
     long through(Name name) {
         return endsByKey.getOrDefault(name.key(), othersThrough);
     }
 
     /** A name's lives must come in order. */
-    void add(QueryInfo life) {
+    void add(QueryInfo life, long lastEnd) {
+        long through = Math.max(through(life.name()), Math.min(life.endsAt(), lastEnd));
         endsByKey.remove(life.name().key());
-        endsByKey.put(life.name().key(), life.endsAt());
+        endsByKey.put(life.name().key(), through);
         if (endsByKey.size() > MOST_NAMES) {
             Iterator<Long> oldestFirst = endsByKey.values().iterator();
             othersThrough = Math.max(othersThrough, oldestFirst.next());

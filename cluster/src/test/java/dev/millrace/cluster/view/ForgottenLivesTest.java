@@ -14,7 +14,8 @@ class ForgottenLivesTest {
         ForgottenLives forgotten = new ForgottenLives();
         RegisteredQuery registration = new RegisteredQuery(0, 0, Lane.ALERTS, 0, 0, new byte[0]);
         for (int end = 1; end <= 10_005; end++) {
-            forgotten.add(new QueryInfo(Name.unquoted("q" + end), registration, List.of(), 1, 1, end));
+            forgotten.add(
+                    new QueryInfo(Name.unquoted("q" + end), registration, List.of(), 1, 1, end), LastEnds.UNKNOWN);
         }
         ForgottenLives restored = new ForgottenLives();
         restored.restore(forgotten.snapshot());

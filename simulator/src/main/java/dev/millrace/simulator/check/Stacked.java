@@ -1,6 +1,7 @@
 package dev.millrace.simulator.check;
 
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.view.Arrears;
 import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.history.Layer;
 import dev.millrace.simulator.history.Session;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -50,6 +52,7 @@ final class Stacked implements Promise {
                             .toList()));
         }
         long passed = 0;
+        long lastEnd = 0;
         for (ResultLine line : query.heard().sessions.stream()
                 .flatMap(session -> session.lines.stream())
                 .map(Session.Heard::line)
@@ -59,6 +62,7 @@ final class Stacked implements Promise {
                 require(end > passed, () -> layer.name() + " repeats the window at " + end);
                 checkNoneIn(due, Math.max(passed, wholeAfter), end - 1, layer);
                 passed = end;
+                lastEnd = end;
                 List<@Nullable Object> values = Reference.valuesOf(window.rows());
                 require(
                         window.isPartial() ? end <= wholeAfter : values.equals(due.get(end)) && !isPartial(query, end),
@@ -74,19 +78,34 @@ final class Stacked implements Promise {
                                         : !SerialLayers.drawsOn(layer, end, history::hasGapIn)
                                                 && !holdsAny(layer, end, serial.unknownSteps)),
                         () -> layer + " at " + end + (window.gap() ? " has" : " lacks") + " the mark");
+            } else if (line instanceof ResultLine.Ended ended && history.droppedReaders.contains(layer.name())) {
+                long endsAt = ended.query().endsAt();
+                require(lastEnd <= endsAt, () -> layer.name() + " gave a window after its end at " + endsAt);
+                checkNoneIn(due, Math.max(lastEnd, wholeAfter), endsAt, layer);
+                return;
             } else if (line instanceof ResultLine.Progress progress) {
+                checkNoneIn(due, Math.max(passed, wholeAfter), Objects.requireNonNull(progress.logTime()), layer);
                 checkNoneIn(due, Math.max(passed, wholeAfter), progress.time(), layer);
                 passed = Math.max(passed, progress.time());
             } else if (line instanceof ResultLine.Stopped stopped) {
-                require(
-                        !history.stoppedOnFullDisks.isEmpty()
-                                && stopped.message().contains("filling the disks"),
-                        () -> layer.name() + ": " + stopped.message());
+                require(mayStop(layer, stopped, passed, history), () -> layer.name() + ": " + stopped.message());
                 return;
             } else {
                 require(line instanceof ResultLine.Failed, () -> layer.name() + " gave " + line);
             }
         }
+    }
+
+    private static boolean mayStop(Layer layer, ResultLine.Stopped stopped, long passed, History history) {
+        String why = stopped.message();
+        if (why.contains("were not getting through")) {
+            // It must have been behind for the whole of the DROP's wait.
+            return history.droppedReaders.contains(layer.name())
+                    && passed + Arrears.FORGIVEN_MS <= stopped.query().endsAt();
+        }
+        return (!history.stoppedOnFullDisks.isEmpty() && why.contains("filling the disks"))
+                || history.purgedInputs.stream()
+                        .anyMatch(input -> why.contains("its input " + input + " no longer has results"));
     }
 
     private void checkRaised(ResultLine.Raised read, NavigableMap<Long, List<Object>> changes) {

@@ -59,6 +59,8 @@ public final class History {
     public record Layered(Layer layer, long treeStartsAt, long startsAt, History heard) {}
 
     public final List<Layered> layered = new ArrayList<>();
+    public final Set<String> purgedInputs = new HashSet<>();
+    public final Set<String> droppedReaders = new HashSet<>();
     public final List<ResultLine.Raised> raisedOverResults = new ArrayList<>();
     public final List<RaisedRead> raisedReads = new ArrayList<>();
     public final List<LatestRead> latestReads = new ArrayList<>();

@@ -61,6 +61,10 @@ public record Layer(
                 : "CREATE QUERY " + name + " AS " + select();
     }
 
+    public String replace() {
+        return "CREATE OR REPLACE QUERY " + name + " AS /* again */ " + select();
+    }
+
     public List<Layer> named() {
         return Stream.concat(
                         inputs.stream().flatMap(input -> input.named().stream()),

@@ -1,18 +1,17 @@
 package dev.millrace.simulator.workload;
 
-import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.simulator.fleet.Dice;
 import dev.millrace.simulator.fleet.Fleet;
 import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.history.Layer;
 import dev.millrace.simulator.history.StreamSpec;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
-/** Creates trees of queries over queries and follows them. Some get a further reader later. */
+/** Creates trees of queries over queries and follows them. Later some get a further reader, and some are replaced, dropped or robbed of an input's results. */
 final class Layerer {
     private static final List<Long> SLIDES_MS = List.of(130L, 200L, 400L, 1000L, 2000L);
 
@@ -21,7 +20,11 @@ final class Layerer {
     private final History history;
     private final Definer definer;
     private final List<StreamSpec> streams;
-    private final Map<Follower, History> followers = new LinkedHashMap<>();
+    private final List<Follower> followers = new ArrayList<>();
+    /** The names of those that have a reader, and of those that can have none any more. */
+    private final Set<String> read = new HashSet<>();
+
+    private final Set<String> spoilt = new HashSet<>();
     private int layers;
 
     Layerer(Fleet fleet, History history, Definer definer, List<StreamSpec> streams) {
@@ -34,12 +37,14 @@ final class Layerer {
 
     void addOne() {
         List<History.Layered> readable = history.layered.stream()
-                .filter(each -> Layer.Kind.READABLE.contains(each.layer().kind()))
+                .filter(each -> Layer.Kind.READABLE.contains(each.layer().kind())
+                        && each.layer().named().stream().map(Layerer::nameOf).noneMatch(spoilt::contains))
                 .toList();
         if (history.layered.size() >= 6 || !history.stops.isEmpty()) {
             return;
         } else if (!readable.isEmpty() && dice.chance(0.4)) {
             History.Layered under = dice.oneOf(readable);
+            read.add(nameOf(under.layer()));
             Layer reader =
                     layer(true, dice.oneOf(List.of(Layer.Kind.FILTER, Layer.Kind.ROLLUP)), List.of(under.layer()));
             definer.define(
@@ -57,31 +62,47 @@ final class Layerer {
                 reply -> follow(top, Objects.requireNonNull(reply.startsAt()), reply.startsAt()));
     }
 
-    /** The progress of one that has stopped stands still. */
+    /** A replacement differs only in its text, so its windows must go on as if nothing had happened. */
+    void changeOne() {
+        List<History.Layered> unread = history.layered.stream()
+                .filter(each -> !read.contains(nameOf(each.layer())) && !spoilt.contains(nameOf(each.layer())))
+                .toList();
+        if (unread.isEmpty() || !history.stops.isEmpty()) {
+            return;
+        }
+        History.Layered top = dice.oneOf(unread);
+        String name = nameOf(top.layer());
+        Layer lowest = top.layer().named().get(0);
+        if (Layer.Kind.READABLE.contains(top.layer().kind()) && dice.chance(0.6)) {
+            spoilt.add(name);
+            definer.define(name, top.layer().replace(), reply -> {});
+        } else if (top.startsAt() == top.treeStartsAt() && !lowest.equals(top.layer()) && dice.chance(0.5)) {
+            spoilt.add(name);
+            history.purgedInputs.add(nameOf(lowest));
+            definer.define(name, "PURGE QUERY " + nameOf(lowest), reply -> {});
+        } else if (top.layer().kind() != Layer.Kind.ALARM) {
+            spoilt.add(name);
+            history.droppedReaders.add(name);
+            definer.define(name, "DROP QUERY " + name, reply -> {});
+        }
+    }
+
     List<String> behind(long time) {
-        return followers.entrySet().stream()
-                .filter(follower -> !follower.getKey().hasReached(time)
-                        && follower.getValue().sessions.stream()
-                                .flatMap(session -> session.lines.stream())
-                                .noneMatch(heard -> heard.line() instanceof ResultLine.Stopped))
-                .map(follower -> follower.getKey().toString())
+        return followers.stream()
+                .filter(follower -> !follower.hasReached(time))
+                .map(Follower::toString)
                 .toList();
     }
 
     void stopFollowing() {
-        followers.keySet().forEach(Follower::stop);
+        followers.forEach(Follower::stop);
     }
 
     private void follow(Layer layer, long treeStartsAt, long startsAt) {
         History heard = new History();
         history.layered.add(new History.Layered(layer, treeStartsAt, startsAt, heard));
-        followers.put(
-                new Follower(
-                        fleet,
-                        heard,
-                        List.of(nameOf(layer)),
-                        new Follower.Habits(false, false, dice.chance(0.5), null)),
-                heard);
+        followers.add(new Follower(
+                fleet, heard, List.of(nameOf(layer)), new Follower.Habits(false, false, dice.chance(0.5), null)));
     }
 
     private Layer draw(int depth, boolean named) {

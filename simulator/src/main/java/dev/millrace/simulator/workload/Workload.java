@@ -164,6 +164,7 @@ public final class Workload {
         }
         if (dice.chance(0.3)) {
             repeat(dice.anyScale(500, 8000), () -> changingQueries, layerer::addOne);
+            repeat(dice.anyScale(1500, 15_000), () -> changingQueries, layerer::changeOne);
         }
         if (dice.chance(0.5)) {
             repeat(

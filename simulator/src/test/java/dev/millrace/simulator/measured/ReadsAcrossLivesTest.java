@@ -1,15 +1,27 @@
 package dev.millrace.simulator.measured;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.definitions.KeptResults;
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.records.Name;
+import dev.millrace.testkit.KnownBug;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What can be read under a name that has been dropped, purged or used again. */
 final class ReadsAcrossLivesTest {
     private static final String ALERT = "CREATE QUERY q AS SELECT kw FROM s";
     private static final String PLAIN = "CREATE STREAM s (ts TIMESTAMP, kw BIGINT);";
+
+    private static final String REPLAY = "CREATE STREAM s (ts TIMESTAMP, kw BIGINT, WATERMARK FOR ts AS ts);";
+    private static final String BRIEF = "CREATE QUERY %s WITH (retention = '1 second') AS SELECT kw FROM s;";
+    private static final long T = Desk.at("2007-01-01T00:00:00Z");
 
     @Test
     void aSelectCoversTheDroppedLivesWithTheSameColumnsAndTellsOfTheRest() {
@@ -25,6 +37,69 @@ final class ReadsAcrossLivesTest {
 
         desk.sql("DROP QUERY q; CREATE QUERY q AS SELECT ts FROM s");
         assertThat(kept(desk).leftOut()).isEqualTo(KeptResults.LeftOut.OTHER_COLUMNS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"SELECT kw FROM s", "SELECT SUM(kw) FROM TUMBLE(s, ts, INTERVAL '1' SECOND) GROUP BY window_end"
+            })
+    void nothingIsServedOnceItsPurgeIsAcknowledged(String select) {
+        Desk desk = new Desk(REPLAY + "CREATE QUERY other AS " + select + "; CREATE QUERY q AS " + select);
+        desk.send(T, T + 1_000);
+        desk.sql("PURGE QUERY q");
+
+        assertThatThrownBy(() -> desk.follow(new Cursor("other", 0L), new Cursor("q", 0L)))
+                .hasMessageContaining("were deleted");
+        for (int second = 2; second < 40; second++) {
+            desk.send(T + 1_000L * second);
+            desk.world.runFor(200);
+        }
+        assertThat(Desk.windowsIn(desk.follow(new Cursor("q", kept(desk).keptAfter()))))
+                .hasSize(38);
+    }
+
+    @Test
+    void fromNowIsAfterTheWindowsOfAQuickerClock() {
+        Desk desk = new Desk(
+                "CREATE STREAM s (ts TIMESTAMP, kw BIGINT, WATERMARK FOR ts AS accepted_at - INTERVAL '1' HOUR);"
+                        + ALERT);
+        desk.send(desk.now());
+        desk.sql(
+                "DROP QUERY q; CREATE QUERY q AS SELECT SUM(kw) FROM TUMBLE(s, ts, INTERVAL '1' SECOND) GROUP BY window_end");
+
+        assertThat(desk.follow(new Cursor("q", null))).allMatch(ResultLine.Progress.class::isInstance);
+    }
+
+    @Test
+    void aReaderOfHistoryTakesAnExpiredNameAfresh() {
+        Desk desk = new Desk(REPLAY + BRIEF.formatted("q"));
+        desk.send(T);
+        desk.sql("DROP QUERY q");
+        desk.world.runFor(45_000);
+        desk.sql(
+                "CREATE QUERY q AS SELECT kw FROM (SELECT SUM(kw) AS kw FROM TUMBLE(s, ts, INTERVAL '1' SECOND) GROUP BY window_end)");
+        desk.send(T + 1_000, T + 2_000, T + 3_000);
+
+        assertThat(Desk.windowsIn(desk.follow(new Cursor("q", T + 2_000))))
+                .extracting(Desk.Seen::end)
+                .containsExactly(T + 3_000);
+    }
+
+    @KnownBug("W12")
+    void aForgottenQueryRefusesOnlyTheCursorsThatMissedAResult() {
+        Desk desk = new Desk(PLAIN + BRIEF.formatted("q"));
+        long end = desk.send(0).acceptedAt() + 1;
+        desk.world.runFor(500);
+        desk.sql("DROP QUERY q;" + ALERT);
+        desk.sql(IntStream.range(0, 1_100)
+                .mapToObj(n -> BRIEF.formatted("other" + n))
+                .collect(Collectors.joining()));
+        desk.sql(IntStream.range(0, 1_100).mapToObj(n -> "DROP QUERY other" + n).collect(Collectors.joining(";")));
+        assertThat(desk.world.runUntil(() -> desk.view(0).catalog().queries().size() == 1, 60_000))
+                .isTrue();
+
+        assertThat(desk.follow(new Cursor("q", end))).allMatch(ResultLine.Progress.class::isInstance);
+        assertThatThrownBy(() -> desk.follow(new Cursor("q", end - 1))).hasMessageContaining("were deleted");
     }
 
     private static KeptResults kept(Desk desk) {
