@@ -83,6 +83,15 @@ class BoundedStepsTest {
     }
 
     @Test
+    void soIsOneWhoseFoundingShardStandsInAStep() {
+        Scene scene = sceneWithADropThatIsNotReached();
+        scene.world.runFor(30_000);
+        scene.machine(0).setCpuTaskMicros(0);
+        scene.world.runFor(400_000);
+        assertOnlyTheDroppedQueryIsGivenUp(scene);
+    }
+
+    @Test
     void oneThatIsMerelyInterruptedEndsAsUsual() {
         Scene scene = sceneWithADropThatIsNotReached();
         restartAll(scene);
