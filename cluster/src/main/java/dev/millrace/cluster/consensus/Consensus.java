@@ -35,6 +35,9 @@ public interface Consensus {
     /** On a voter: saves a snapshot now, and not when one is next due. */
     void takeSnapshot();
 
+    /** How many entries this voter's log has past the last that it knows to be committed. All but a rare one are commands. */
+    long uncommittedEntries();
+
     /** Rises with each election. It is 0 on a node that is no voter. */
     int term();
 

@@ -110,6 +110,15 @@ public final class RaftConsensus implements Consensus {
     }
 
     @Override
+    public long uncommittedEntries() {
+        if (voter == null || !voter.isVoting()) {
+            return 0;
+        }
+        ClusterKnowledge standing = voter.standing();
+        return standing.lastLogIndex() - standing.commitIndex();
+    }
+
+    @Override
     public int term() {
         return voter == null ? 0 : voter.term();
     }

@@ -1,24 +1,25 @@
 package dev.millrace.cluster.log;
 
+import dev.millrace.cluster.ticks.OtherHistory;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Tick;
-import dev.millrace.records.ErrorCode;
-import dev.millrace.records.MillraceException;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
- * Compares the newest tick that was on this disk at the start with the cluster's tick of that index. They differ only
- * if the voters lost committed ticks and made others, as they can when old disks hide a loss. The node then stops.
+ * Compares the newest tick that this node had, on its disk at the start or before its view jumped, with the cluster's tick of that index.
+ * They differ only if the voters lost committed ticks and made others. The node then stops.
  */
 final class Lineage {
     private final ClusterView view;
     private final BiConsumer<Long, Consumer<List<Tick>>> readElsewhere;
-    private final long index;
-    private final long time;
+
+    private long index;
+    private long time;
     private boolean settled;
     private boolean asking;
+    private boolean askedInVain;
 
     Lineage(long index, long time, ClusterView view, BiConsumer<Long, Consumer<List<Tick>>> readElsewhere) {
         this.index = index;
@@ -27,16 +28,27 @@ final class Lineage {
         this.readElsewhere = readElsewhere;
     }
 
-    /** Call whenever the view has moved. Times rise with indexes, so a tick before this disk's newest can tell too. */
-    void onView() {
-        if (!settled && view.tickIndex() <= index) {
-            require(view.time() <= time);
-            settled = view.tickIndex() == index;
+    /** Later ticks would hide the one in doubt from the next start. If nobody has it, there is nothing to wait for. */
+    boolean allowsSaving() {
+        return settled || askedInVain || view.tickIndex() <= index;
+    }
+
+    void onTick() {
+        compareWithView();
+        if (settled) {
+            index = view.tickIndex();
+            time = view.time();
         }
     }
 
+    void onViewReplaced(Runnable onAnswer) {
+        settled = false;
+        compareWithView();
+        askIfUnsettled(onAnswer);
+    }
+
     /** Call now and then, in case the view jumped over the tick. */
-    void askIfUnsettled() {
+    void askIfUnsettled(Runnable onAnswer) {
         settled |= index < view.cut().firstKeptTick();
         if (settled || asking || view.tickIndex() <= index) {
             return;
@@ -45,17 +57,23 @@ final class Lineage {
         readElsewhere.accept(index, theirs -> {
             asking = false;
             settled = !theirs.isEmpty();
+            askedInVain = theirs.isEmpty();
             require(theirs.isEmpty() || theirs.get(0).time() == time);
+            onAnswer.run();
         });
+    }
+
+    /** Times rise with indexes, so a tick before this node's newest can tell too. */
+    private void compareWithView() {
+        if (!settled) {
+            require(!view.losses().hasNoTickAt(time) && (view.tickIndex() > index || view.time() <= time));
+            settled = view.tickIndex() == index;
+        }
     }
 
     private void require(boolean agrees) {
         if (!agrees) {
-            throw new MillraceException(
-                    ErrorCode.DATA_LOST,
-                    "this data folder holds the log up to " + time + ", but the voters have lost its end and gone on"
-                            + " without it, so acknowledged records may be gone. Restore every folder from a backup,"
-                            + " or start this node with an empty folder to accept that.");
+            throw OtherHistory.ofDisk(time);
         }
     }
 }

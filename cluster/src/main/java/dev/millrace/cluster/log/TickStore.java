@@ -99,7 +99,7 @@ final class TickStore implements TickHistory {
 
     /** Starts to bring the disk up to the view, unless that is under way. */
     void save() {
-        if (!saving && view.tickIndex() > 0) {
+        if (!saving && view.tickIndex() > 0 && lineage.allowsSaving()) {
             saving = true;
             storeThenContinue(List.of(), view.tickIndex());
         }
@@ -107,20 +107,19 @@ final class TickStore implements TickHistory {
 
     /** Saves early if large ticks are leaving memory so fast that this node would have to ask the voters for them. */
     void onTick() {
-        lineage.onView();
+        lineage.onTick();
         if (failuresInARow == 0 && !saving && ticks.recent(Math.max(1, syncedThrough - MARGIN_TICKS)) == null) {
             save();
         }
     }
 
     void onViewReplaced() {
-        lineage.onView();
-        lineage.askIfUnsettled();
+        lineage.onViewReplaced(this::save);
     }
 
     void doChores() {
         scrubber.step();
-        lineage.askIfUnsettled();
+        lineage.askIfUnsettled(this::save);
         if (io.size() < MAX_WAITING_READS && view.tickIndex() > 0) {
             long firstKeptTick = view.cut().firstKeptTick();
             long time = view.time();

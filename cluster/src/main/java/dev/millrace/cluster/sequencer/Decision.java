@@ -1,5 +1,6 @@
 package dev.millrace.cluster.sequencer;
 
+import dev.millrace.cluster.view.Chain;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.QueryStop;
@@ -24,7 +25,8 @@ public sealed interface Decision
                 Decision.Rejoin,
                 Decision.BeginEdition,
                 Decision.GiveUpQuery,
-                Decision.Room {
+                Decision.Room,
+                Decision.Confirm {
     /** Only release 0.1.0 admitted a {@code reservist}. */
     record Admit(String address, String rack, long startId, boolean reservist) implements Decision {}
 
@@ -97,4 +99,7 @@ public sealed interface Decision
 
     /** Begins to move a query from its forks to the founding shard in which it would be created. */
     record Rejoin(long queryId) implements Decision {}
+
+    /** The leader's {@link Chain} at the last tick that it had applied. It changes nothing, but a voter that differs stops. */
+    record Confirm(long tickIndex, long checksum) implements Decision {}
 }

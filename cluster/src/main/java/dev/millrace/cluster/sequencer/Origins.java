@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The current incarnation of each member, and which of its submissions have been applied. */
 final class Origins {
+    private static final int SKIPPED_INCARNATIONS = 1 << 20;
+
     record Saved(int lastIncarnation, List<SavedOrigin> origins) {}
 
     record SavedOrigin(int incarnation, long settledBelow, long[] applied) {}
@@ -32,6 +34,11 @@ final class Origins {
         }
         byIncarnation.put(++lastIncarnation, new Origin());
         return lastIncarnation;
+    }
+
+    /** By more than any cluster admits between two backups. */
+    void skipIncarnations() {
+        lastIncarnation += SKIPPED_INCARNATIONS;
     }
 
     boolean areCurrent(int[] incarnations) {

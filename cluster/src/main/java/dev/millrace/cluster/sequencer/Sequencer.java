@@ -113,6 +113,22 @@ public final class Sequencer implements Root {
         return consensus == null ? null : consensus.leader();
     }
 
+    /** Until a voter has its log again, Raft may name others than those that seated it. */
+    @Override
+    public boolean holdsVote() {
+        List<String> voters = consensus == null ? List.of() : consensus.voters();
+        return voters.contains(environment.address())
+                || (consensus != null
+                        && !voters.isEmpty()
+                        && !consensus.isVoting()
+                        && consensus.rememberedVoters().contains(environment.address()));
+    }
+
+    @Override
+    public long loggedThrough() {
+        return state.view().tickIndex() + (consensus == null ? 0 : consensus.uncommittedEntries());
+    }
+
     @Override
     public List<String> rememberedVoters() {
         return consensus == null ? List.of() : consensus.rememberedVoters();
@@ -213,6 +229,8 @@ public final class Sequencer implements Root {
         unapplied.values().forEach(names -> names.forEach(waiting::remove));
         waiting.take(envelope -> !state.isNew(envelope));
         List<Decision> decisions = new ArrayList<>(admissions.values());
+        decisions.add(
+                new Decision.Confirm(state.view().tickIndex(), state.view().checksum()));
         for (Edition edition : Edition.values()) {
             if (!state.view().follows(edition)) {
                 decisions.add(new Decision.BeginEdition(edition));
@@ -248,7 +266,14 @@ public final class Sequencer implements Root {
         @Override
         public void apply(Bytes command) {
             long previousTime = state.view().time();
-            Tick tick = state.apply(command);
+            long previousChecksum = state.view().checksum();
+            Proposal proposal = Proposal.CODEC.decode(command);
+            for (Decision decision : proposal.decisions()) {
+                if (decision instanceof Decision.Confirm leaders) {
+                    tickLink.confirm(leaders.tickIndex(), leaders.checksum());
+                }
+            }
+            Tick tick = state.apply(proposal);
             observer.onApplied(command, tick, state);
             unapplied.headMap(tick.time(), true).clear();
             if (consensus != null && !consensus.isLeader()) {
@@ -259,7 +284,7 @@ public final class Sequencer implements Root {
                     timekeeper.onOthersTick(consensus.leader() != null);
                 }
             }
-            tickLink.offer(tick, state.view());
+            tickLink.offer(tick, previousChecksum, state.view(), consensus != null && consensus.isLeader());
         }
 
         @Override

@@ -4,6 +4,7 @@ import dev.millrace.cluster.placement.Lookalikes;
 import dev.millrace.cluster.placement.SplitRule;
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.view.Caller;
+import dev.millrace.cluster.view.Chain;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;
@@ -62,6 +63,7 @@ public final class SequencerState {
     private final DerivedRule derived = new DerivedRule(view, registry, this::make);
     private final BatchJudge judge = new BatchJudge(view, registry, producers, conditions, derived);
     private final HoldRule holdRule = new HoldRule(view, this::make);
+    private final LossRule lossRule = new LossRule(view, origins, this::make);
     private final Membership membership = new Membership(view, origins, this::make);
 
     /** The changes of the tick that is being made. */
@@ -153,12 +155,14 @@ public final class SequencerState {
         derived.move(changes, lastTime);
         carryOut(others, inInstalments, receipts);
         Lookalikes.splitOff(changes, view, this::split);
+        lossRule.nameLostEnd(proposal);
         proposal.decisions().forEach(this::carryOut);
         registry.finishMoves(lastTime, this::make);
         derived.dropUnread(changes);
         producers.forgetIdle(time, view.running());
         points.forgetOld(view.tickIndex());
         Tick tick = new Tick(view.tickIndex(), time, batches, changes, receipts);
+        view.apply(new Change.Chained(Chain.next(view.checksum(), tick)));
         keeper.add(tick);
         return tick;
     }
@@ -245,7 +249,7 @@ public final class SequencerState {
             return audited(revoke.caller(), () -> view.tokens().revoke(revoke.name(), view.time(), this::make));
         } else if (submission instanceof Submission.AcceptLoss accept) {
             return audited(accept.caller(), () -> {
-                make(new Change.LossAccepted(view.tickIndex()));
+                lossRule.accept();
                 return new Outcome.Done();
             });
         } else if (submission instanceof Submission.Outgrown outgrown) {
@@ -389,7 +393,9 @@ public final class SequencerState {
             }
         } else if (decision instanceof Decision.TicksArchived archived) {
             keeper.archivedThrough(archived.index());
-        } else if (!(decision instanceof Decision.OutOfStep || decision instanceof Decision.AllHeldUp)) {
+        } else if (!(decision instanceof Decision.OutOfStep
+                || decision instanceof Decision.Confirm
+                || decision instanceof Decision.AllHeldUp)) {
             make(((Decision.Make) decision).change());
         }
     }

@@ -140,7 +140,9 @@ final class Children {
         for (int from = 0, to = 1; to <= ticks.size(); to++) {
             bytes += ticks.get(to - 1).length();
             if (to == ticks.size() || bytes + ticks.get(to).length() > MOST_RUN_BYTES) {
-                messenger.sendAll(addresses, new TickRun(firstIndex + from, ticks.subList(from, to), leader.get()));
+                Head head = recent.head(firstIndex + to - 1);
+                messenger.sendAll(
+                        addresses, new TickRun(firstIndex + from, ticks.subList(from, to), head, leader.get()));
                 from = to;
                 bytes = 0;
             }

@@ -190,7 +190,7 @@ final class ParentLink {
         }
         Member self = ticks.self();
         NodeReport report = reporter.report(ticks.startId(), self == null || self.standing() == Member.Standing.LOST);
-        messenger.send(parent, new FollowTicks(view.tickIndex() + 1, rewind, eager, report));
+        messenger.send(parent, new FollowTicks(Head.of(view), rewind, eager, report));
     }
 
     private boolean wantsEachTickAtOnce(long nowMs) {

@@ -30,7 +30,7 @@ final class RecentTicks {
      */
     private static final long KEPT_DECODED_MS = 2500;
 
-    private record Entry(@Nullable Tick tick, Bytes encoded) {}
+    private record Entry(@Nullable Tick tick, Bytes encoded, Head head) {}
 
     private final Entry[] ring = new Entry[NEVER_MORE_THAN];
     private final long budgetBytes;
@@ -46,7 +46,7 @@ final class RecentTicks {
         held = memory.newHolding();
     }
 
-    void add(Tick tick, Bytes encoded) {
+    void add(Tick tick, Bytes encoded, long checksum) {
         while (next - first >= NEVER_MORE_THAN || (next - first >= ALWAYS_KEPT && bytes > budgetBytes)) {
             if (firstDecoded == first) {
                 dropOldestDecoded();
@@ -59,16 +59,16 @@ final class RecentTicks {
                         || (next - firstDecoded >= ALWAYS_DECODED && decodedBytes > budgetBytes))) {
             dropOldestDecoded();
         }
-        ring[slot(next++)] = new Entry(tick, encoded);
+        ring[slot(next++)] = new Entry(tick, encoded, new Head(tick.index(), tick.time(), checksum));
         bytes += weightOf(encoded);
         decodedBytes += weightOf(encoded);
         held.resize(bytes + decodedBytes * (DECODED_RATIO - 1));
     }
 
     private void dropOldestDecoded() {
-        Bytes encoded = ring[slot(firstDecoded)].encoded();
-        decodedBytes -= weightOf(encoded);
-        ring[slot(firstDecoded++)] = new Entry(null, encoded);
+        Entry oldest = ring[slot(firstDecoded)];
+        decodedBytes -= weightOf(oldest.encoded());
+        ring[slot(firstDecoded++)] = new Entry(null, oldest.encoded(), oldest.head());
     }
 
     void restartAt(long nextIndex) {
@@ -87,6 +87,10 @@ final class RecentTicks {
     Tick tick(long index) {
         Entry entry = ring[slot(index)];
         return entry.tick() != null ? entry.tick() : Codec.of(Tick.class).decode(entry.encoded());
+    }
+
+    Head head(long index) {
+        return ring[slot(index)].head();
     }
 
     List<Bytes> encodedFrom(long index) {

@@ -10,6 +10,12 @@ public interface Root {
     @Nullable
     String leader();
 
+    /** Whether this node has a voter's seat, though it may not have passed the vote gate. */
+    boolean holdsVote();
+
+    /** This node's Raft log has the proposals for the ticks through this index. */
+    long loggedThrough();
+
     /** The voters that this node has on its disk, which may be long out of date. */
     List<String> rememberedVoters();
 

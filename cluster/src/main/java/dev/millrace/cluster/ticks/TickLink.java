@@ -4,9 +4,12 @@ import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.TreeMessages.FollowTicks;
+import dev.millrace.cluster.ticks.TreeMessages.OtherLog;
 import dev.millrace.cluster.ticks.TreeMessages.TickRun;
 import dev.millrace.cluster.ticks.TreeMessages.Upward;
 import dev.millrace.cluster.ticks.TreeMessages.WholeView;
+import dev.millrace.cluster.view.Chain;
+import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Outcome;
@@ -32,10 +35,12 @@ public final class TickLink implements Ticks {
     }
 
     private final Environment environment;
+    private final Messenger messenger;
     private final Root root;
     private final long startId;
     private final ClusterView view = new ClusterView();
     private final RecentTicks recent;
+    private final OwnTicks own;
     private final Children children;
     private final ParentLink parent;
     private final Submissions submissions;
@@ -48,7 +53,9 @@ public final class TickLink implements Ticks {
 
     public TickLink(Environment environment, Messenger messenger, Root root, List<String> seeds) {
         this.environment = environment;
+        this.messenger = messenger;
         this.root = root;
+        own = new OwnTicks(environment.clock(), view, this::onConfirmed);
         startId = environment.random().nextLong();
         advancedAtMs = nowMs();
         recent = new RecentTicks(environment.memory().share(MemoryUse.TICKS));
@@ -59,11 +66,11 @@ public final class TickLink implements Ticks {
         uplink = new Uplink(environment, messenger, root, view.topology(), parent::address);
         download = new ViewDownload(messenger, parent::onServed, this::onDownloaded);
         messenger.on(Upward.class, (from, message) -> passUp(message));
-        messenger.on(FollowTicks.class, (from, follow) -> {
-            if (!from.equals(environment.address())) {
-                children.onFollow(from, follow);
+        messenger.on(FollowTicks.class, this::onFollow);
+        messenger.on(OtherLog.class, (from, other) -> {
+            if (other.refused().equals(Head.of(view))) {
+                onOtherLog(other.head());
             }
-            passUp(new Upward(0, List.of(), List.of(follow.report())));
         });
         messenger.on(TickRun.class, this::onRun);
         messenger.on(WholeView.class, this::onWholeView);
@@ -109,7 +116,7 @@ public final class TickLink implements Ticks {
 
     @Override
     public @Nullable Tick recent(long index) {
-        return recent.has(index) ? recent.tick(index) : root.unarchived(index);
+        return recent.has(index) ? recent.tick(index) : index <= own.confirmedThrough() ? root.unarchived(index) : null;
     }
 
     @Override
@@ -157,16 +164,93 @@ public final class TickLink implements Ticks {
     }
 
     /** Takes a tick from this node's own sequencer, whose view is used if this one has fallen behind it. */
-    public void offer(Tick tick, ClusterView sequencerView) {
+    public void offer(Tick tick, long checksumBefore, ClusterView sequencerView, boolean leads) {
         parent.onLeaderInReach();
-        if (tick.index() == view.tickIndex() + 1) {
-            advance(List.of(tick), List.of(TICKS.encode(tick)));
-        } else if (tick.index() > view.tickIndex()) {
-            replaceView(sequencerView.snapshot());
+        if (differsFrom(Head.of(sequencerView))) {
+            boolean ofOneProposal =
+                    recent.has(tick.index()) && recent.head(tick.index()).time() == tick.time();
+            throw ofOneProposal ? OtherHistory.ofSequencer(tick.index()) : OtherHistory.ofView(view.time());
+        }
+        own.add(tick, checksumBefore, sequencerView, leads);
+    }
+
+    /** The leader's word on a tick that this node's sequencer has made too. */
+    public void confirm(long index, long checksum) {
+        if (!own.confirm(index, checksum)) {
+            throw OtherHistory.ofSequencer(index);
         }
     }
 
+    private void onConfirmed(OwnTicks.Made made) {
+        Tick tick = made.tick();
+        if (tick.index() == view.tickIndex() + 1) {
+            if (made.checksumBefore() != view.checksum()) {
+                throw OtherHistory.ofView(view.time());
+            }
+            advance(List.of(tick), List.of(TICKS.encode(tick)), new long[] {
+                made.head().checksum()
+            });
+        } else if (tick.index() > view.tickIndex() && made.whole() != null) {
+            replaceView(made.whole());
+        }
+    }
+
+    /** Whether the head is certainly of another log than the view. Times rise with indexes. */
+    private boolean differsFrom(Head head) {
+        int order = Long.compare(head.index(), view.tickIndex());
+        return Long.compare(head.time(), view.time()) != order
+                || view.losses().hasNoTickAt(head.time())
+                || (order == 0 && head.checksum() != view.checksum())
+                || (recent.has(head.index()) && !head.equals(recent.head(head.index())));
+    }
+
+    /** Of two logs, the one that stands still is the one that the voters have lost. A voter asks only its own sequencer. */
+    private void onOtherLog(Head theirs) {
+        if (theirs.time() > view.time() && !root.holdsVote()) {
+            throw OtherHistory.ofView(view.time());
+        }
+    }
+
+    /** See {@link OwnTicks}. */
+    private boolean mayReach(long index) {
+        return !root.holdsVote() || own.isOvertaken() || index <= root.loggedThrough();
+    }
+
+    private void onFollow(String from, FollowTicks follow) {
+        if (differsFrom(follow.head())) {
+            onOtherLog(follow.head());
+            messenger.send(from, new OtherLog(follow.head(), Head.of(view)));
+            return;
+        }
+        if (!from.equals(environment.address())) {
+            children.onFollow(from, follow);
+        }
+        passUp(new Upward(0, List.of(), List.of(follow.report())));
+    }
+
     private void onRun(String from, TickRun run) {
+        if (differsFrom(run.head())) {
+            onOtherLog(run.head());
+            return;
+        }
+        boolean isNews = run.head().index() > view.tickIndex();
+        if (root.holdsVote()) {
+            own.hear(run.head());
+        }
+        if (mayReach(run.head().index())) {
+            take(from, run);
+            return;
+        }
+        if (parent.is(from)) {
+            parent.onServed();
+        }
+        if (isNews) {
+            hintedLeader = run.leader();
+            parent.onNews(from);
+        }
+    }
+
+    private void take(String from, TickRun run) {
         long known = view.tickIndex() + 1 - run.firstIndex();
         if (known >= 0 && parent.is(from)) {
             parent.onServed();
@@ -179,10 +263,16 @@ public final class TickLink implements Ticks {
                 parent.onNews(from);
             }
         } else if (known < run.ticks().size()) {
-            hintedLeader = run.leader();
             List<Bytes> news = run.ticks().subList((int) known, run.ticks().size());
+            List<Tick> ticks = news.stream().map(TICKS::decode).toList();
+            long[] checksums = Chain.along(view.checksum(), ticks);
+            if (checksums[checksums.length - 1] != run.head().checksum()) {
+                onOtherLog(run.head());
+                return;
+            }
+            hintedLeader = run.leader();
             boolean hadStopped = silenceMs() > Topology.IDLE_TICK_MS + parent.graceMs() / 2;
-            advance(news.stream().map(TICKS::decode).toList(), news);
+            advance(ticks, news, checksums);
             if (hadStopped) {
                 // The way was broken somewhere above, and may have been when this node last tried it.
                 submissions.resendAll();
@@ -196,13 +286,14 @@ public final class TickLink implements Ticks {
         // A former parent may think this node far behind. To jump a tick for that would cost it its open partials.
         boolean needless = !parent.is(from)
                 && (nowMs() < nextWholeViewAtMs || silenceMs() <= Topology.IDLE_TICK_MS + parent.graceMs());
-        if (whole.tickIndex() > view.tickIndex() && !needless) {
+        if (whole.tickIndex() > view.tickIndex() && !needless && mayReach(whole.tickIndex())) {
             download.begin(from, whole);
         }
     }
 
     private void onDownloaded(ClusterView.Snapshot snapshot) {
-        if (snapshot.tickIndex() > view.tickIndex()) {
+        boolean isLater = snapshot.tickIndex() > view.tickIndex() && snapshot.time() > view.time();
+        if (isLater && !view.losses().hasNoTickAt(snapshot.time()) && mayReach(snapshot.tickIndex())) {
             replaceView(snapshot);
             parent.onServed();
             nextWholeViewAtMs = nowMs() + Children.WHOLE_VIEW_GAP_MS;
@@ -210,11 +301,12 @@ public final class TickLink implements Ticks {
     }
 
     /** Children are served first, since the listeners may take a while. */
-    private void advance(List<Tick> ticks, List<Bytes> encoded) {
+    private void advance(List<Tick> ticks, List<Bytes> encoded, long[] checksums) {
         for (int i = 0; i < ticks.size(); i++) {
             Tick tick = ticks.get(i);
             view.apply(tick);
-            recent.add(tick, encoded.get(i));
+            view.apply(new Change.Chained(checksums[i]));
+            recent.add(tick, encoded.get(i), checksums[i]);
             noteProgress();
             if (i == ticks.size() - 1) {
                 children.pushNews();
@@ -227,7 +319,11 @@ public final class TickLink implements Ticks {
 
     private void replaceView(ClusterView.Snapshot snapshot) {
         parent.onServed();
+        long timeBefore = view.time();
         view.restore(snapshot);
+        if (view.losses().hasNoTickAt(timeBefore)) {
+            throw OtherHistory.ofView(timeBefore);
+        }
         recent.restartAt(view.tickIndex() + 1);
         noteProgress();
         listeners.forEach(Listener::onViewReplaced);

@@ -13,14 +13,24 @@ final class TreeMessages {
     /**
      * A child's heartbeat, which keeps ticks coming to it.
      *
-     * @param rewind it has lost some, so start again from {@code nextIndex}
+     * @param rewind it has lost some, so start again after its head
      * @param eager it wants each tick at once, not a few together
      */
-    record FollowTicks(long nextIndex, boolean rewind, boolean eager, NodeReport report) {}
+    record FollowTicks(Head head, boolean rewind, boolean eager, NodeReport report) {
+        long nextIndex() {
+            return head.index() + 1;
+        }
+    }
 
-    /** Consecutive encoded ticks, and the leader as the sender knows it. */
+    /** The answer to a child whose head is not on the sender's log. */
+    record OtherLog(Head refused, Head head) {}
+
+    /** Consecutive encoded ticks, the head after them, and the leader as the sender knows it. */
     record TickRun(
-            long firstIndex, List<Bytes> ticks, @Nullable String leader) {}
+            long firstIndex,
+            List<Bytes> ticks,
+            Head head,
+            @Nullable String leader) {}
 
     /** The first piece of an encoded {@link ClusterView.Snapshot}, for a child that is too far behind for ticks. It asks for the rest. */
     record WholeView(long tickIndex, long length, Bytes firstPiece) {}

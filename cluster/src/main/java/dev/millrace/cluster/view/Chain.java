@@ -2,6 +2,7 @@ package dev.millrace.cluster.view;
 
 import dev.millrace.engine.time.Edition;
 import dev.millrace.records.wire.Codec;
+import java.util.List;
 
 /**
  * A running checksum of the ticks, so that two nodes that agree on it at one tick have had the same log. It is 0 until the tick that
@@ -20,6 +21,15 @@ public final class Chain {
         }
         long own = Integer.toUnsignedLong(TICKS.encode(tick.withoutReceipts()).checksum());
         return (previous * ODD_MULTIPLIER + 2 * own) | 1;
+    }
+
+    /** The checksum after each of the ticks. */
+    public static long[] along(long previous, List<Tick> ticks) {
+        long[] checksums = new long[ticks.size()];
+        for (int i = 0; i < checksums.length; i++) {
+            checksums[i] = next(i == 0 ? previous : checksums[i - 1], ticks.get(i));
+        }
+        return checksums;
     }
 
     private static boolean begins(Change change) {

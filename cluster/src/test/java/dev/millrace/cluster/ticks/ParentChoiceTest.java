@@ -78,6 +78,16 @@ class ParentChoiceTest {
         }
 
         @Override
+        public boolean holdsVote() {
+            return false;
+        }
+
+        @Override
+        public long loggedThrough() {
+            return 0;
+        }
+
+        @Override
         public List<String> rememberedVoters() {
             return List.of();
         }

@@ -197,7 +197,10 @@ final class MeasuredStream {
     void markLoss(Gap accepted) {
         long acceptedAt = accepted.from();
         markNow(acceptedAt, accepted.to() + rule.maxAheadMs());
-        tellOfLoss(acceptedAt, acceptedAt + rule.maxAheadMs());
+        // Release 0.2.0 told only of the start of a long loss.
+        long lastAcceptedAt = rules.appliesToRecord(Edition.THIRD, accepted.to()) ? accepted.to() - 1 : acceptedAt;
+        boolean joins = lastAcceptedAt > acceptedAt && !rule.followsData();
+        tellOfLoss(acceptedAt, joins ? rule.behind(lastAcceptedAt) : watermark, lastAcceptedAt + rule.maxAheadMs());
     }
 
     void markOpenWindowsLost(long time, long startsBefore) {
@@ -438,10 +441,10 @@ final class MeasuredStream {
         inner.markWindows(new Gap(Long.MIN_VALUE, startsBefore));
     }
 
-    private void tellOfLoss(long time, long lastStamp) {
+    private void tellOfLoss(long time, long joinedThrough, long lastStamp) {
         for (MeasuredQuery query : queries.values()) {
             if (query.cohort.startsAt <= time) {
-                inner.tellOfLoss(query.id, watermark, lastStamp);
+                inner.tellOfLoss(query.id, watermark, joinedThrough, lastStamp);
             }
         }
     }
@@ -452,7 +455,7 @@ final class MeasuredStream {
             moveTo(mark.getKey());
             markNow(mark.getKey(), mark.getValue());
             Optional.ofNullable(losses.remove(mark.getKey()))
-                    .ifPresent(startsBefore -> tellOfLoss(mark.getKey(), startsBefore - 1));
+                    .ifPresent(startsBefore -> tellOfLoss(mark.getKey(), watermark, startsBefore - 1));
         }
         moveTo(time);
     }

@@ -33,7 +33,7 @@ final class LossNotices {
     }
 
     /** The lost records' times are from {@code from} through {@code through}, and no window that holds one has closed. */
-    void add(StandingQuery query, long from, long through) {
+    private void add(StandingQuery query, long from, long through) {
         add(query, from, query.grid.firstEndAfter(from), through);
     }
 
@@ -42,6 +42,16 @@ final class LossNotices {
         WindowGrid grid = query.grid;
         long nextEnd = Math.max(grid.firstEndAfter(span.from()), grid.lastEndAtOrBefore(span.to() - 1));
         add(query, span.from(), nextEnd, span.to() - 1);
+    }
+
+    /** The windows that end by {@code joinedThrough}, of which there may be any number, are told as one. So are any that were waiting to be told. */
+    void addJoining(StandingQuery query, long from, long joinedThrough, long through) {
+        add(query, from, through);
+        Pending pending = byQuery.get(query.id);
+        if (pending != null) {
+            long nextEnd = Math.min(query.grid.lastEndAtOrBefore(joinedThrough), pending.lastEnd);
+            put(new Pending(query, pending.start, Math.max(pending.nextEnd, nextEnd), pending.lastEnd));
+        }
     }
 
     private void add(StandingQuery query, long from, long nextEnd, long through) {

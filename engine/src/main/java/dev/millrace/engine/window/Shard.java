@@ -165,16 +165,21 @@ public final class Shard {
         markWindows(accepted);
         for (StandingQuery query : queries.values()) {
             if (query.fold.identity.example().streamId() == streamId && query.startsAt <= accepted.from()) {
-                results.losses.addAsOne(query, accepted);
+                if (accepted.to() - accepted.from() > 1
+                        && results.rules.appliesToRecord(Edition.THIRD, accepted.to())) {
+                    results.losses.addJoining(query, accepted.from(), accepted.to() - 1, accepted.to() - 1);
+                } else {
+                    results.losses.addAsOne(query, accepted);
+                }
             }
         }
     }
 
-    /** The query's windows that hold any instant from {@code from} through {@code through} give a result, even with no rows. */
-    public void tellOfLoss(long queryId, long from, long through) {
+    /** The query's windows that hold any instant from {@code from} through {@code through} give a result, even with no rows. Those that end by {@code joinedThrough} give one together. */
+    public void tellOfLoss(long queryId, long from, long joinedThrough, long through) {
         StandingQuery query = queries.get(queryId);
         if (query != null) {
-            results.losses.add(query, from, through);
+            results.losses.addJoining(query, from, joinedThrough, through);
         }
     }
 

@@ -1,0 +1,192 @@
+package dev.millrace.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.cluster.Node;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.view.Change;
+import dev.millrace.records.Ack;
+import dev.millrace.records.Name;
+import dev.millrace.records.ResultValues;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.simulator.fleet.Host;
+import dev.millrace.testkit.KnownBug;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Most voters lose their disks, and the cluster goes on from the log of the last one. */
+class LostEndTest {
+    private final Scene scene = new Scene(3, "SELECT id FROM s");
+
+    @Test
+    @KnownBug("L7")
+    void aSurvivorWhoseRaftLogWasBehindGoesOnWithOneHistory() {
+        scene.sql(
+                0,
+                "CREATE QUERY n AS SELECT COUNT(*) AS n FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end");
+        scene.world.runFor(11_000);
+        Host survivor = voters().stream()
+                .filter(host -> !host.address().equals(status().leader()))
+                .findFirst()
+                .orElseThrow();
+        int kept = scene.fleet.hosts().indexOf(survivor);
+        survivor.machine().disk().setLatencyMicros(200_000, 10);
+        List<CompletableFuture<Ack>> acks = new ArrayList<>();
+        for (int id = 0; id < 60; id++) {
+            acks.add(scene.ingest((kept + 1) % 3, id, 1));
+            scene.world.runFor(10);
+        }
+        voters().stream().filter(host -> !host.equals(survivor)).forEach(LostEndTest::loseDisk);
+        survivor.machine().disk().setLatencyMicros(1000, 10);
+        acceptLossThrough(kept);
+
+        long inLog = scene.await(scene.ingest(kept, -1, 1)).firstOffset();
+        scene.world.runFor(2000);
+
+        assertThat(inLog)
+                .isLessThan(acks.stream()
+                        .filter(ack -> ack.isDone() && !ack.isCompletedExceptionally())
+                        .count());
+        for (int node = 0; node < 3; node++) {
+            scene.lines.clear();
+            scene.subscribe(node);
+            scene.world.runFor(500);
+            assertThat(scene.windows().flatMap(LostEndTest::idsOf))
+                    .allMatch(id -> id < inLog)
+                    .endsWith(-1L);
+            assertThat(scene.lines).anyMatch(ResultLine.Lost.class::isInstance);
+        }
+    }
+
+    @Test
+    @KnownBug("L10")
+    void aNodeThatFollowedTheLostEndStopsBeforeItMisleadsAnyone() {
+        Host witness = scene.fleet.addHost();
+        scene.awaitReady();
+        List<Host> voters = voters();
+        assertThat(voters).doesNotContain(witness);
+        Host survivor = voters.get(0);
+        survivor.hold();
+        survivor.machine().kill();
+        scene.world.runFor(1000);
+        scene.sql(3, "CREATE QUERY lost AS SELECT id * 1000 AS id FROM s");
+        scene.world.runFor(10_000);
+        voters.subList(1, 3).forEach(LostEndTest::loseDisk);
+        survivor.release();
+        witness.hold();
+
+        assertThatThrownBy(() -> acceptLossThrough(0))
+                .hasMessageContaining(witness.address())
+                .hasMessageContaining("the voters have lost its end");
+
+        loseDisk(witness);
+        witness.release();
+        acceptLossThrough(0);
+        scene.sql(0, "CREATE QUERY fresh AS SELECT id FROM s");
+        scene.await(scene.ingest(3, 7, 1));
+        scene.subscribe(3, "fresh");
+        scene.world.runFor(1000);
+        assertThat(scene.results()).containsExactly(7L);
+    }
+
+    @Test
+    void aVoterThatMakesAnotherTickStopsBeforeItsViewHasIt() {
+        Host follower = voters().stream()
+                .filter(host -> !host.address().equals(status().leader()))
+                .findFirst()
+                .orElseThrow();
+        Node node = (Node) Objects.requireNonNull(follower.node());
+        // Its state slips, and it alone refuses the next statement.
+        node.observeSequencer((command, tick, after) -> after.view().apply(new Change.StreamDropped(0)));
+        scene.world.runFor(200);
+
+        assertThatThrownBy(() -> {
+                    scene.sql(0, "CREATE QUERY r AS SELECT id FROM s");
+                    scene.world.runFor(1000);
+                })
+                .hasMessageContaining(follower.address())
+                .hasMessageContaining("made another tick");
+
+        Node leader = (Node) scene.node(scene.fleet.hosts().indexOf(follower) == 0 ? 1 : 0);
+        long createdAt =
+                leader.view().catalog().lives(Name.unquoted("r")).get(0).startsAt();
+        assertThat(node.view().time() < createdAt
+                        || !node.view().catalog().lives(Name.unquoted("r")).isEmpty())
+                .isTrue();
+    }
+
+    @Test
+    void everyWindowOnMeasuredTimeThatTheLostEndCouldHaveFilledIsToldAsLostInFewLines() {
+        scene.sql(0, """
+                CREATE STREAM m (ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '2' SECOND) WITH (max_ahead = '2 seconds');
+                CREATE QUERY counts AS SELECT COUNT(*) AS n FROM TUMBLE(m, ts, INTERVAL '1' SECOND) GROUP BY window_end;
+                CREATE QUERY reader AS SELECT n FROM counts WHERE n > 0""");
+        scene.world.runFor(3000);
+        Host survivor = scene.fleet.hosts().get(0);
+        survivor.hold();
+        survivor.machine().kill();
+        long from = scene.world.wallMs();
+        scene.world.runFor(40_000);
+        long to = scene.world.wallMs();
+        scene.fleet.hosts().subList(1, 3).forEach(LostEndTest::loseDisk);
+        survivor.release();
+        acceptLossThrough(0);
+        scene.world.runFor(6000);
+
+        for (String query : List.of("counts", "reader")) {
+            scene.lines.clear();
+            scene.subscribe(1, query);
+            scene.world.runFor(500);
+            List<ResultLine.Lost> told = scene.lines.stream()
+                    .filter(ResultLine.Lost.class::isInstance)
+                    .map(ResultLine.Lost.class::cast)
+                    .toList();
+            assertThat(told).hasSizeLessThan(12);
+            assertThat(LongStream.range(from / 1000, to / 1000 + 2).map(second -> second * 1000 + 999))
+                    .allMatch(stamp -> told.stream().anyMatch(lost -> lost.from() <= stamp && stamp < lost.to()));
+        }
+    }
+
+    private static Stream<Long> idsOf(ResultLine.Window window) {
+        ByteReader rows = new ByteReader(window.rows());
+        List<Long> ids = new ArrayList<>();
+        while (rows.remaining() > 0) {
+            ids.add((Long) ResultValues.read(rows));
+        }
+        return ids.stream();
+    }
+
+    private static void loseDisk(Host host) {
+        host.machine().kill();
+        host.machine().disk().wipe();
+    }
+
+    private void acceptLossThrough(int node) {
+        scene.world.runFor(5000);
+        scene.await(scene.node(node).acceptLoss().exceptionally(unanswered -> null));
+        scene.world.runFor(3000);
+        scene.await(scene.node(node).acceptLoss());
+        scene.awaitReady();
+    }
+
+    private List<Host> voters() {
+        List<String> addresses = status().nodes().stream()
+                .filter(node -> node.roles().contains("voter"))
+                .map(ClusterStatus.NodeStatus::address)
+                .toList();
+        return scene.fleet.hosts().stream()
+                .filter(host -> addresses.contains(host.address()))
+                .toList();
+    }
+
+    private ClusterStatus status() {
+        return scene.await(scene.node(0).status());
+    }
+}
