@@ -108,7 +108,7 @@ final class Parts {
                 ownBatches::delayMs,
                 options.shardBudget());
         derivers = new Derivers(environment, ticks, delivery, entrance, tables);
-        alarms = new RaisedAlarms(environment.loop(), messenger, ticks, delivery);
+        alarms = new RaisedAlarms(environment, messenger, ticks, delivery);
 
         timedProducers = new TimedProducers(environment.clock(), ticks.view());
         slowness = new SlownessMeter(environment, messenger, ticks, log.history()::syncMs);

@@ -5,7 +5,7 @@ import dev.millrace.cluster.delivery.Delivery;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
-import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.LayerWait;
 import dev.millrace.cluster.ticks.Ticks;
@@ -31,14 +31,14 @@ public final class RaisedAlarms {
     /** One alarm that is held up must not hide for long what all the others have raised. */
     private static final long PATIENCE_FOR_ALL_MS = 1_000;
 
-    private final Loop loop;
+    private final Environment environment;
     private final Messenger messenger;
     private final Ticks ticks;
     private final Delivery delivery;
     private int underWay;
 
-    public RaisedAlarms(Loop loop, Messenger messenger, Ticks ticks, Delivery delivery) {
-        this.loop = loop;
+    public RaisedAlarms(Environment environment, Messenger messenger, Ticks ticks, Delivery delivery) {
+        this.environment = environment;
         this.messenger = messenger;
         this.ticks = ticks;
         this.delivery = delivery;
@@ -123,7 +123,7 @@ public final class RaisedAlarms {
                         return;
                     }
                     Consumer<List<QueryInfo>> read = behind -> new RaisedRead(
-                                    loop,
+                                    environment,
                                     messenger,
                                     ticks.view(),
                                     alarms,

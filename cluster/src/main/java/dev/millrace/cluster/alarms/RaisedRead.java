@@ -2,6 +2,8 @@ package dev.millrace.cluster.alarms;
 
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.results.ReplicaRead;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.GatheredReply;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.shards.AskRaised;
@@ -32,6 +34,7 @@ final class RaisedRead {
     private static final long PATIENCE_MS = 3_000;
 
     private final Loop loop;
+    private final GatheredReply held;
     private final Messenger messenger;
     private final ClusterView view;
     private final List<QueryInfo> alarms;
@@ -44,14 +47,15 @@ final class RaisedRead {
     private boolean failed;
 
     RaisedRead(
-            Loop loop,
+            Environment environment,
             Messenger messenger,
             ClusterView view,
             List<QueryInfo> alarms,
             @Nullable Lookup lookup,
             Consumer<List<ResultLine>> then,
             Consumer<MillraceException> otherwise) {
-        this.loop = loop;
+        loop = environment.loop();
+        held = new GatheredReply(environment.memory());
         this.messenger = messenger;
         this.view = view;
         askedAt = view.time();
@@ -91,6 +95,7 @@ final class RaisedRead {
 
     private void finishIfDone() {
         if (shardsLeft == 0 && !failed) {
+            held.release();
             then.accept(alarms.stream()
                     .map(alarm -> Objects.requireNonNull(linesById.get(alarm.id())))
                     .toList());
@@ -98,10 +103,23 @@ final class RaisedRead {
     }
 
     private void fail(ErrorCode code, String message) {
+        fail(new MillraceException(code, message));
+    }
+
+    private void fail(MillraceException error) {
+        held.release();
+        linesById.clear();
         if (!failed) {
             failed = true;
-            otherwise.accept(new MillraceException(code, message));
+            otherwise.accept(error);
         }
+    }
+
+    private static long bytesOf(AskRaised.Answer answer) {
+        return answer.alarms().stream()
+                .mapToLong(alarm -> (long) alarm.raised().rows().length()
+                        + alarm.raised().handling().length())
+                .sum();
     }
 
     private final class ShardRead {
@@ -148,7 +166,9 @@ final class RaisedRead {
         }
 
         private void onReply(AskRaised.Reply reply) {
-            if (reply instanceof AskRaised.Answer answer) {
+            if (reply instanceof AskRaised.Answer answer && (failed || !held.tryAdd(bytesOf(answer)))) {
+                fail(GatheredReply.noRoom());
+            } else if (reply instanceof AskRaised.Answer answer) {
                 List<QueryInfo> unread = take(answer);
                 if (unread.isEmpty()) {
                     shardsLeft--;

@@ -1,6 +1,8 @@
 package dev.millrace.cluster.definitions;
 
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.GatheredReply;
+import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.sequencer.DefinitionTexts;
 import dev.millrace.cluster.ticks.Ticks;
@@ -22,12 +24,14 @@ final class Inquiries {
     private static final long RETRY_AFTER_MS = 100;
 
     private final Ticks ticks;
+    private final MemoryAccount memory;
     private final DefinitionTexts texts;
     private final WorkQueue work;
     private int openRequests;
 
     Inquiries(Environment environment, Ticks ticks, DefinitionTexts texts) {
         this.ticks = ticks;
+        memory = environment.memory();
         this.texts = texts;
         work = environment.newCpuQueue();
     }
@@ -59,6 +63,7 @@ final class Inquiries {
         private final List<Inquiry> inquiries;
         private final CompletableFuture<List<StatementResult>> reply;
         private final List<StatementResult> results = new ArrayList<>();
+        private final GatheredReply held = new GatheredReply(memory);
         private long bytes;
 
         Request(List<Inquiry> inquiries, CompletableFuture<List<StatementResult>> reply) {
@@ -73,18 +78,24 @@ final class Inquiries {
                         "the answer is over the limit of " + Limits.LISTING_BYTES + " bytes"));
             } else if (results.size() == inquiries.size()) {
                 openRequests--;
+                held.release();
                 reply.complete(results);
             } else {
                 answer(inquiries.get(results.size()), inventory, listing -> {
                     bytes += listing.values().length();
                     results.add(StatementResult.of(listing));
-                    proceed(inventory);
+                    if (held.tryAdd(listing.values().array().length)) {
+                        proceed(inventory);
+                    } else {
+                        fail(GatheredReply.noRoom());
+                    }
                 });
             }
         }
 
         void fail(MillraceException error) {
             openRequests--;
+            held.release();
             reply.completeExceptionally(error);
         }
 

@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
 import java.lang.management.ManagementFactory;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
@@ -24,7 +25,7 @@ final class Connections {
     private static final long RETRY_AFTER_MS = 1000;
     private static final AttributeKey<String> USER = AttributeKey.valueOf("millrace.user");
 
-    /** An event on each connection that has shown a token: some token has been revoked. */
+    /** An event on each connection: some token has been revoked. */
     static final Object REVOCATION = new Object();
 
     private final boolean needsTokens;
@@ -34,8 +35,8 @@ final class Connections {
     private final Set<Channel> strangers = new LinkedHashSet<>();
 
     private final Map<Channel, Session> known = new HashMap<>();
+    private final Set<Channel> all = new HashSet<>();
     private final Map<String, Integer> countsByUser = new HashMap<>();
-    private int count;
 
     Connections(boolean needsTokens, int limit) {
         this.needsTokens = needsTokens;
@@ -44,9 +45,9 @@ final class Connections {
 
     /** Closes the channel if there is no room. A stranger makes way first, since the newcomer may have a token. */
     synchronized boolean accept(Channel channel) {
-        count++;
+        all.add(channel);
         channel.closeFuture().addListener(closed -> forget(channel));
-        boolean isFull = exceeds(count, 1);
+        boolean isFull = exceeds(all.size(), 1);
         if (!strangers.isEmpty() && (isFull || strangers.size() >= HttpLimits.STRANGERS)) {
             Channel oldest = strangers.iterator().next();
             strangers.remove(oldest);
@@ -79,12 +80,13 @@ final class Connections {
                 discharge(channel);
                 strangers.add(channel);
             }
-            channel.eventLoop().execute(() -> channel.pipeline().fireUserEventTriggered(REVOCATION));
         });
+        all.forEach(
+                channel -> channel.eventLoop().execute(() -> channel.pipeline().fireUserEventTriggered(REVOCATION)));
     }
 
     synchronized int count() {
-        return count;
+        return all.size();
     }
 
     private synchronized void charge(Channel channel, Session session) {
@@ -101,7 +103,7 @@ final class Connections {
     }
 
     private synchronized void forget(Channel channel) {
-        count--;
+        all.remove(channel);
         strangers.remove(channel);
         discharge(channel);
     }

@@ -1,5 +1,6 @@
 package dev.millrace.server.runtime;
 
+import dev.millrace.cluster.runtime.GatheredReply;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.tables.TableVersion;
@@ -24,13 +25,12 @@ import java.util.stream.Stream;
  */
 public final class ReplyBudget {
     /** A reply that holds no more is never refused, and is ended only if it stalls. */
-    public static final long SMALL_BYTES = 256 << 10;
+    private static final long SMALL_BYTES = GatheredReply.SMALL_BYTES;
 
     /** A reader stalls once it is this far behind one that takes {@link #BYTES_PER_MS}. */
     private static final long STALL_MS = 2000;
 
     private static final int BYTES_PER_MS = 128;
-    private static final long RETRY_AFTER_MS = 1000;
     private static final long NOT_WAITING = Long.MAX_VALUE;
     private static final Executor SOON = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
 
@@ -139,8 +139,7 @@ public final class ReplyBudget {
                 if (wanted > SMALL_BYTES && othersFillTheShare()) {
                     relieve();
                     if (othersFillTheShare()) {
-                        throw new MillraceException(
-                                ErrorCode.OVERLOADED, "this node is sending too much at once", RETRY_AFTER_MS);
+                        throw GatheredReply.noRoom();
                     }
                 }
             }

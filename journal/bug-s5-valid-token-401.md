@@ -1,0 +1,10 @@
+# S5: a valid token got 401
+
+**How it showed.** `cluster start --secure` failed once in about 75 starts, as its own token was refused.
+
+**Cause.** `TokenGate` asked twice whether the node was current. If the first answer was no and the second yes, it called a token unknown without having asked the leader. By reading,
+a node whose token file was newer than the cluster's log, after `accept-loss`, also ignored new tokens.
+
+**Fix.** A token is called unknown in one place only, after a fresh tick. A node that has been admitted goes by its view.
+
+**Test.** `AccessTest.aFirstTokenIsGoodAtEveryMomentOfAStart`. The race needs two threads, and the simulator has one, so this test passes without the fix too. The fix rests on reading.
