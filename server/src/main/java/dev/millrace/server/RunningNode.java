@@ -61,8 +61,9 @@ public final class RunningNode implements AutoCloseable {
         NettyLoop bulkLoop = cores == 1
                 ? loop
                 : new NettyLoop(own(Sockets.newLoops("bulk", 1)).next(), onFailure);
-        EventLoopGroup httpLoops =
-                cores == 1 ? loop.thread() : own(Sockets.newSpacedLoops("http", Math.min((cores + 1) / 2, 8)));
+        // Even on one core. The kernel then has them take turns, so no crowd of clients can keep ticks and votes
+        // waiting.
+        EventLoopGroup httpLoops = own(Sockets.newSpacedLoops("http", Math.min((cores + 1) / 2, 8)));
         HttpServer http = new HttpServer(config.address(), httpLoops, HttpLimits.within(memory), tls);
         Environment environment = new Environment(
                 config.address().toString(),
