@@ -199,6 +199,51 @@ class RunCommandTest {
         assertFails(run("run", write("q.sql", sql), write("wide.csv", ",1,Total\n" + records)), 1, "header");
     }
 
+    @Test
+    void eachAlertHasTheTimeOfItsOwnRecord() throws IOException {
+        String sql = READINGS.formatted("") + "CREATE QUERY q AS SELECT k FROM r WHERE v < 207";
+        String data = write("sags.csv", "ts,k,v\n1782867600000,1,190\n1782871200000,2,195\n1782946800000,3,230\n");
+        assertThat(succeed("run", write("q.sql", sql), data, "--json").lines())
+                .satisfiesExactly(
+                        line -> assertThat(line).contains("\"window_start\":1782867600000"),
+                        line -> assertThat(line).contains("\"window_start\":1782871200000"));
+    }
+
+    @Test
+    void aSessionThatTheFilesStartMayHaveCutIsMarkedAndSoIsItsReader() throws IOException {
+        String sql = READINGS.formatted(WATERMARKS.get(2))
+                + "CREATE QUERY runs AS SELECT k, COUNT(*) AS n FROM SESSION(r, ts, INTERVAL '1' MINUTE) GROUP BY window_end, k;"
+                + "CREATE QUERY total AS SELECT SUM(n) AS n FROM runs GROUP BY window_end";
+        String data = write(
+                "runs.csv", "ts,k,v\n1782900000000,1,1\n1782900030000,1,1\n1782901000000,1,1\n1782903600000,1,1\n");
+        for (String query : List.of("runs", "total")) {
+            List<String> lines = succeed("run", write("q.sql", sql), data, "--json", "-q", query)
+                    .lines()
+                    .toList();
+            assertThat(lines.get(0)).containsAnyOf("\"gap\":true", "\"partial\":true");
+            assertThat(lines.get(1)).doesNotContain("gap", "partial");
+        }
+    }
+
+    @Test
+    void aJoinGivesItsWindowsWhileOneInputIsQuiet() throws IOException {
+        String perMinute =
+                " AS SELECT k, COUNT(*) AS n FROM TUMBLE(r, ts, INTERVAL '1' MINUTE) %s GROUP BY window_end, k;";
+        String sql = READINGS.formatted(WATERMARKS.get(1))
+                + "CREATE QUERY busy" + perMinute.formatted("")
+                + "CREATE QUERY quiet" + perMinute.formatted("WHERE v < 0")
+                + "CREATE QUERY joined AS SELECT COUNT(*) AS n FROM busy LEFT JOIN quiet USING (window_end, k) GROUP BY window_end";
+        StringBuilder rows = new StringBuilder("ts,k,v\n");
+        for (long minute = 0; minute < 100; minute++) {
+            rows.append(1_782_900_000_000L + 60_000 * minute).append(",1,1\n");
+        }
+        List<String> lines = succeed("run", write("q.sql", sql), write("rows.csv", rows.toString()), "--json")
+                .lines()
+                .toList();
+        assertThat(lines).filteredOn(line -> line.contains("joined")).hasSize(100);
+        assertThat(lines.subList(0, 20)).as("none waits for the file's end").anyMatch(line -> line.contains("joined"));
+    }
+
     private List<String> csv(String sql, String... arguments) throws IOException {
         Stream<String> command = Stream.of("run", write("q.sql", sql), "--as=csv");
         return succeed(Stream.concat(command, Stream.of(arguments)).toArray(String[]::new))

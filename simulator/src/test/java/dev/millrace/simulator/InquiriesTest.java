@@ -109,6 +109,20 @@ class InquiriesTest {
     }
 
     @Test
+    void anExportReplaysWhenReadersAreOlderThanAnAddedColumn() {
+        scene.sql(0, "CREATE STREAM north (k INT); CREATE STREAM south (k INT, phase VARCHAR)");
+        scene.sql(0, "ALTER STREAM north ADD COLUMN phase VARCHAR");
+        scene.sql(0, "CREATE QUERY everywhere AS SELECT * FROM north UNION ALL SELECT * FROM south");
+        scene.sql(0, "ALTER STREAM south ADD COLUMN hz DOUBLE");
+        String export = scriptOf(scene);
+
+        Scene empty = new Scene(1, "SELECT id FROM s");
+        empty.sql(0, "DROP STREAM s CASCADE");
+        empty.sql(0, export);
+        assertThat(scriptOf(empty)).isEqualTo(export);
+    }
+
+    @Test
     void explainsWhatIsSharedAndWhatIsScanned() {
         scene.sql(
                 0,

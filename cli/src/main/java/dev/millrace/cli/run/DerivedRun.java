@@ -18,7 +18,9 @@ import dev.millrace.records.Schema;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.Derivation;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -43,6 +45,10 @@ final class DerivedRun {
     private final MegaGraph graph = Engine.newGraph(1);
     private final Alignment alignment;
     private final DerivedRows rows;
+
+    /** The ends of the windows still to be written in which an input had a gap. */
+    private final Set<Long> gapEnds = new HashSet<>();
+
     private long time;
     private long offset;
     private long watermark;
@@ -100,12 +106,26 @@ final class DerivedRun {
     }
 
     void take(long queryId, WindowNote bounds, int rowCount, Bytes windowRows) {
+        if (bounds.gap()) {
+            gapEnds.add(bounds.end());
+        }
         for (int input = 0; input < inputs.size(); input++) {
             if (inputs.get(input).id() == queryId) {
                 alignment.add(new InputWindow(input, bounds.start(), bounds.end(), rowCount, windowRows));
             }
         }
         writeReady();
+    }
+
+    /** No later window of each input ends at or before its place here. */
+    void reach(long[] places) {
+        IntStream.range(0, inputs.size()).forEach(input -> alignment.reach(input, places[input]));
+        writeReady();
+    }
+
+    /** Its readers have given every window that ends by this. */
+    long watermark() {
+        return watermark;
     }
 
     /** Every input has given its last window.  */
@@ -128,6 +148,9 @@ final class DerivedRun {
     private void write(long end, List<InputWindow> windows) {
         moveTo(end - 1);
         time = Math.max(time, end);
+        if (gapEnds.remove(end)) {
+            lane.shard.markOpenWindows(streamId, time, end);
+        }
         for (List<InputWindow> unread = windows; failure == null && watermark < end; unread = List.of()) {
             DerivedRows.Piece piece = rows.cut(unread, end, PIECE_BYTES);
             graph.fold(

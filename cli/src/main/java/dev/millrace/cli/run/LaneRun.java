@@ -50,6 +50,11 @@ final class LaneRun {
         }
     }
 
+    /** It has given every window that closes by this time. */
+    long advancedTo() {
+        return advancedTo;
+    }
+
     MegaGraph.Fold foldFor(long acceptedAt) {
         reach(acceptedAt);
         if (fold == null) {

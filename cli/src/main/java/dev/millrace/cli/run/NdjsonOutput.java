@@ -21,7 +21,7 @@ final class NdjsonOutput implements Output {
                 JsonValues.fieldNames(window.shape().query().columnNames());
         out.print(JsonText.of(json -> {
             WindowJson.startWindow(
-                    window.shape().name(), window.start(), window.end(), window.partial(), /* gap= */ false, json);
+                    window.shape().name(), window.start(), window.end(), window.partial(), window.gap(), json);
             json.writeArrayFieldStart("rows");
             ByteReader values = new ByteReader(window.rows());
             for (int row = 0; row < window.rowCount(); row++) {
@@ -31,6 +31,11 @@ final class NdjsonOutput implements Output {
             json.writeEndObject();
             json.writeRaw('\n');
         }));
+    }
+
+    @Override
+    public boolean timesEveryLine() {
+        return true;
     }
 
     @Override

@@ -24,4 +24,9 @@ interface Output {
 
     /** Writes whatever has been held back. */
     void finish();
+
+    /** Whether it shows the window of an alert or an alarm too, which is when its record arrived. */
+    default boolean timesEveryLine() {
+        return false;
+    }
 }

@@ -29,6 +29,11 @@ final class Precision {
                 || rule.raise().holdMs() + rule.clear().holdMs() > 0;
     }
 
+    /** Whether each of its lines has for its window the instant at which a record arrived. */
+    static boolean isTimedByArrival(Statement.CreateQuery query) {
+        return query.derived() == null && !(query.plan().source() instanceof QueryPlan.Windowed);
+    }
+
     private static long grainOf(Statement.CreateQuery query) {
         QueryPlan plan = query.plan();
         if (query.derived() != null) {

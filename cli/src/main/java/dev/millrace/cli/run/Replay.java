@@ -62,6 +62,11 @@ final class Replay {
     private final Map<String, RegisteredQuery> registeredByKey = new HashMap<>();
     private final long endsAt;
 
+    /** Where the inputs of each derived stream will have come once every lane has passed {@link #notedAt}. */
+    private final Map<DerivedRun, long[]> notedPlaces = new LinkedHashMap<>();
+
+    private long notedAt;
+
     /**
      * @param streams for each of the script's sources
      * @param endsAt the instant after the last that the files speak for
@@ -105,6 +110,31 @@ final class Replay {
         if (stream.tick(acceptedAt)) {
             announce(stream, acceptedAt + 1);
         }
+        if (!derived.isEmpty() && lanes.values().stream().allMatch(lane -> lane.advancedTo() > notedAt)) {
+            moveQuietInputs(acceptedAt);
+        }
+    }
+
+    /** An input that gives no window moves on too, or those of the others would pile up beside it. */
+    private void moveQuietInputs(long now) {
+        notedPlaces.forEach(DerivedRun::reach);
+        notedAt = now;
+        for (DerivedRun run : derived.values()) {
+            notedPlaces.put(
+                    run,
+                    run.inputs.stream().mapToLong(input -> placeOf(input, now)).toArray());
+        }
+    }
+
+    private long placeOf(RegisteredQuery query, long now) {
+        Statement.CreateQuery create = queries.get((int) query.id());
+        if (create.derived() != null) {
+            return Objects.requireNonNull(derived.get(create.stream().key())).watermark();
+        }
+        Watermark rule = Timing.of(create.plan()).watermark();
+        return rule == null
+                ? now
+                : rule.followsData() ? streams.get(query.streamId()).watermark() : rule.behind(now);
     }
 
     /** Queries give their open windows. Alarms stop where the files do, or else every key would fall silent there. */
@@ -268,7 +298,13 @@ final class Replay {
             boolean partial = shape.hasWindows()
                     && (bounds.start() < query.completeFrom() || bounds.end() > completeUntil(query));
             results.accept(new ResultWindow(
-                    shape, bounds.start(), bounds.end(), partial, block.rowCounts()[window], block.rowsOf(window)));
+                    shape,
+                    bounds.start(),
+                    bounds.end(),
+                    partial,
+                    bounds.gap(),
+                    block.rowCounts()[window],
+                    block.rowsOf(window)));
             for (DerivedRun run : readers.getOrDefault(query.id(), Set.of())) {
                 run.take(query.id(), bounds, block.rowCounts()[window], block.rowsOf(window));
             }

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** @param rows in the encoding of {@link ResultValues} */
-record ResultWindow(ResultShape shape, long start, long end, boolean partial, int rowCount, Bytes rows) {
+record ResultWindow(ResultShape shape, long start, long end, boolean partial, boolean gap, int rowCount, Bytes rows) {
     /** Gives each row under its shape's headings, as Boolean, Long, Double, String, Instant or null. */
     void forEachRow(Consumer<List<@Nullable Object>> action) {
         ByteReader in = new ByteReader(rows);
@@ -33,7 +33,7 @@ record ResultWindow(ResultShape shape, long start, long end, boolean partial, in
         return switch (column) {
             case WINDOW_START -> Instant.ofEpochMilli(start);
             case WINDOW_END -> Instant.ofEpochMilli(end);
-            case PARTIAL -> partial;
+            case PARTIAL -> partial || gap;
         };
     }
 }

@@ -86,6 +86,10 @@ final class Trial {
                 output.write(window);
             }
         });
+        if (output.timesEveryLine()
+                && shown.values().stream().anyMatch(shape -> Precision.isTimedByArrival(shape.query()))) {
+            grainMs = 1;
+        }
         boolean timeless = timeline.spans().values().stream().noneMatch(Timeline.Span::hasTimes);
         progress.begin("Running");
         List<String> stops = new ArrayList<>();

@@ -8,7 +8,6 @@ import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.records.ErrorCode;
-import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.sql.Inquiry;
@@ -101,14 +100,6 @@ record Inventory(
                         .flatMap(results -> results.plan().inputs().stream())
                         .map(input -> input.query().written())
                         .collect(Collectors.joining(", "));
-    }
-
-    /** How many layers of queries lie under it. What a stopped reader read is forgotten, so that counts as the deepest. */
-    int depthOf(QueryInfo query) {
-        DerivedStream results = derived.get(query.registration().streamId());
-        return results != null
-                ? results.depth()
-                : streams.containsKey(query.registration().streamId()) ? 0 : Limits.LAYERS + 1;
     }
 
     /** Null if the subject can only be a query. */
