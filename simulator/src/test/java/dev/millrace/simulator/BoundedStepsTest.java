@@ -119,6 +119,8 @@ class BoundedStepsTest {
         String wide = "SELECT id, RPAD('', 100) AS t";
         assertGivesWhole(new Scene(Shape.ofNodes(3).withHeap(8 << 20), wide + SECONDS + " ORDER BY id"), 4000, 1);
         assertGivesWhole(new Scene(Shape.ofNodes(3).withHeap(8 << 20), wide + " FROM s"), 4000, 1);
+        String ranked = "SELECT MIN(id) AS a, AVG(id * 1.5) AS b, MAX(id) AS c" + SECONDS + " ORDER BY b";
+        assertGivesWhole(new Scene(Shape.ofNodes(3).withHeap(8 << 20), ranked), 3000, 1);
     }
 
     private static void assertGivesWhole(Scene scene, int rows, int windows) {

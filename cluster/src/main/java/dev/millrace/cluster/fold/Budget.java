@@ -4,9 +4,11 @@ import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.ShardMap;
 import dev.millrace.cluster.view.Submission;
+import dev.millrace.engine.Engine;
 import dev.millrace.engine.FoldLimits;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.Overflow;
@@ -153,13 +155,21 @@ final class Budget {
             grant(Leeway.UNAVOIDABLE, outgrew, orders);
         } else if (forked
                 && orders.scope().slices().size() == 1
-                && outgrew.keyBounds().isEmpty()
+                && !canSlice(culprits.get(0), outgrew)
                 && orders.limits().bytes() <= mostBytes()
                 && oversizedBytes() > mostBytes()) {
             grant(Leeway.OVERSIZED, outgrew, orders);
         } else if (orders.scope().slices().size() == 1) {
             requests.forEach(request -> submit(request.asAtLimit(), outgrew, orders));
         }
+    }
+
+    private boolean canSlice(Overflow.Load load, FoldTask.Outgrew outgrew) {
+        QueryInfo query = ticks.view().catalog().query(load.queryIds()[0]);
+        return query != null
+                && !outgrew.keyBounds().isEmpty()
+                && map.spareSlices(query, true) > 0
+                && Engine.splitsByKey(query.registration().wholePlan());
     }
 
     private boolean canShed(Submission.Outgrown request) {

@@ -418,6 +418,7 @@ final class Alarms {
     }
 
     private void give(StandingAlarm alarm, long end) {
+        results.room.work().beginGiving();
         spend(CLOSING_WORK);
         if (alarm.handling != null && alarm.handling.clearsAny()) {
             alarm.handling.clear(alarm.keys, end);

@@ -35,6 +35,7 @@ public final class QueryWork {
     private long doneWork;
 
     private @Nullable StandingQuery inHand;
+    private boolean isGiving;
 
     QueryWork(Room room) {
         this.room = room;
@@ -55,6 +56,11 @@ public final class QueryWork {
 
     boolean hasBrokenOff() {
         return !brokenOff.isEmpty();
+    }
+
+    /** The alarm in hand is about to give its changes, so they count as output from here on. */
+    void beginGiving() {
+        isGiving = true;
     }
 
     void endStep() {
@@ -78,6 +84,7 @@ public final class QueryWork {
         effort.allow(allowed, mostPassingBytes(), isCancelled);
         effort.breakOffWhen(isOvergrown);
         inHand = query;
+        isGiving = false;
         try {
             work.run();
         } catch (BrokenOff spent) {
@@ -117,7 +124,7 @@ public final class QueryWork {
 
     /** An alarm's changes are among what it keeps until they are given. */
     private long mostKeptBytes() {
-        return Math.min(room.mostStateBytes(), Long.MAX_VALUE / 2) + mostPassingBytes();
+        return Math.min(room.mostStateBytes(), Long.MAX_VALUE / 2) + (isGiving ? mostPassingBytes() : 0);
     }
 
     /** For texts that are made on the way to a result, and for what rows are sorted by. */
