@@ -10,7 +10,6 @@ import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.ProducerNumber;
-import dev.millrace.testkit.KnownBug;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -47,7 +46,6 @@ class CatalogMemoryTest {
     }
 
     @Test
-    @KnownBug("L4")
     void textsCount() {
         String comment = "/* " + "x".repeat(60_000) + " */";
 
@@ -57,7 +55,6 @@ class CatalogMemoryTest {
     }
 
     @Test
-    @KnownBug("L4")
     void schemasCount() {
         String columns = each(0, 250, n -> ", c" + n + "x".repeat(200) + " INT");
 
@@ -76,7 +73,6 @@ class CatalogMemoryTest {
     }
 
     @Test
-    @KnownBug("L4")
     void requestsThatEachFitAreNotAllTakenAtOnce() {
         List<CompletableFuture<List<StatementResult>>> replies = IntStream.range(0, 3)
                 .mapToObj(node -> scene.node(node).sql(script(node * 1000, 120), null))
@@ -103,7 +99,6 @@ class CatalogMemoryTest {
     }
 
     @Test
-    @KnownBug("L4")
     void longRepliesAreKeptOnceAndWithinALimit() {
         MemoryAccount.Share catalog = scene.machine(0).memory().share(MemoryUse.CATALOG);
         IntFunction<String> script =

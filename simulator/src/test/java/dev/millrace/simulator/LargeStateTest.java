@@ -10,7 +10,6 @@ import dev.millrace.records.Ack;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Shape;
-import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -74,7 +73,6 @@ class LargeStateTest {
     }
 
     @Test
-    @KnownBug("L5")
     void loadsThatEachFitAreNotAllTakenAtOnce() {
         Scene scene = new Scene(Shape.ofNodes(5).withHeap(64 << 20), "SELECT id FROM s");
         scene.sql(0, WIDE);

@@ -59,6 +59,12 @@ final class ProducerTable {
 
     private final Map<String, Integer> countsByUser = new HashMap<>();
 
+    private final LongReplies longReplies = new LongReplies();
+
+    LongReplies longReplies() {
+        return longReplies;
+    }
+
     Lookup lookUp(ProducerNumber number, long digest, long time) {
         return lookUp(number, digest, time, 0);
     }
@@ -86,7 +92,7 @@ final class ProducerTable {
         Ack ack = new Ack((int) entries[at + ACCEPTED], entries[at + ACCEPTED_AT], entries[at + FIRST_OFFSET], true);
         Outcome definitions = producer.sqlReplies.stream()
                 .filter(sql -> sql.sequence() == number.sequence())
-                .map(SqlReply::reply)
+                .map(sql -> longReplies.open(sql.reply()))
                 .findAny()
                 .orElse(null);
         return new Lookup.Repeat(ack, entries[at + WATERMARK], definitions);
@@ -98,11 +104,16 @@ final class ProducerTable {
         });
     }
 
-    /** A refusal too: otherwise a copy that was held up on another node could succeed later, once the catalog allows. */
-    void rememberDefinitions(ProducerNumber number, long digest, long time, Outcome reply) {
+    /**
+     * A refusal too: otherwise a copy that was held up on another node could succeed later, once the catalog allows.
+     *
+     * @param givenAt 0 before the third edition, as an older snapshot does not say when its replies were given
+     */
+    void rememberDefinitions(ProducerNumber number, long digest, long time, Outcome reply, long givenAt) {
         Producer producer = producer(number, time);
         producer.sqlReplies = Stream.concat(
-                        producer.sqlReplies.stream(), Stream.of(new SqlReply(number.sequence(), reply)))
+                        producer.sqlReplies.stream(),
+                        Stream.of(new SqlReply(number.sequence(), longReplies.file(reply, givenAt))))
                 .toList();
         insert(producer, new long[] {number.sequence(), digest, 0, 0, 0, 0});
     }
@@ -115,6 +126,7 @@ final class ProducerTable {
                 return;
             }
             count(oldest.getKey(), -1);
+            oldest.getValue().sqlReplies.forEach(sql -> longReplies.release(sql.reply()));
             oldestFirst.remove();
         }
     }
@@ -129,7 +141,8 @@ final class ProducerTable {
         return saved;
     }
 
-    void restore(List<Saved> all) {
+    void restore(List<Saved> all, List<LongReplies.Saved> replies) {
+        longReplies.restore(replies);
         producers.clear();
         countsByUser.clear();
         for (Saved saved : all) {
@@ -138,7 +151,9 @@ final class ProducerTable {
             producer.forgottenThrough = saved.forgottenThrough();
             producer.entries = saved.entries();
             producer.shared = true;
-            producer.sqlReplies = saved.sqlReplies();
+            producer.sqlReplies = saved.sqlReplies().stream()
+                    .map(sql -> new SqlReply(sql.sequence(), longReplies.file(sql.reply(), 0)))
+                    .toList();
             producers.put(saved.id(), producer);
             count(saved.id(), 1);
         }
@@ -174,7 +189,7 @@ final class ProducerTable {
         return producer;
     }
 
-    private static void insert(Producer producer, long[] entry) {
+    private void insert(Producer producer, long[] entry) {
         int at = placeOf(entry[SEQUENCE], producer.entries);
         int length = producer.entries.length;
         if (length < Limits.REMEMBERED_SEQUENCES * WIDTH) {
@@ -185,6 +200,9 @@ final class ProducerTable {
         }
         producer.forgottenThrough = Math.min(entry[SEQUENCE], producer.entries[SEQUENCE]);
         if (!producer.sqlReplies.isEmpty()) {
+            producer.sqlReplies.stream()
+                    .filter(sql -> sql.sequence() <= producer.forgottenThrough)
+                    .forEach(sql -> longReplies.release(sql.reply()));
             producer.sqlReplies = producer.sqlReplies.stream()
                     .filter(sql -> sql.sequence() > producer.forgottenThrough)
                     .toList();

@@ -2,6 +2,7 @@ package dev.millrace.cluster.sequencer;
 
 import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.Charges;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.HeavyLane;
@@ -54,6 +55,7 @@ final class Registry {
 
     private final Watermarks watermarks;
     private long nextQueryId;
+    private long textBytes;
 
     Registry(ClusterView view) {
         this.view = view;
@@ -69,10 +71,11 @@ final class Registry {
     }
 
     /** Applies all the statements or none. {@code make} applies a change to the view and puts it in the tick. */
-    Outcome define(Caller caller, List<Definition> statements, long time, Consumer<Change> make) {
+    Outcome define(Caller caller, List<Definition> statements, long time, long roomBytes, Consumer<Change> make) {
         Draft draft = new Draft(view, this, time);
         try {
             statements.forEach(draft::add);
+            CatalogRoom.require(draft.steps(), view.catalog(), this, roomBytes);
             owners.admit(caller, draft.steps().stream().map(Draft.Step::change).toList(), view);
         } catch (MillraceException refusal) {
             return new Outcome.Refused(refusal.code(), refusal.getMessage());
@@ -82,9 +85,11 @@ final class Registry {
     }
 
     /** Null if {@link #define} would apply them, for any caller who may define. They must only add things. */
-    Outcome.@Nullable Refused check(List<Definition> statements, long time) {
+    Outcome.@Nullable Refused check(List<Definition> statements, long time, long roomBytes) {
         try {
-            statements.forEach(new Draft(view, this, time)::add);
+            Draft draft = new Draft(view, this, time);
+            statements.forEach(draft::add);
+            CatalogRoom.require(draft.steps(), view.catalog(), this, roomBytes);
             return null;
         } catch (MillraceException refusal) {
             return new Outcome.Refused(refusal.code(), refusal.getMessage());
@@ -171,6 +176,11 @@ final class Registry {
         return nextQueryId;
     }
 
+    /** The {@link Charges} for the texts. */
+    long textBytes() {
+        return textBytes;
+    }
+
     String streamText(int streamId) {
         return streamTexts.get(streamId);
     }
@@ -207,6 +217,7 @@ final class Registry {
     void restore(Saved saved) {
         streamTexts.clear();
         queryTexts.clear();
+        textBytes = 0;
         heavy.clear();
         successions.clear();
         liveQueriesByLane.clear();
@@ -223,15 +234,15 @@ final class Registry {
             addQuery(new QueryText(nextQueryId++, text));
             Invariants.check(created.query().id() == nextQueryId - 1, "queries are numbered in order");
         } else if (change instanceof Change.RuleReplaced rule) {
-            queryTexts.put(rule.queryId(), new QueryText(rule.queryId(), text));
+            putText(new QueryText(rule.queryId(), text));
         } else if (change instanceof Change.QueryDropped dropped) {
-            queryTexts.remove(dropped.queryId());
+            textBytes -= chargeOf(queryTexts.remove(dropped.queryId()));
             successions.remove(dropped.queryId());
             if (!isStopped(dropped.queryId())) {
                 release(dropped.queryId());
             }
         } else if (change instanceof Change.StreamDropped dropped) {
-            streamTexts.set(dropped.streamId(), "");
+            textBytes -= Charges.ofText(streamTexts.set(dropped.streamId(), ""));
         } else if (change instanceof Change.StreamCreated) {
             addStream(text);
         }
@@ -244,11 +255,20 @@ final class Registry {
 
     private void addStream(String text) {
         streamTexts.add(text);
+        textBytes += Charges.ofText(text);
         liveQueriesByLane.add(new EnumMap<>(Lane.class));
     }
 
+    private void putText(QueryText text) {
+        textBytes += chargeOf(text) - chargeOf(queryTexts.put(text.queryId(), text));
+    }
+
+    private static long chargeOf(@Nullable QueryText text) {
+        return text == null ? 0 : Charges.ofText(text.text());
+    }
+
     private void addQuery(QueryText text) {
-        queryTexts.put(text.queryId(), text);
+        putText(text);
         if (!isStopped(text.queryId())) {
             count(text.queryId(), 1);
             heavy.addIfHeavy(

@@ -4,12 +4,15 @@ import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.consensus.ReplicatedState;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Root;
 import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.Topology;
 import dev.millrace.engine.time.Edition;
@@ -26,6 +29,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** This node's sequencer. As a voter it applies proposals, and as the leader it makes one for each tick. */
@@ -34,6 +38,7 @@ public final class Sequencer implements Root {
     private static final long MOST_UNAPPLIED_MS = 100;
 
     private static final long RETRY_GAP_MS = 2;
+    private static final int CATALOG_PER_REPLIES = 16;
 
     /** For tests that judge the sequencer itself. */
     public interface Observer {
@@ -45,6 +50,8 @@ public final class Sequencer implements Root {
     private final Control control;
     private final AgreedClock agreedClock;
     private final Timekeeper timekeeper;
+    private final TableLoads tableLoads;
+    private final MemoryAccount.Share.Holding textsAndReplies;
     private final WaitingEnvelopes waiting = new WaitingEnvelopes();
     private final Map<String, Decision> admissions = new LinkedHashMap<>();
 
@@ -52,6 +59,7 @@ public final class Sequencer implements Root {
     private final TreeMap<Long, Set<WaitingEnvelopes.Name>> unapplied = new TreeMap<>();
 
     private Observer observer = (command, tick, after) -> {};
+    private LongSupplier tableBytes = () -> 0;
     private @Nullable Consensus consensus;
     private @Nullable TickLink link;
     private @Nullable String knownLeader;
@@ -66,6 +74,9 @@ public final class Sequencer implements Root {
         this.state = state;
         agreedClock = new AgreedClock(environment.clock(), environment.address());
         timekeeper = new Timekeeper(environment.clock());
+        textsAndReplies = environment.memory().share(MemoryUse.CATALOG).newHolding();
+        tableLoads = new TableLoads(
+                state.view(), environment.memory().share(MemoryUse.TABLES), () -> tableBytes.getAsLong());
     }
 
     /** Joins the Raft group. The link and Raft each need the sequencer before it can have them. */
@@ -74,6 +85,11 @@ public final class Sequencer implements Root {
         Consensus started = raft.apply(new Replicated(tickLink));
         consensus = started;
         return started;
+    }
+
+    /** Tells it what this node's tables will take once they have every change that is in the log. */
+    public void weighTablesWith(LongSupplier loggedBytes) {
+        tableBytes = loggedBytes;
     }
 
     public void observe(Observer newObserver) {
@@ -246,6 +262,14 @@ public final class Sequencer implements Root {
         control.decide(raft, lastTime(), time, decisions);
         Map<WaitingEnvelopes.Name, Envelope> due =
                 waiting.take(envelope -> !state.instalments().holdUp(envelope.submission()));
+        due.replaceAll((name, envelope) -> tableLoads.judge(envelope, time));
+        if (state.instalments().areUnderWay()
+                || due.values().stream()
+                        .anyMatch(envelope -> envelope.submission() instanceof Submission.Definitions)) {
+            MemoryAccount.Share catalog = environment.memory().share(MemoryUse.CATALOG);
+            long repliesBytes = catalog.mostBytes() / CATALOG_PER_REPLIES;
+            decisions.add(new Decision.Room(catalog.limitBytes(), repliesBytes));
+        }
         Proposal proposal = new Proposal(time, List.copyOf(due.values()), decisions);
         unapplied.put(time, due.keySet());
         admissions.clear();
@@ -274,6 +298,7 @@ public final class Sequencer implements Root {
                 }
             }
             Tick tick = state.apply(proposal);
+            textsAndReplies.resize(state.ownBytes());
             observer.onApplied(command, tick, state);
             unapplied.headMap(tick.time(), true).clear();
             if (consensus != null && !consensus.isLeader()) {
@@ -319,6 +344,7 @@ public final class Sequencer implements Root {
         @Override
         public void install() {
             state.restore(saved);
+            textsAndReplies.resize(state.ownBytes());
         }
     }
 }

@@ -47,7 +47,8 @@ public final class SequencerState {
             List<AuditEntry> audit,
             @Appended List<RecentPoints.SavedBlock> points,
             @Appended List<Instalments.Saved> instalments,
-            @Appended List<Watermarks.Learnt> learnt) {
+            @Appended List<Watermarks.Learnt> learnt,
+            @Appended List<LongReplies.Saved> replies) {
         static final Codec<Saved> CODEC = Codec.of(Saved.class);
     }
 
@@ -69,6 +70,9 @@ public final class SequencerState {
     /** The changes of the tick that is being made. */
     private List<Change> changes = new ArrayList<>();
 
+    /** By which that tick's definitions are judged. */
+    private long roomBytes;
+
     public ClusterView view() {
         return view;
     }
@@ -79,6 +83,11 @@ public final class SequencerState {
 
     String textOf(Inquiry.Subject subject) {
         return registry.textOf(subject);
+    }
+
+    /** What only voters keep of definitions and their replies. */
+    long ownBytes() {
+        return registry.textBytes() + producers.longReplies().bytes();
     }
 
     Instalments instalments() {
@@ -109,6 +118,9 @@ public final class SequencerState {
     Tick apply(Proposal proposal) {
         long time = Math.max(proposal.time(), view.time() + 1);
         changes = new ArrayList<>();
+        roomBytes = proposal.decisions().stream()
+                .mapToLong(each -> each instanceof Decision.Room room ? room.catalogBytes() : CatalogRoom.UNLIMITED)
+                .reduce(CatalogRoom.UNLIMITED, Math::min);
         holdRule.apply(proposal, time);
         List<TickBatch> batches = new ArrayList<>();
         List<Tick.Receipt> receipts = new ArrayList<>();
@@ -178,13 +190,14 @@ public final class SequencerState {
                 audit.snapshot(),
                 points.snapshot(),
                 instalments.snapshot(),
-                registry.watermarks().learnt());
+                registry.watermarks().learnt(),
+                producers.longReplies().snapshot());
     }
 
     void restore(Saved saved) {
         view.restore(saved.view());
         origins.restore(saved.origins());
-        producers.restore(saved.producers());
+        producers.restore(saved.producers(), saved.replies());
         conditions.restore(saved.conditions());
         registry.restore(saved.registry());
         registry.watermarks().restoreLearnt(saved.learnt());
@@ -230,7 +243,7 @@ public final class SequencerState {
         instalments.goOn(
                 view.time(),
                 view.catalog(),
-                this::define,
+                (request, statements) -> define(request, statements, CatalogRoom.UNLIMITED),
                 (envelope, outcome) -> receipts.add(
                         receipt(envelope, remembered((Submission.Definitions) envelope.submission(), outcome))));
     }
@@ -238,7 +251,9 @@ public final class SequencerState {
     private Outcome carryOut(Submission submission) {
         if (submission instanceof Submission.Definitions definitions) {
             Outcome earlier = earlierOutcomeOf(definitions);
-            return earlier != null ? earlier : remembered(definitions, define(definitions, definitions.statements()));
+            return earlier != null
+                    ? earlier
+                    : remembered(definitions, define(definitions, definitions.statements(), roomBytes));
         } else if (submission instanceof Submission.SetStanding set) {
             return audited(set.caller(), () -> membership.setStanding(set));
         } else if (submission instanceof Submission.Drain drain) {
@@ -306,8 +321,10 @@ public final class SequencerState {
         return outcome;
     }
 
-    private Outcome define(Submission.Definitions request, List<Definition> statements) {
-        return audited(request.caller(), () -> registry.define(request.caller(), statements, view.time(), this::make));
+    private Outcome define(Submission.Definitions request, List<Definition> statements, long limitBytes) {
+        return audited(
+                request.caller(),
+                () -> registry.define(request.caller(), statements, view.time(), limitBytes, this::make));
     }
 
     /** Null if the outcome is still to come. */
@@ -318,7 +335,7 @@ public final class SequencerState {
             return earlier;
         }
         List<Definition> statements = Instalments.areIn(request) ? Instalments.allOf(request) : List.of();
-        Outcome.Refused refused = registry.check(statements, view.time());
+        Outcome.Refused refused = registry.check(statements, view.time(), roomBytes);
         if (refused != null) {
             return remembered(request, refused);
         }
@@ -351,7 +368,8 @@ public final class SequencerState {
         boolean toBePlannedAgain =
                 outcome instanceof Outcome.Refused refused && refused.code().retryable();
         if (number != null && !toBePlannedAgain) {
-            producers.rememberDefinitions(number, request.digest(), view.time(), outcome);
+            long givenAt = view.follows(Edition.THIRD) ? view.time() : 0;
+            producers.rememberDefinitions(number, request.digest(), view.time(), outcome, givenAt);
         }
         return outcome;
     }
@@ -391,6 +409,8 @@ public final class SequencerState {
             if (!view.follows(begin.edition())) {
                 make(new Change.EditionBegun(begin.edition(), view.time()));
             }
+        } else if (decision instanceof Decision.Room room) {
+            producers.longReplies().trimTo(room.repliesBytes());
         } else if (decision instanceof Decision.TicksArchived archived) {
             keeper.archivedThrough(archived.index());
         } else if (!(decision instanceof Decision.OutOfStep

@@ -22,10 +22,11 @@ public sealed interface Outcome
 
     /** Nothing was applied. */
     record Refused(ErrorCode code, String message) implements Outcome {
-        private static final long DISK_FULL_RETRY_MS = 1000;
+        private static final long RETRY_MS = 1000;
 
         public MillraceException toException() {
-            return new MillraceException(code, message, code == ErrorCode.DISK_FULL ? DISK_FULL_RETRY_MS : 0);
+            return new MillraceException(
+                    code, message, code == ErrorCode.DISK_FULL || code == ErrorCode.OVERLOADED ? RETRY_MS : 0);
         }
     }
 

@@ -65,7 +65,7 @@ class ProducerTableTest {
         LongStream.range(WINDOW, 2L * WINDOW).forEach(this::remember);
 
         for (int round = 0; round < 2; round++) {
-            table.restore(saved);
+            table.restore(saved, List.of());
             assertThat(verdict(table, 0)).isEqualTo("repeat");
             assertThat(verdict(table, WINDOW)).isEqualTo("new");
             remember(WINDOW);
@@ -106,7 +106,7 @@ class ProducerTableTest {
             shared.rememberRecords(new ProducerNumber("p" + id, 0).ofUser("ana"), 0, 1, 1, id, 0);
         }
         ProducerTable restored = new ProducerTable();
-        restored.restore(shared.snapshot());
+        restored.restore(shared.snapshot(), List.of());
         ProducerNumber another = new ProducerNumber("another", 0);
         assertThat(restored.lookUp(another.ofUser("ana"), 0, 2)).isInstanceOf(ProducerTable.Lookup.Refusal.class);
         assertThat(restored.lookUp(another.ofUser("bob"), 0, 2)).isInstanceOf(ProducerTable.Lookup.New.class);

@@ -27,6 +27,7 @@ import dev.millrace.records.wire.Codec;
 import dev.millrace.sql.SqlCompiler;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.QueryPlan;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -335,6 +336,38 @@ class SequencerStateTest {
                 .extracting(QueryInfo::id)
                 .containsExactly(0L, 2L);
         assertThat(state.view().catalog().standingStops()).isEmpty();
+    }
+
+    @Test
+    void aNameIsPurgedOnceInARequest() {
+        for (int life = 0; life < 30; life++) {
+            define(query("q", "one"));
+            define(drop("q"));
+        }
+        Definition[] purges = new Definition[100];
+        Arrays.fill(purges, new Definition.OfPurge(new Statement.PurgeQuery(Name.unquoted("q"), 1)));
+
+        assertThat(state.apply(proposal(envelope(definitions(purges)))).changes())
+                .filteredOn(Change.ResultsPurged.class::isInstance)
+                .hasSize(30);
+    }
+
+    @Test
+    void onlyTheRoomThatItsTickRecordsRefusesADefinitionAndNeverADrop() {
+        define(query("q", "x".repeat(60_000)));
+        state.restore(SequencerState.Saved.CODEC.decode(SequencerState.Saved.CODEC.encode(state.snapshot())));
+
+        assertRefused(defineWithin(100_000, query("r", "short")), ErrorCode.LIMIT_EXCEEDED);
+        assertThat(defineWithin(0, drop("q"))).isInstanceOf(Outcome.Defined.class);
+        assertThat(defineWithin(100_000, query("r", "short"))).isInstanceOf(Outcome.Defined.class);
+    }
+
+    private Outcome defineWithin(long roomBytes, Definition statement) {
+        List<Decision> room = List.of(new Decision.Room(roomBytes, 0));
+        return state.apply(new Proposal(state.view().time() + 20, List.of(envelope(definitions(statement))), room))
+                .receipts()
+                .get(0)
+                .outcome();
     }
 
     private static Decision stop(long queryId) {

@@ -1,6 +1,8 @@
 package dev.millrace.records.wire;
 
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.zip.CRC32C;
@@ -37,6 +39,16 @@ public record Bytes(byte[] array, int offset, int length) {
         CRC32C crc = new CRC32C();
         crc.update(array, offset, length);
         return (int) crc.getValue();
+    }
+
+    public byte[] sha256() {
+        try {
+            MessageDigest digest = MessageDigest.getInstance("SHA-256");
+            digest.update(array, offset, length);
+            return digest.digest();
+        } catch (NoSuchAlgorithmException impossible) {
+            throw new LinkageError("every JVM has SHA-256", impossible);
+        }
     }
 
     @Override
