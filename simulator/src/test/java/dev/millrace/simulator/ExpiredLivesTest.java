@@ -38,13 +38,16 @@ class ExpiredLivesTest {
     }
 
     @Test
-    void aThousandExpiredLivesLaterOnlyTheEndIsKnown() {
+    void aThousandExpiredLivesLaterItsLastWindowIsStillKnown() {
         long lastWindowEnd = liveExpireAndLiveAgain();
         createAndDrop(1_000);
         scene.world.runFor(25_000);
 
-        assertThatThrownBy(() -> scene.subscribe(0, "brief", lastWindowEnd))
+        assertThatThrownBy(() -> scene.subscribe(0, "brief", lastWindowEnd - 1))
                 .hasMessageContaining("a dropped query named brief");
+        scene.subscribe(1, "brief", lastWindowEnd);
+        scene.world.runFor(1_000);
+        assertThat(scene.results()).containsExactly(2L);
     }
 
     @Test

@@ -33,6 +33,7 @@ public final class Controllers implements Control {
 
     private final PlacementController placement;
     private final VoterChoice voters;
+    private final Farewells farewells;
     private final StatementGate statements;
     private long reviewAtMs;
     private long lastReviewTime;
@@ -50,6 +51,7 @@ public final class Controllers implements Control {
 
         placement = new PlacementController(view, reports, health::isLastinglySlow, shardBudget);
         voters = new VoterChoice(view, reports);
+        farewells = new Farewells(view, messenger);
         statements = new StatementGate(view, reports, clock);
         reviewAtMs = clock.steadyMs();
         messenger.on(LeadersReport.class, (from, own) -> reports.add(own.report()));
@@ -102,6 +104,9 @@ public final class Controllers implements Control {
         health.review(make);
         placement.review(
                 new PlacementOrders(decisions), decisions.stream().noneMatch(Decision.ShardsSaved.class::isInstance));
+        List<Decision> made = List.copyOf(decisions);
+        decisions.clear();
+        farewells.sift(made, decisions::add);
         raft.steerVoters(voters.wantedVoters(raft.voters()));
     }
 

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.delivery;
 
+import dev.millrace.cluster.control.AskLastWindows;
 import dev.millrace.cluster.delivery.FeedMessages.FollowShard;
 import dev.millrace.cluster.delivery.FeedMessages.ResultSpan;
 import dev.millrace.cluster.results.ReadReply;
@@ -116,6 +117,10 @@ final class HostedShard implements ShardResults {
 
     void read(ReadRows request, Consumer<ReadReply> reply) {
         store.read(request, reply);
+    }
+
+    void answer(AskLastWindows request, Consumer<AskLastWindows.Reply> reply) {
+        store.answer(request, reply);
     }
 
     /** Starts from where the follower is if the results since are in memory, and else from the newest. */

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.delivery;
 
+import dev.millrace.cluster.control.AskLastWindows;
 import dev.millrace.cluster.delivery.FeedMessages.FollowShard;
 import dev.millrace.cluster.delivery.FeedMessages.KeepFollowing;
 import dev.millrace.cluster.delivery.FeedMessages.ResultSpan;
@@ -54,6 +55,14 @@ final class Publisher {
         messenger.on(KeepFollowing.class, this::onKeepFollowing);
         answerReads(ReadResults.class, ReadResults::shard, HostedShard::read);
         answerReads(ReadRows.class, ReadRows::shard, HostedShard::read);
+        messenger.answer(AskLastWindows.class, AskLastWindows.Reply.class, (from, request, reply) -> {
+            HostedShard shard = shards.get(request.shard());
+            if (shard == null) {
+                reply.accept(AskLastWindows.Reply.UNKNOWN);
+            } else {
+                shard.answer(request, reply);
+            }
+        });
     }
 
     private interface Reading<Q> {

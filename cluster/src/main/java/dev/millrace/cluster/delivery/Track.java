@@ -77,14 +77,20 @@ final class Track {
             return List.of();
         }
         List<Stay> stays = subscription.view().shardMap().at(life, after + 1);
-        if (stays.stream().anyMatch(Stay::retired)) {
+        if (stays.stream()
+                .anyMatch(stay -> StoredReader.hasRetiredWith(stay, life, bookmarkAt(after), subscription.view()))) {
             subscription.fail(StoredReader.pastRetention(life, afterEnd));
             return List.of();
+        }
+        if (stays.stream().allMatch(Stay::retired)) {
+            after = stays.stream().mapToLong(Stay::through).min().orElseThrow();
+            subscription.watchForEnd(this);
+            return route();
         }
         SliceJoin slices = stays.size() == 1 ? null : new SliceJoin(this, subscription.allowance());
         join = slices;
         strands = stays.stream()
-                .map(stay -> new Strand(this, stay, after, slices))
+                .map(stay -> new Strand(this, stay, stay.retired() ? stay.through() : after, slices))
                 .toList();
         if (slices != null) {
             strands.forEach(slices::include);
@@ -92,7 +98,7 @@ final class Track {
         if (staysThrough() != Stay.STILL_THERE) {
             subscription.watchForEnd(this);
         }
-        return strands;
+        return strands.stream().filter(strand -> !strand.stay().retired()).toList();
     }
 
     /** The parts are one window's, in order of key. Those with no rows tell of a loss. */

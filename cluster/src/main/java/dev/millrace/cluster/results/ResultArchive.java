@@ -1,5 +1,6 @@
 package dev.millrace.cluster.results;
 
+import dev.millrace.cluster.control.AskLastWindows;
 import dev.millrace.cluster.results.Manifest.Segment;
 import dev.millrace.cluster.results.SegmentFile.DamagedException;
 import dev.millrace.cluster.runtime.Disk;
@@ -263,6 +264,26 @@ final class ResultArchive {
             dropDamaged(e.segmentId());
             return new ReadReply.NotNow();
         }
+    }
+
+    /** The queries' results are in these classes of retention. */
+    AskLastWindows.Reply answer(AskLastWindows request, Set<Long> classesMs) {
+        long[] ends = Arrays.stream(request.queryIds()).map(deleted::of).toArray();
+        for (Segment segment : List.copyOf(segments)) {
+            if (classesMs.contains(segment.retentionClassMs())
+                    && segment.from() < request.through()
+                    && segment.to() > request.from()) {
+                try {
+                    LastWindows last = lastWindowsIn(segment);
+                    Arrays.setAll(ends, query -> Math.max(ends[query], last.of(request.queryIds()[query])));
+                } catch (DamagedException e) {
+                    dropDamaged(e.segmentId());
+                }
+            }
+        }
+        return held.gapsIn(request.from(), request.through()).isEmpty()
+                ? new AskLastWindows.Reply(ends)
+                : AskLastWindows.Reply.UNKNOWN;
     }
 
     /** The manifest goes first, so that a crash leaves nothing that claims to be whole. */

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.results;
 
+import dev.millrace.cluster.control.AskLastWindows;
 import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.runtime.DiskAccount;
 import dev.millrace.cluster.runtime.DiskUse;
@@ -23,10 +24,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -287,6 +290,21 @@ public final class ResultStore {
                 }
             });
         }
+    }
+
+    public void answer(AskLastWindows request, Consumer<AskLastWindows.Reply> then) {
+        List<QueryInfo> queries = Arrays.stream(request.queryIds())
+                .mapToObj(view.catalog()::query)
+                .filter(Objects::nonNull)
+                .toList();
+        if (!loaded || queries.size() < request.queryIds().length) {
+            then.accept(AskLastWindows.Reply.UNKNOWN);
+            return;
+        }
+        Set<Long> classesMs = queries.stream()
+                .map(query -> Long.highestOneBit(query.retentionMs()))
+                .collect(Collectors.toSet());
+        useDisk(() -> archive.answer(request, classesMs), then);
     }
 
     public void read(ReadRows request, Consumer<ReadReply> then) {

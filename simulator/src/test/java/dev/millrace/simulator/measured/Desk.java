@@ -106,16 +106,22 @@ final class Desk {
     void stop(String query) {
         List<QueryInfo> lives = view(0).catalog().findLives(query);
         QueryInfo life = lives.get(lives.size() - 1);
-        Submission.Load load = new Submission.Load(new long[] {life.id()}, Long.MAX_VALUE / 4);
-        Node node = (Node) Objects.requireNonNull(fleet.hosts().get(0).node());
         // The first time, it only gets a fork of its own.
         while (view(0).catalog().stop(life.id()) == null) {
-            ShardId shard = view(0).shardMap().at(life, view(0).time()).get(0).shard();
-            Submission outgrown =
-                    new Submission.Outgrown(shard, view(0).time(), 1, List.of(load), List.of()).asAtLimit();
-            fleet.hosts().get(0).machine().execute(() -> node.ticks().submit(outgrown, outcome -> {}));
-            world.runFor(500);
+            outgrow(life, List.of(new long[] {life.id()}));
         }
+    }
+
+    /** Reports that each of these groups of queries is too much for the shard that this one is in. */
+    void outgrow(QueryInfo life, List<long[]> groups) {
+        List<Submission.Load> loads = groups.stream()
+                .map(ids -> new Submission.Load(ids, Long.MAX_VALUE / 4))
+                .toList();
+        Node node = (Node) Objects.requireNonNull(fleet.hosts().get(0).node());
+        ShardId shard = view(0).shardMap().at(life, view(0).time()).get(0).shard();
+        Submission outgrown = new Submission.Outgrown(shard, view(0).time(), 1, loads, List.of()).asAtLimit();
+        fleet.hosts().get(0).machine().execute(() -> node.ticks().submit(outgrown, outcome -> {}));
+        world.runFor(500);
     }
 
     /** The list grows as time passes. */

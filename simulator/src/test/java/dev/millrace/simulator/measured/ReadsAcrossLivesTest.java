@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.millrace.cluster.definitions.KeptResults;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.Stay;
 import dev.millrace.records.Name;
-import dev.millrace.testkit.KnownBug;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -85,7 +87,7 @@ final class ReadsAcrossLivesTest {
                 .containsExactly(T + 3_000);
     }
 
-    @KnownBug("W12")
+    @Test
     void aForgottenQueryRefusesOnlyTheCursorsThatMissedAResult() {
         Desk desk = new Desk(PLAIN + BRIEF.formatted("q"));
         long end = desk.send(0).acceptedAt() + 1;
@@ -99,6 +101,26 @@ final class ReadsAcrossLivesTest {
                 .isTrue();
 
         assertThat(desk.follow(new Cursor("q", end))).allMatch(ResultLine.Progress.class::isInstance);
+        assertThatThrownBy(() -> desk.follow(new Cursor("q", end - 1))).hasMessageContaining("were deleted");
+    }
+
+    @Test
+    void aRetiredForkRefusesOnlyTheCursorsThatMissedAResult() {
+        Desk desk = new Desk(PLAIN + BRIEF.formatted("q") + BRIEF.formatted("twin"));
+        desk.world.runFor(11_000);
+        QueryInfo life = desk.view(0).catalog().findLives("q").get(0);
+        desk.outgrow(life, List.of(new long[] {life.id(), life.id() + 1}));
+        long end = desk.send(0).acceptedAt() + 1;
+        desk.world.runFor(22_000);
+        desk.outgrow(life, List.of(new long[] {life.id()}, new long[] {life.id() + 1}));
+        assertThat(desk.world.runUntil(
+                        () -> desk.view(0).shardMap().stays(life).stream().anyMatch(Stay::retired), 60_000))
+                .isTrue();
+        long later = desk.send(0).acceptedAt() + 1;
+
+        assertThat(Desk.windowsIn(desk.follow(new Cursor("q", end))))
+                .extracting(Desk.Seen::end)
+                .containsExactly(later);
         assertThatThrownBy(() -> desk.follow(new Cursor("q", end - 1))).hasMessageContaining("were deleted");
     }
 
