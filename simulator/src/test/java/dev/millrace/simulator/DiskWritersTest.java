@@ -15,7 +15,6 @@ import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.world.FakeDisk;
-import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -85,7 +84,6 @@ final class DiskWritersTest {
         assertNoExit();
     }
 
-    @KnownBug("L6")
     @Test
     void statementsThatAddAreRefusedAndThoseThatFreeAreNot() {
         start(SMALL);

@@ -56,7 +56,7 @@ final class Applier implements StateMachine {
 
     @Override
     public Object runOperation(long index, Object operation) {
-        gate.onCommitted((Operation) operation);
+        executor.unswallowed(() -> gate.onCommitted((Operation) operation));
         executor.later(() -> {
             appliedIndex = index;
             if (operation instanceof Operation.Command command) {
@@ -71,11 +71,15 @@ final class Applier implements StateMachine {
 
     @Override
     public void takeSnapshot(long index, Consumer<Object> chunks) {
+        executor.unswallowed(() -> saveSnapshot(index));
+        chunks.accept(SAVED_SNAPSHOT);
+    }
+
+    private void saveSnapshot(long index) {
         bytesSinceSnapshot = 0;
         int term = raft.get().log().getLogEntry(index).getTerm();
         Snapshot header = new Snapshot(index, term, RaftModels.roster(raft.get().committedGroupMembers()));
         executor.later(() -> storage.saveSnapshot(new LoadedSnapshot(header, state.snapshot())));
-        chunks.accept(SAVED_SNAPSHOT);
     }
 
     @Override

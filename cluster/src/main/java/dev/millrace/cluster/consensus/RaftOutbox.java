@@ -39,6 +39,7 @@ final class RaftOutbox implements Transport {
     private record Shipment(long toStart, long firstIndex, long lastIndex, long dueAtMs) {}
 
     private final Voter.Host host;
+    private final LoopExecutor executor;
     private final long clusterId;
     private final VoteGate gate;
     private final RaftStorage storage;
@@ -47,8 +48,15 @@ final class RaftOutbox implements Transport {
     private final Map<String, Shipment> shipments = new HashMap<>();
     private final Map<String, Long> appendedAtMs = new HashMap<>();
 
-    RaftOutbox(Voter.Host host, long clusterId, VoteGate gate, RaftStorage storage, Supplier<RaftState> raft) {
+    RaftOutbox(
+            Voter.Host host,
+            LoopExecutor executor,
+            long clusterId,
+            VoteGate gate,
+            RaftStorage storage,
+            Supplier<RaftState> raft) {
         this.host = host;
+        this.executor = executor;
         this.clusterId = clusterId;
         this.gate = gate;
         this.storage = storage;
@@ -63,7 +71,10 @@ final class RaftOutbox implements Transport {
 
     @Override
     public void send(RaftEndpoint endpoint, RaftMessage message) {
-        Seat to = (Seat) endpoint;
+        executor.unswallowed(() -> send((Seat) endpoint, message));
+    }
+
+    private void send(Seat to, RaftMessage message) {
         if (message instanceof AppendEntriesRequest append) {
             if (isWorthSending(to, append)) {
                 sendNow(to, append.getTerm(), append(to, append));

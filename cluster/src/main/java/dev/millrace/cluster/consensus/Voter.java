@@ -77,10 +77,10 @@ final class Voter {
         Environment environment = host.environment();
         gate = new VoteGate(seat, cluster, host.peers().ownStart(), host.lost(), this::markComplete);
         clock = new PatientClock(environment.clock());
-        executor = new LoopExecutor(environment.loop());
+        executor = new LoopExecutor(environment.loop(), this::status);
         storage = new RaftStorage(environment, host.diskQueue(), files, stored.complete(), gate::onAppended);
         applier = new Applier(host.state(), executor, storage, gate, this::raft);
-        outbox = new RaftOutbox(host, cluster.clusterId(), gate, storage, this::raft);
+        outbox = new RaftOutbox(host, executor, cluster.clusterId(), gate, storage, this::raft);
         node = (RaftNodeImpl) RaftNode.newBuilder()
                 .setGroupId(RaftModels.GROUP)
                 .setRestoredState(RaftModels.restoredState(seat, stored))
@@ -340,6 +340,10 @@ final class Voter {
     @SuppressWarnings("FutureReturnValueIgnored") // If the library has nothing new to save, the next scrub asks again.
     void takeSnapshot() {
         node.takeSnapshot();
+    }
+
+    private RaftNodeStatus status() {
+        return node.getStatus();
     }
 
     private void markComplete() {

@@ -72,7 +72,10 @@ final class Family {
         this.shards = shards;
         this.tenures = tenures;
         view = node.ticks().view();
-        queue = node.environment().newBackgroundQueue();
+        // Ingest waits for a founding shard, so its reruns do not queue behind forks.
+        queue = shards.get(0).isForked()
+                ? node.environment().newBackgroundQueue()
+                : node.environment().newCpuQueue();
         reserved = node.environment().memory().share(MemoryUse.FOLDS).newHolding();
         foldsUntil = tenures.stream().mapToLong(Tenure::until).max().orElse(Long.MIN_VALUE);
         int lasting = (int)

@@ -189,7 +189,10 @@ public final class PlacementController {
     private void reviewStage(Fork fork, Orders orders) {
         ShardId shard = fork.shard();
         if (map.isNewborn(shard)) {
-            if (isSafeThrough(shard, fork.needsLogFrom())) {
+            if (map.lastPlaceIn(fork) == fork.edge()) {
+                // Its queries were given up before it owed any window, so it need not even start.
+                orders.make(new Change.ForkStaged(shard, Fork.Stage.FINISHED));
+            } else if (isSafeThrough(shard, fork.needsLogFrom())) {
                 orders.make(new Change.ForkStaged(shard, Fork.Stage.ESTABLISHED));
             }
         } else if (map.childrenOf(shard).stream().noneMatch(child -> map.isNewborn(child.shard()))) {

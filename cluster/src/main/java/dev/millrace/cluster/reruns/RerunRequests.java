@@ -140,7 +140,14 @@ public final class RerunRequests {
                 int[] partitions =
                         chase.partitions.stream().mapToInt(Integer::intValue).toArray();
                 byHolder.computeIfAbsent(holder, absent -> new LinkedHashMap<>())
-                        .put(chase, new Rerun(wanted.served().lane(), partitions, chase.batches, chase.insists));
+                        .put(
+                                chase,
+                                new Rerun(
+                                        wanted.served().lane(),
+                                        partitions,
+                                        chase.batches,
+                                        chase.insists,
+                                        TURN_MS + 2L * Rerun.timeFactorOf(wanted.served()) * patienceMs()));
             }
             chase.partitions.clear();
         });

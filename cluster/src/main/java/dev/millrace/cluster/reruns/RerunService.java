@@ -15,17 +15,18 @@ import dev.millrace.cluster.view.ShardId;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -40,8 +41,8 @@ public final class RerunService {
     private static final int MOST_WAITING = 4096;
     private static final int MOST_GONE_REMEMBERED = 1024;
 
-    /** A waiting run lapses after this long without a request. */
-    private static final long LEASE_MS = 500;
+    private static final Comparator<Run> OLDEST_FIRST =
+            Comparator.comparingLong(run -> run.batches.get(0).key());
 
     /** A partial goes to the same node again only after this long, since it may still be on its way. */
     private static final long RESEND_MS = 200;
@@ -61,7 +62,7 @@ public final class RerunService {
         /** The partitions that each node wants. */
         final Map<String, Set<Integer>> askers = new TreeMap<>();
 
-        long askedAtMs;
+        long wantedUntilMs = Long.MIN_VALUE;
 
         Run(ShardId served, List<BatchRef> batches) {
             this.served = served;
@@ -95,8 +96,8 @@ public final class RerunService {
     private final Map<Item, Run> runs = new HashMap<>();
     private final Map<Item, Kept> kept = new HashMap<>();
 
-    /** Each fork has one run at a time, and the founding shards a few. */
-    private final Map<ShardId, Deque<Run>> waiting = new LinkedHashMap<>();
+    /** Each fork has one run at a time, and the founding shards a few. The oldest goes first, since epochs close in order. */
+    private final Map<ShardId, Queue<Run>> waiting = new LinkedHashMap<>();
 
     private final Set<ShardId> forksRunning = new HashSet<>();
     private final LongLinkedOpenHashSet gone = new LongLinkedOpenHashSet();
@@ -147,7 +148,7 @@ public final class RerunService {
             Item item = new Item(served, batch.key());
             Run run = runs.get(item);
             if (run != null) {
-                enrol(asker, partitions, run);
+                enrol(asker, partitions, rerun, run);
                 working = true;
             } else if (stage.isWorkingOn(served, batch)) {
                 working = true;
@@ -157,18 +158,19 @@ public final class RerunService {
         }
         if (!fresh.isEmpty() && (served.isForked() ? waitingForForks : waitingForOthers) < MOST_WAITING) {
             Run run = new Run(served, fresh);
-            enrol(asker, partitions, run);
+            enrol(asker, partitions, rerun, run);
             fresh.forEach(batch -> runs.put(new Item(served, batch.key()), run));
-            waiting.computeIfAbsent(served, absent -> new ArrayDeque<>()).add(run);
+            waiting.computeIfAbsent(served, absent -> new PriorityQueue<>(OLDEST_FIRST))
+                    .add(run);
             countWaiting(served, 1);
             working = true;
         }
         return anyGone ? Rerun.Status.GONE : working ? Rerun.Status.WORKING : Rerun.Status.IDLE;
     }
 
-    private void enrol(String asker, Set<Integer> partitions, Run run) {
+    private void enrol(String asker, Set<Integer> partitions, Rerun rerun, Run run) {
         run.askers.computeIfAbsent(asker, absent -> new HashSet<>()).addAll(partitions);
-        run.askedAtMs = nowMs();
+        run.wantedUntilMs = Math.max(run.wantedUntilMs, nowMs() + rerun.wantedForMs());
     }
 
     /** A partial is of no use to a replica that has some of its batches. Those that it settles are wanted no longer. */
@@ -204,8 +206,8 @@ public final class RerunService {
     private void startRuns() {
         starting = false;
         for (ShardId served : List.copyOf(waiting.keySet())) {
-            Deque<Run> line = Objects.requireNonNull(waiting.get(served));
-            while (!line.isEmpty() && line.element().askedAtMs < nowMs() - LEASE_MS) {
+            Queue<Run> line = Objects.requireNonNull(waiting.get(served));
+            while (!line.isEmpty() && line.element().wantedUntilMs < nowMs()) {
                 countWaiting(served, -1);
                 forget(line.remove());
             }

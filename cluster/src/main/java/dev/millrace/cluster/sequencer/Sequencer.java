@@ -270,6 +270,10 @@ public final class Sequencer implements Root {
             long repliesBytes = catalog.mostBytes() / CATALOG_PER_REPLIES;
             decisions.add(new Decision.Room(catalog.limitBytes(), repliesBytes));
         }
+        due.replaceAll((name, envelope) -> envelope.submission() instanceof Submission.Definitions request
+                ? new Envelope(
+                        envelope.incarnation(), envelope.number(), envelope.settledBelow(), control.admit(request))
+                : envelope);
         Proposal proposal = new Proposal(time, List.copyOf(due.values()), decisions);
         unapplied.put(time, due.keySet());
         admissions.clear();

@@ -15,10 +15,12 @@ final class CheckpointSchedule {
 
     private final long phaseMs;
     private long dueAt;
+    private long lastTime;
     private long lastScheduledTime;
     private long gapMs = GAP_MS;
 
-    CheckpointSchedule(int partition) {
+    CheckpointSchedule(int partition, long startTime) {
+        lastTime = startTime;
         phaseMs = PHASE_MS + partition * STAGGER_MS;
     }
 
@@ -36,7 +38,13 @@ final class CheckpointSchedule {
         return time >= dueAt || (lastScheduledTime < cutTime && cutTime <= time);
     }
 
+    /** Whether one has been due for a whole gap. */
+    boolean isOverdue(long time) {
+        return lastTime > 0 && time - lastTime > 2 * gapMs;
+    }
+
     void onTaken(long time) {
+        lastTime = time;
         // Out of turn only once in a gap, since replicas that answered each other's would never stop.
         lastScheduledTime = time >= dueAt ? time : Long.MAX_VALUE;
         dueAt = time - Math.floorMod(time - phaseMs, GAP_MS) + gapMs;

@@ -52,10 +52,13 @@ final class CheckpointTransfer {
     }
 
     private void readParent(ParentRequest request, Consumer<@Nullable Bytes> then) {
-        parents.read(request.parent(), encoded -> {
-            long time = encoded == null ? -1 : Checkpoint.CODEC.decode(encoded).time();
-            then.accept(request.notBefore() <= time && time <= request.edge() ? encoded : null);
-        });
+        parents.read(
+                request.parent(),
+                encoded -> {
+                    long time = Checkpoint.CODEC.decode(encoded).time();
+                    return request.notBefore() <= time && time <= request.edge();
+                },
+                then);
     }
 
     private static @Nullable Bytes ifLater(@Nullable Bytes encoded, long time) {

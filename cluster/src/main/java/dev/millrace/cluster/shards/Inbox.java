@@ -32,7 +32,8 @@ final class Inbox {
     /** What a row may add to one query's partial, to judge how much a fork may ask for at once. */
     private static final long BYTES_PER_ROW = 64;
 
-    private static final int MOST_EPOCHS_IN_TURN = 64;
+    /** Some seconds of an alert's, so that a turn gains on the present however long the wait for it. */
+    private static final int MOST_EPOCHS_IN_TURN = 400;
 
     /** A turn that brings nothing for this long goes to another fork. */
     private static final long LONGEST_IDLE_TURN_MS = 3000;
@@ -57,6 +58,7 @@ final class Inbox {
     private int queryCount = 1;
     private long turnThrough;
     private long turnUsedAt;
+    private long awaitedTurnBytes;
 
     Inbox(ShardId shard, ClusterView view, MemoryAccount memory, ByteQuota pulls) {
         this.shard = shard;
@@ -216,9 +218,21 @@ final class Inbox {
     }
 
     private boolean beginTurn(long firstEnd) {
-        if (!turn.tryHold(1)) {
+        // Thousands may be asking on every tick, so the epochs are gone through only as the wait begins and ends.
+        if (awaitedTurnBytes == 0) {
+            awaitedTurnBytes = planTurn(firstEnd);
+        }
+        if (!turn.tryHold(awaitedTurnBytes)) {
+            turnThrough = 0;
             return false;
         }
+        awaitedTurnBytes = 0;
+        turnUsedAt = view.time();
+        return turn.tryHold(planTurn(firstEnd));
+    }
+
+    /** Gives the bytes that it may bring. */
+    private long planTurn(long firstEnd) {
         long bytes = 0;
         int epochs = 0;
         for (Map.Entry<Long, Epoch> epoch : epochsByEnd.tailMap(firstEnd, true).entrySet()) {
@@ -229,8 +243,7 @@ final class Inbox {
             epochs++;
             turnThrough = epoch.getKey();
         }
-        turnUsedAt = view.time();
-        return turn.tryHold(Math.min(bytes, memory.pieceBytes()));
+        return Math.max(1, Math.min(bytes, memory.pieceBytes()));
     }
 
     private void forget(NavigableMap<Long, Epoch> gone) {

@@ -45,8 +45,10 @@ final class Replica {
     private static final long FAR_BEHIND_MS = 3000;
     private static final long SEARCH_GAP_MS = 400;
 
-    /** A fork's checkpoints and its parent's are asked for at different moments, and the parent's through a cache, so one miss proves nothing. */
-    private static final int SEARCHES_FOR_A_FORK = 6;
+    private static final long OWN_START_AFTER_MS = 1500;
+
+    /** What decides where a checkpoint to start from must be. */
+    private record Situation(long cutTime, long layoutVersion, Fork.@Nullable Stage stage) {}
 
     private final ShardId shard;
     private final ShardContext context;
@@ -65,11 +67,11 @@ final class Replica {
     private @Nullable ShardRun run;
     private @Nullable Checkpoint own;
     private @Nullable String problem;
+    private @Nullable Situation searchedIn;
     private boolean loaded;
     private boolean searching;
     private int copiesUnderWay;
     private int runs;
-    private int fruitlessSearches;
 
     private boolean closed;
     private long searchAtMs = Long.MIN_VALUE;
@@ -241,6 +243,10 @@ final class Replica {
             close();
             problem = null;
             lastPlace = view.shardMap().lastPlaceIn(Objects.requireNonNull(fork));
+            if (lastPlace == edge()) {
+                // It was given up before it had any window of its own.
+                results.append(0, lastPlace, ResultBlock.EMPTY, List.of());
+            }
             // Whatever this disk lacks is then a gap, and is copied from the others.
             results.append(lastPlace, Math.max(view.time(), lastPlace + 1), ResultBlock.EMPTY, List.of());
         }
@@ -254,9 +260,12 @@ final class Replica {
         return fork == null ? 0 : fork.edge();
     }
 
+    /** A newborn fork goes first, since its parent saves no checkpoint until it has one. */
     private boolean mayCopy(long bytes) {
         boolean isExempt = !shard.isForked() && bytes <= context.budget().stateBytes();
-        return isExempt || copying.isHeld() || copying.tryHold(bytes);
+        return isExempt
+                || copying.isHeld()
+                || copying.tryHold(bytes, !shard.isForked() || view.shardMap().isNewborn(shard));
     }
 
     private void releaseIfIdle() {
@@ -288,6 +297,10 @@ final class Replica {
             return;
         }
         searching = true;
+        searchedIn = situation();
+        if (run == null && own != null) {
+            context.environment().loop().schedule(OWN_START_AFTER_MS, this::startOwnMeanwhile);
+        }
         if (fork != null
                 && run == null
                 && (own == null || own.time() < view.cut().time())
@@ -296,6 +309,34 @@ final class Replica {
         } else {
             searchOthers(true);
         }
+    }
+
+    /** After a restart of all nodes the others are slow to answer, and have nothing better. */
+    private void startOwnMeanwhile() {
+        if (searching && loaded && run == null && own != null && own.time() <= view.time()) {
+            startFrom(own, false);
+            searching = true;
+        }
+    }
+
+    private Situation situation() {
+        return new Situation(
+                view.cut().time(),
+                view.layoutVersion(),
+                fork == null ? null : view.shardMap().stageOf(fork));
+    }
+
+    /** The replicas answered at different moments, and by their own views. That proves a loss only if nothing had changed in the log. */
+    private void reportLossIfStillSo() {
+        Situation searched = searchedIn;
+        context.ticks()
+                .afterFreshTick(
+                        () -> {
+                            if (!closed && run == null && situation().equals(searched)) {
+                                report("every copy of the windows of shard " + shard + " is gone", "restore a backup");
+                            }
+                        },
+                        noTick -> {});
     }
 
     /** Once the fork is established its parent's checkpoints move on, and then none is found. */
@@ -334,8 +375,7 @@ final class Replica {
             } else if (run == null) {
                 boolean nobodyHasOne =
                         ((Transfers.Search.NotFound) outcome).allAnswered() && up.size() == others.size();
-                fruitlessSearches = noneElsewhere && nobodyHasOne ? fruitlessSearches + 1 : 0;
-                startOnOwn(fruitlessSearches >= (fork == null ? 1 : SEARCHES_FOR_A_FORK));
+                startOnOwn(noneElsewhere && nobodyHasOne);
             }
         });
     }
@@ -360,7 +400,7 @@ final class Replica {
         if (start.time() >= view.cut().time()) {
             whenViewReaches(start, () -> startFrom(start, false));
         } else if (nobodyHasOne) {
-            report("every copy of the windows of shard " + shard + " is gone", "restore a backup");
+            reportLossIfStillSo();
         }
     }
 

@@ -8,7 +8,10 @@ import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.ShardMap;
 import dev.millrace.engine.BlockBuilder;
 import dev.millrace.engine.ResultBlock;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 
@@ -26,7 +29,11 @@ final class ResultGate {
     private final ShardMap map;
     private final MemoryAccount.Share.Holding memory;
     private final Deque<Waiting> waiting = new ArrayDeque<>();
-    private long givenThrough;
+
+    /** A founding shard's: by query, the edge through which it had come when it last gave a window. Those behind the floor are forgotten. */
+    private final Long2LongMap givenThrough = new Long2LongOpenHashMap();
+
+    private long forgottenThrough;
     private long splitsKnownThrough;
 
     ResultGate(ShardId shard, ShardContext context) {
@@ -42,7 +49,7 @@ final class ResultGate {
         long edge = shard.lane().epochStart(through);
         if (!shard.isForked()) {
             review();
-            givenThrough = Math.max(givenThrough, edge);
+            noteGiven(results, edge);
             give.run();
             return;
         }
@@ -89,10 +96,27 @@ final class ResultGate {
         review();
     }
 
+    private void noteGiven(ResultBlock results, long edge) {
+        long floor = map.floorOf(shard);
+        if (floor > forgottenThrough) {
+            forgottenThrough = floor;
+            givenThrough.values().removeIf((long through) -> through <= floor);
+        }
+        for (int window = 0; window < results.windowCount(); window++) {
+            givenThrough.mergeLong(results.queryIds()[window], edge, Math::max);
+        }
+    }
+
     private void tellOfSplits(List<Fork> children) {
         for (Fork child : children) {
-            if (child.splitAt() > splitsKnownThrough && givenThrough > child.edge()) {
-                context.reaches().raise(new Reach(child.shard(), givenThrough));
+            long through = child.splitAt() > splitsKnownThrough
+                    ? Arrays.stream(child.queryIds())
+                            .map(givenThrough::get)
+                            .max()
+                            .orElse(0)
+                    : 0;
+            if (through > child.edge()) {
+                context.reaches().raise(new Reach(child.shard(), through));
             }
         }
         splitsKnownThrough = map.changedAt();

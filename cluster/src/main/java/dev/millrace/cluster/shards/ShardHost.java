@@ -95,11 +95,14 @@ public final class ShardHost implements Ticks.Listener {
         // As one of a thousand background queues, it would seldom get a turn.
         forksCheckpointIo = environment.newIoQueue();
         CheckpointTransfer transfer = new CheckpointTransfer(
-                transfers, this::freshCheckpoint, new ParentCheckpoints(environment.loop(), this::fileOf));
+                transfers,
+                this::freshCheckpoint,
+                new ParentCheckpoints(
+                        environment.loop(), (shard, then) -> fileOf(shard).read(then)));
         MemoryAccount memory = environment.memory();
         ByteQuota pulls = new ByteQuota(
-                () -> Math.max(LEAST_PULL_BYTES, memory.share(MemoryUse.INBOXES).limitBytes() / 4));
-        ByteQuota copies = new ByteQuota(() -> memory.share(MemoryUse.WINDOWS).limitBytes() / 4);
+                () -> Math.max(LEAST_PULL_BYTES, memory.share(MemoryUse.INBOXES).limitBytes() / 4), ticks.view()::time);
+        ByteQuota copies = new ByteQuota(() -> memory.share(MemoryUse.WINDOWS).limitBytes() / 4, ticks.view()::time);
         context = new ShardContext(
                 environment,
                 ticks,

@@ -107,7 +107,7 @@ final class ShardRun {
         ticks = context.ticks();
         history = context.history();
         tables = new ExpectedTables(ticks.view(), context.tables());
-        checkpoints = new CheckpointSchedule(shard.partition());
+        checkpoints = new CheckpointSchedule(shard.partition(), start.time());
         chaser = new Chaser(shard, ticks, inbox.epochs(), inbox::takes);
         map = ticks.view().shardMap();
         fork = map.fork(shard);
@@ -514,8 +514,10 @@ final class ShardRun {
             return false;
         }
         // A fork whose start is too old to establish it must save at its edge, since the next epoch may need a split.
-        boolean mustSave =
+        boolean isAtEdge =
                 fork != null && startedAt < fork.needsLogFrom() && advancedTo < fork.edge() && fork.edge() <= time;
+        // One that asked only as it stepped might never find a turn free, and would hold the log's cut.
+        boolean mustSave = isAtEdge || (fork != null && checkpoints.isOverdue(time) && map.mayRaiseFloor(shard, time));
         if (mustSave && !host.admitCheckpoint(windows.retainedBytes())) {
             return false;
         }

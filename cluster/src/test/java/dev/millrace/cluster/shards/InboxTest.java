@@ -21,7 +21,7 @@ class InboxTest {
     private final MemoryAccount memory = new MemoryAccount(25_000);
 
     private final ClusterView view = new ClusterView();
-    private final ByteQuota pulls = new ByteQuota(() -> 1);
+    private final ByteQuota pulls = new ByteQuota(() -> 1, view::time);
     private final Inbox inbox = inboxOf(0);
 
     @Test
@@ -68,6 +68,20 @@ class InboxTest {
         first.onResultsThrough(5);
 
         assertThat(second.takes(5)).isTrue();
+    }
+
+    @Test
+    void forksGetTheirTurnsInTheOrderInWhichTheyAsked() {
+        List<Inbox> forks = List.of(inboxOf(8), inboxOf(9), inboxOf(10));
+        for (int fork = 0; fork < forks.size(); fork++) {
+            offer(forks.get(fork), 8 + fork, 5, 0);
+            assertThat(forks.get(fork).takes(5)).isEqualTo(fork == 0);
+        }
+        forks.get(0).onResultsThrough(5);
+
+        assertThat(forks.get(0).takes(5)).isFalse();
+        assertThat(forks.get(2).takes(5)).isFalse();
+        assertThat(forks.get(1).takes(5)).isTrue();
     }
 
     private Inbox inboxOf(int partition) {
