@@ -7,8 +7,11 @@ import dev.millrace.cluster.access.Gate;
 import dev.millrace.cluster.access.Session;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.sequencer.AuditLog;
 import dev.millrace.cluster.status.DelayMeter;
 import dev.millrace.cluster.view.Caller;
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Role;
 import dev.millrace.cluster.view.StreamInfo;
@@ -318,7 +321,6 @@ class AccessTest {
         assertRefused(admit(0, FIRST).tokens(), ErrorCode.UNAVAILABLE);
     }
 
-    @KnownBug("S3")
     @Test
     void theSequencerRefusesWhatARevokedTokenSubmits() {
         Caller root = user("root", Role.ADMIN).caller();
@@ -335,7 +337,37 @@ class AccessTest {
             assertRefused(call, ErrorCode.UNAUTHENTICATED);
         }
         assertThat(scene.await(admit(0, FIRST).audit(0)))
-                .noneMatch(entry -> entry.token().equals("root"));
+                .noneMatch(
+                        entry -> entry.token().equals("root") && !entry.action().endsWith("_unconfirmed"));
+    }
+
+    @Test
+    void aWordThatReachedOnlyRaftIsAuditedToo() {
+        Session root = user("root", Role.ADMIN);
+        List<Host> gone = scene.fleet.hosts().subList(0, 2);
+        gone.forEach(host -> {
+            host.hold();
+            host.machine().kill();
+        });
+        assertRefused(root.setStanding(gone.get(0).address(), Member.Standing.LOST), ErrorCode.UNAVAILABLE);
+        scene.world.runFor(20_000);
+        gone.get(1).release();
+        scene.world.runFor(20_000);
+        assertThat(scene.await(root.audit(0)))
+                .anyMatch(entry -> entry.action().equals("declare_node_lost_unconfirmed"));
+    }
+
+    @KnownBug("S4")
+    @Test
+    void aUserCannotPushItsOwnDeedsOutOfTheAuditRecord() {
+        AuditLog audit = new AuditLog();
+        Caller max = new Caller("max", "max", List.of(Role.ADMIN));
+        ClusterView view = new ClusterView();
+        audit.add(max, List.of(new Change.TokenChanged(token("backdoor", "max", Role.ADMIN))), view);
+        for (int number = 0; number < 200_000; number++) {
+            audit.add(max, List.of(new Change.TokenChanged(token("noise-" + number, "max", Role.READ))), view);
+        }
+        assertThat(audit.page(0).get(0).subjects()).containsExactly("backdoor");
     }
 
     @Test

@@ -5,6 +5,7 @@ import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.Submission;
 import dev.millrace.records.Limits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -61,6 +62,12 @@ public final class AuditLog {
         }
         subjectsByAction.forEach((action, subjects) -> append(new AuditEntry(
                 nextNumber(), view.time(), caller.user(), caller.token(), action, List.copyOf(subjects))));
+    }
+
+    void add(Submission.Unconfirmed word, long time) {
+        Caller caller = word.caller();
+        append(new AuditEntry(
+                nextNumber(), time, caller.user(), caller.token(), word.action(), List.of(word.subject())));
     }
 
     /** Some of the entries that are kept from this number on. It is empty only at the end. */

@@ -8,6 +8,7 @@ import dev.millrace.cluster.view.Chain;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;
+import dev.millrace.cluster.view.OnBehalf;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.Reach;
@@ -248,8 +249,19 @@ public final class SequencerState {
                         receipt(envelope, remembered((Submission.Definitions) envelope.submission(), outcome))));
     }
 
+    private Outcome.@Nullable Refused refusalIfRevoked(Submission submission) {
+        return submission instanceof OnBehalf request && view.follows(Edition.THIRD)
+                ? view.tokens().refusalOf(request.caller())
+                : null;
+    }
+
     private Outcome carryOut(Submission submission) {
-        if (submission instanceof Submission.Definitions definitions) {
+        Outcome revoked = refusalIfRevoked(submission);
+        if (revoked != null) {
+            return revoked;
+        } else if (submission instanceof Submission.Unconfirmed word) {
+            audit.add(word, view.time());
+        } else if (submission instanceof Submission.Definitions definitions) {
             Outcome earlier = earlierOutcomeOf(definitions);
             return earlier != null
                     ? earlier
@@ -330,7 +342,8 @@ public final class SequencerState {
     /** Null if the outcome is still to come. */
     private @Nullable Outcome beginInstalments(Envelope envelope) {
         Submission.Definitions request = (Submission.Definitions) envelope.submission();
-        Outcome earlier = earlierOutcomeOf(request);
+        Outcome revoked = refusalIfRevoked(request);
+        Outcome earlier = revoked != null ? revoked : earlierOutcomeOf(request);
         if (earlier != null) {
             return earlier;
         }

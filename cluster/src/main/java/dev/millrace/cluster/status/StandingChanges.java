@@ -69,6 +69,10 @@ public final class StandingChanges {
 
     private void submit(Submission submission, CompletableFuture<Void> reply, Runnable onDone) {
         ticks.submit(submission, outcome -> {
+            if (outcome instanceof Outcome.Unknown
+                    || (outcome instanceof Outcome.Refused no && no.code() == ErrorCode.UNAUTHENTICATED)) {
+                auditIfRaftWasTold(submission);
+            }
             if (outcome instanceof Outcome.Refused refused) {
                 reply.completeExceptionally(refused.toException());
             } else if (outcome instanceof Outcome.Done) {
@@ -78,6 +82,25 @@ public final class StandingChanges {
                         consensus.problem(), "the leader did not answer in time; most voters must be running")));
             }
         });
+    }
+
+    /** Only the entry is sent again. The request itself could land long after its sender was told that it had failed. */
+    private void auditIfRaftWasTold(Submission submission) {
+        if (submission instanceof Submission.AcceptLoss accept) {
+            audit(new Submission.Unconfirmed(accept.caller(), "accept_loss_unconfirmed", "cluster"));
+        } else if (submission instanceof Submission.SetStanding set && set.standing() == Member.Standing.LOST) {
+            audit(new Submission.Unconfirmed(set.caller(), "declare_node_lost_unconfirmed", set.address()));
+        }
+    }
+
+    private void audit(Submission.Unconfirmed word) {
+        if (word.caller().isNamed()) {
+            ticks.submit(word, outcome -> {
+                if (outcome instanceof Outcome.Unknown) {
+                    audit(word);
+                }
+            });
+        }
     }
 
     /** Raft keeps the word in memory alone. Until the vote has moved, a restart would have it wait for the node again. */

@@ -22,7 +22,8 @@ public sealed interface Submission
                 Submission.RaiseFloor,
                 Submission.Outgrown,
                 Submission.SyncedBatch,
-                Submission.RaiseReaches {
+                Submission.RaiseReaches,
+                Submission.Unconfirmed {
     /** Changes nothing. Its receipt is a tick that was committed after it was made. */
     record Barrier() implements Submission {}
 
@@ -48,18 +49,21 @@ public sealed interface Submission
             Caller caller,
             List<Definition> statements,
             @Nullable ProducerNumber number,
-            long digest) implements Submission {}
+            long digest) implements Submission, OnBehalf {}
 
-    record SetStanding(Caller caller, String address, Member.Standing standing) implements Submission {}
+    record SetStanding(Caller caller, String address, Member.Standing standing) implements Submission, OnBehalf {}
 
-    record CreateToken(Caller caller, Token token) implements Submission {}
+    record CreateToken(Caller caller, Token token) implements Submission, OnBehalf {}
 
-    record RevokeToken(Caller caller, String name) implements Submission {}
+    record RevokeToken(Caller caller, String name) implements Submission, OnBehalf {}
 
-    record AcceptLoss(Caller caller) implements Submission {}
+    record AcceptLoss(Caller caller) implements Submission, OnBehalf {}
 
     /** Unlike {@link SetStanding}, which older logs hold, it is refused if it would end fault tolerance. */
-    record Drain(Caller caller, String address) implements Submission {}
+    record Drain(Caller caller, String address) implements Submission, OnBehalf {}
+
+    /** Only for the audit record: Raft was given an operator's word, and so may have acted, but no leader took the request itself. */
+    record Unconfirmed(Caller caller, String action, String subject) implements Submission {}
 
     /** The next {@code rowCount} rows of a batch. The digest tells a repeat from a reused number. */
     record Request(
