@@ -104,8 +104,7 @@ final class Stacked implements Promise {
                     && passed + Arrears.FORGIVEN_MS <= stopped.query().endsAt();
         }
         return (!history.stoppedOnFullDisks.isEmpty() && why.contains("filling the disks"))
-                || history.purgedInputs.stream()
-                        .anyMatch(input -> why.contains("its input " + input + " no longer has results"));
+                || history.blamesAPurge(why);
     }
 
     private void checkRaised(ResultLine.Raised read, NavigableMap<Long, List<Object>> changes) {

@@ -140,6 +140,11 @@ public final class History {
                                         || (!forksAreFedLive && heardAt - window.end() < CATCH_UP_MS)));
     }
 
+    /** Whether a reader's error names an input that was really purged. */
+    public boolean blamesAPurge(String error) {
+        return purgedInputs.stream().anyMatch(input -> error.contains("its input " + input + " no longer has results"));
+    }
+
     public boolean hasGapIn(long from, long to) {
         return overlaps(marks, from, to);
     }

@@ -40,12 +40,13 @@ final class AlarmWatcher {
                         error == null || error.code().retryable(), "asking what is raised can be retried"));
     }
 
-    /** An alarm that was dropped meanwhile may have been given up, and full disks may stop one. */
+    /** An alarm that was dropped meanwhile may have been given up, and full disks or the purge of an input may stop one. */
     private void hear(ResultLine line, long askedAt) {
         if (line instanceof ResultLine.Stopped stopped) {
             boolean disksWereFull = history.diskFillings > 0
                     || history.stoppedOnFullDisks.contains(stopped.query().id());
             if (!stopped.message().contains("dropped")
+                    && !history.blamesAPurge(stopped.message())
                     && !(disksWereFull && stopped.message().contains("filling the disks"))) {
                 throw new AssertionError("an alarm was stopped: " + stopped.message());
             }
