@@ -57,6 +57,9 @@ public interface WindowShard {
     /** Marks windows on {@code accepted_at} as {@link #gap} does, but does not stop the alarms' clock. */
     void markWindows(Gap span);
 
+    /** Marks the stream's windows on {@code accepted_at} that overlap the span, and holds no alarm back. It comes as a {@link #gap} does. */
+    void markDelay(int streamId, Gap span);
+
     /**
      * Some of the stream's records that were accepted in this span are in no partial. Every window that they could have been in is
      * treated as if it had a gap. For the stream's own alerts, alarms and windows, each of those gives a result, even with no rows.
@@ -83,12 +86,12 @@ public interface WindowShard {
      */
     void markOpenWindows(int streamId, long time, long startsBefore);
 
-    /** As {@link #markOpenWindows}, for a derived stream whose inputs lost records. Each of those windows gives a result, even with no rows. */
+    /** As {@link #markOpenWindows}, for rows that may be lost to those windows. Each of those windows gives a result, even with no rows. */
     void markOpenWindowsLost(int streamId, long time, long startsBefore);
 
     /**
      * Through this spell the stream's rows were held up, and no clock waited for them. The changes that alarms with timers give
-     * in it are marked. It comes, and is lengthened, as a {@linkplain #hold hold} does.
+     * in it are marked, and alarms on its measured time tell of a loss. It comes, and is lengthened, as a {@linkplain #hold hold} does.
      */
     void markTimers(int streamId, Holds.Hold spell);
 

@@ -44,6 +44,8 @@ final class AlarmRig {
     private Table meters = Table.empty(METERS);
     private final Map<Edition, Long> editions = new EnumMap<>(Edition.class);
     private final Holds holds = new Holds();
+    private final Holds spells = new Holds();
+    private final List<Gap> lost = new ArrayList<>();
     private WindowShard shard;
     private long offset;
     private long watermark;
@@ -134,9 +136,30 @@ final class AlarmRig {
         return this;
     }
 
+    /** The watermark did not wait for the rows that were held up through this spell. */
+    AlarmRig markSpell(long from, long until) {
+        spells.add(new Holds.Hold(START + from, START + until));
+        spells.all().forEach(spell -> shard.markTimers(0, spell));
+        return this;
+    }
+
+    AlarmRig delay(long from, long to) {
+        shard.markDelay(0, new Gap(START + from, START + to));
+        return this;
+    }
+
+    /** The stretches that have been told as lost so far. */
+    List<Gap> lost() {
+        return lost;
+    }
+
     AlarmRig advanceTo(long time) {
         ResultBlock block = shard.advanceTo(START + time);
         Window.collect(block, windows);
+        IntStream.range(0, block.windowCount())
+                .filter(window -> block.rowCounts()[window] == 0)
+                .mapToObj(window -> block.describe(window, 1))
+                .forEach(note -> lost.add(new Gap(note.start() - START, note.end() - START)));
         IntStream.range(0, block.windowCount())
                 .mapToObj(window -> block.describe(window, 1))
                 .filter(WindowNote::gap)
@@ -194,6 +217,7 @@ final class AlarmRig {
     private WindowShard newShard() {
         WindowShard fresh = new TwoClockShard(alarm.lane(), KeyRange.ALL, limits);
         editions.forEach(fresh::changeRulesAt);
+        spells.all().forEach(spell -> fresh.markTimers(0, spell));
         holds.all().forEach(hold -> fresh.hold(0, hold));
         fresh.add(alarm);
         return fresh;

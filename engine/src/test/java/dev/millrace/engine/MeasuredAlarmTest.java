@@ -4,6 +4,7 @@ import static dev.millrace.engine.AlarmRig.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.Gap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -103,6 +104,47 @@ class MeasuredAlarmTest {
                     .anyMatch(change -> change.startsWith("1 raised 4500 1500"))
                     .isEqualTo(healthy.changesBy(20_000));
         }
+    }
+
+    @Test
+    void anAlarmSaysWhenItMayHaveMissedReadings() {
+        AlarmRig rig = new AlarmRig(LIVE, BAND)
+                .markSpell(1500, 4000)
+                .send(2299, reading(2200, 1, 150))
+                .restartAt(2500)
+                .markSpell(3500, 5000)
+                .advanceTo(9000)
+                .restartAt(9500);
+
+        assertThat(rig.lost())
+                .containsExactly(new Gap(1000, 2000), new Gap(2300, 3000), new Gap(3000, 4000), new Gap(4000, 5000));
+        assertThat(rig.marked()).contains(2300L);
+        assertThat(rig.shard().raised(0).gap()).isTrue();
+        assertThat(rig.advanceTo(1_000_000).shard().raised(0).gap()).isFalse();
+    }
+
+    @Test
+    void aStallInSuchASpellIsOneLoss() {
+        AlarmRig rig = new AlarmRig(LIVE, BAND)
+                .gap(1500, 90_500)
+                .markSpell(1500, 92_000)
+                .advanceTo(50_000);
+
+        assertThat(rig.restartAt(60_000).advanceTo(100_000).lost())
+                .containsExactly(new Gap(1500, 91_000), new Gap(91_000, 92_000));
+    }
+
+    @Test
+    void aDelayMarksAnAlarmByArrivalAndHoldsNothingBack() {
+        AlarmRig rig = new AlarmRig(
+                        LIVE, "ON TUMBLE(s, accepted_at, INTERVAL '10' SECOND) PER k RAISE WHEN COUNT(*) < 1")
+                .send(100, reading(0, 1, 230))
+                .delay(11_000, 14_000)
+                .restartAt(15_000)
+                .send(21_000, reading(0, 1, 230));
+
+        assertThat(rig.changesBy(30_000)).containsExactly("1 raised 20000 20000 0", "1 cleared 30000 30000 1");
+        assertThat(rig.marked()).containsExactly(20_000L);
     }
 
     @Test

@@ -14,7 +14,7 @@ record Window(long end, List<List<Object>> rows) {
             for (ByteReader in = new ByteReader(block.rowsOf(window)); in.remaining() > 0; ) {
                 values.add(ResultValues.read(in));
             }
-            int width = values.size() / block.rowCounts()[window];
+            int width = values.size() / Math.max(1, block.rowCounts()[window]);
             List<List<Object>> rows = new ArrayList<>();
             for (int from = 0; from < values.size(); from += width) {
                 rows.add(values.subList(from, from + width));

@@ -119,7 +119,8 @@ final class OpenSubscription implements Subscription {
             }
             // A loss may span several windows, so one that has rows knows its start better.
             if (rowCount == 0) {
-                start = note == null ? first.end() - life.sizeMs() : note.start();
+                long own = note == null ? first.end() - life.sizeMs() : note.start();
+                start = window.rowCount() > 0 || window.equals(first) ? own : Math.max(start, own);
             }
             rowCount += window.rowCount();
             length += window.length();

@@ -39,11 +39,11 @@ public final class AlarmMaker {
     public Alarm make(QueryPlan.Sequence plan, RegisteredQuery query) {
         KeyFormat keys = readingsFor(plan.source(), plan.keyCount()).keys;
         if (plan.addition() instanceof QueryPlan.Sequence.Lookbacks lookbacks) {
-            return new Lookbacks(plan, lookbacks, query.completeFrom(), keys, log.gaps());
+            return new Lookbacks(plan, lookbacks, query.completeFrom(), keys, log.marksOf(query.streamId()));
         }
         return plan.addition() instanceof QueryPlan.Sequence.Sessions sessions
-                ? new Sessions(plan, sessions.gapMs(), query.completeFrom(), keys, log.gaps())
-                : new Lags(plan, (QueryPlan.Sequence.Lags) plan.addition(), keys, log.gaps());
+                ? new Sessions(plan, sessions.gapMs(), query.completeFrom(), keys, log.marksOf(query.streamId()))
+                : new Lags(plan, (QueryPlan.Sequence.Lags) plan.addition(), keys, log.marksOf(query.streamId()));
     }
 
     public Alarm make(QueryPlan.Latest plan) {

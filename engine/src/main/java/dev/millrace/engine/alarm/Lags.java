@@ -1,6 +1,6 @@
 package dev.millrace.engine.alarm;
 
-import dev.millrace.engine.time.Gaps;
+import dev.millrace.engine.time.Stretches;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;
@@ -18,7 +18,7 @@ final class Lags extends KeptByKey {
     private final byte[] none;
     private final ByteWriter next = new ByteWriter();
 
-    Lags(QueryPlan.Sequence plan, QueryPlan.Sequence.Lags addition, KeyFormat keys, Gaps gaps) {
+    Lags(QueryPlan.Sequence plan, QueryPlan.Sequence.Lags addition, KeyFormat keys, Stretches gaps) {
         super(plan, keys, gaps);
         lags = addition.lags();
         next.putUnsigned(Long.MAX_VALUE);

@@ -1,6 +1,6 @@
 package dev.millrace.engine.alarm;
 
-import dev.millrace.engine.time.Gaps;
+import dev.millrace.engine.time.Stretches;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.Limits;
@@ -36,7 +36,7 @@ final class Lookbacks extends KeptByKey {
             QueryPlan.Sequence.Lookbacks addition,
             long completeFrom,
             KeyFormat keys,
-            Gaps gaps) {
+            Stretches gaps) {
         super(plan, keys, gaps);
         lookbacks = addition.all();
         none = new byte[lookbacks.size()];

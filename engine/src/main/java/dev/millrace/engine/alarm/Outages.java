@@ -50,9 +50,14 @@ public final class Outages {
     }
 
     /** The end of the gap that this instant is inside, or else the instant. */
-    long endOfGapAt(long time) {
+    public long endOfGapAt(long time) {
         int gap = lastAtOrBefore(froms, time - 1);
         return gap < 0 ? time : Math.max(time, tos.getLong(gap));
+    }
+
+    /** The start of the gap that this instant is inside, or else the instant. */
+    public long startOfGapAt(long time) {
+        return endOfGapAt(time) > time ? froms.getLong(lastAtOrBefore(froms, time - 1)) : time;
     }
 
     /** The first instant outside every gap by which this much running time has passed. Only the gaps that end before a time count. */

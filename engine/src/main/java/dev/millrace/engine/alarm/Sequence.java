@@ -1,7 +1,7 @@
 package dev.millrace.engine.alarm;
 
 import dev.millrace.engine.RaisedNow;
-import dev.millrace.engine.time.Gaps;
+import dev.millrace.engine.time.Stretches;
 import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.sql.plan.QueryPlan;
@@ -11,14 +11,14 @@ abstract class Sequence implements Alarm {
     /** A key's entry in a map, with the headers of its objects. */
     static final int BYTES_BESIDE_A_KEY = 96;
 
-    final Gaps gaps;
+    final Stretches gaps;
     final WindowGrid grid;
     final ByteWriter row = new ByteWriter();
     Changes given;
     long keptBytes;
     private final int stampColumn;
 
-    Sequence(QueryPlan.Sequence plan, KeyFormat keys, Gaps gaps) {
+    Sequence(QueryPlan.Sequence plan, KeyFormat keys, Stretches gaps) {
         this.gaps = gaps;
         grid = WindowGrid.of(plan);
         given = new Changes(keys, false);

@@ -1,6 +1,6 @@
 package dev.millrace.engine.alarm;
 
-import dev.millrace.engine.time.Gaps;
+import dev.millrace.engine.time.Stretches;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
@@ -30,7 +30,7 @@ final class Sessions extends Sequence {
     /** The one that will end first comes first. */
     private final Object2ObjectLinkedOpenHashMap<Key, Session> open = new Object2ObjectLinkedOpenHashMap<>();
 
-    Sessions(QueryPlan.Sequence plan, long gapMs, long completeFrom, KeyFormat keys, Gaps gaps) {
+    Sessions(QueryPlan.Sequence plan, long gapMs, long completeFrom, KeyFormat keys, Stretches gaps) {
         super(plan, keys, gaps);
         this.gapMs = gapMs;
         this.completeFrom = completeFrom;

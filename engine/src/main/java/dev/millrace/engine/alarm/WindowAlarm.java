@@ -5,6 +5,7 @@ import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.alarm.WindowReading.Part;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
+import dev.millrace.engine.time.Stretches;
 import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;
@@ -32,6 +33,7 @@ final class WindowAlarm extends ConditionAlarm {
     private static final long EMPTY_WINDOW_WORK = 150;
 
     private final Surroundings log;
+    private final Stretches marks;
     private final Readings buffer;
     private final WindowGrid grid;
     private final WindowReading shape;
@@ -71,6 +73,7 @@ final class WindowAlarm extends ConditionAlarm {
         super((AlarmRule.OnCondition) plan.rule(), new Changes(buffer.keys, plan.givesReasons()), judge);
         QueryPlan.Windowed windows = (QueryPlan.Windowed) plan.source();
         this.log = log;
+        marks = log.marksOf(query.streamId());
         this.buffer = buffer;
         this.filter = filter;
         grid = WindowGrid.of(plan);
@@ -256,7 +259,7 @@ final class WindowAlarm extends ConditionAlarm {
         boolean doubtful =
                 gap && (empty || judge.uncounted(() -> shape.gapCouldExplain(readings, row, surplus, verdict)));
         state.heldBack = doubtful && awaited;
-        state.holdHasGap = gap || (state.onHold && state.holdHasGap);
+        state.holdHasGap = marks.overlap(start, end) || (state.onHold && state.holdHasGap);
         if (!doubtful) {
             step(state, awaited, readings, row);
         } else if (state.onHold) {

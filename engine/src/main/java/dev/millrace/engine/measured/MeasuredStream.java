@@ -50,6 +50,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One shard's queries on the measured time of one stream. Times are the log's, unless they are watermarks or ends. */
 final class MeasuredStream {
+    /** Slices are told of a loss one by one, so a span that one joins could cover another's rows. They join only one that is this long. */
+    private static final long SLICES_JOIN_MS = 5 * 60_000;
+
     record Faults(long queryId, long count) {}
 
     record Saved(
@@ -99,6 +102,9 @@ final class MeasuredStream {
     /** Only written, so that the compiler keeps the reads that warm the cache. */
     long warmed;
 
+    /** Where the latest move of a watermark that follows the data goes, once the empty windows on its way are told as one. */
+    private long joinedThrough;
+
     private long mergedEpochEnd;
     private long watermark;
 
@@ -115,6 +121,7 @@ final class MeasuredStream {
             inner.joinLostWindows();
         }
         this.rules = rules;
+        inner.joinLostWindowsThrough(this::lastClosingWith);
         inner.closeTimes().closeAt(this::timeThatCloses);
         for (Edition edition : Edition.values()) {
             followRules(edition);
@@ -356,6 +363,9 @@ final class MeasuredStream {
         if (!crowded.isEmpty()) {
             due = Math.min(due, mergedEpochEnd);
         }
+        if (!losses.isEmpty()) {
+            due = Math.min(due, marks.firstKey() + 1);
+        }
         if (rule.followsData()) {
             due = orders.isEmpty() ? due : Math.min(due, orders.firstKey());
             return moves.isEmpty() ? due : Math.min(due, moves.firstKey());
@@ -434,6 +444,15 @@ final class MeasuredStream {
         return holds.timeThatReaches(end + rule.delayMs());
     }
 
+    private long lastClosingWith(long end) {
+        if (rule.followsData()) {
+            return Math.max(end, joinedThrough);
+        }
+        long time = timeThatCloses(end);
+        long last = time - rule.delayMs();
+        return rules.appliesToClose(Edition.THIRD, time) && (keys.isAll() || last - end > SLICES_JOIN_MS) ? last : end;
+    }
+
     private void markNow(long time, long startsBefore) {
         // A checkpoint keeps only the gaps that began before the inner shard's time, which it lacks until its first
         // advance.
@@ -488,6 +507,7 @@ final class MeasuredStream {
         }
         if (rule.followsData()) {
             inner.closeTimes().closeTogether(newWatermark, time);
+            joinedThrough = rules.appliesToClose(Edition.THIRD, time) ? newWatermark : 0;
         }
         while (panes.firstEnd() <= newWatermark) {
             long end = panes.firstEnd();

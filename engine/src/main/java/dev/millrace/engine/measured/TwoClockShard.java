@@ -13,6 +13,7 @@ import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.WindowShard;
 import dev.millrace.engine.group.KeyBounds;
 import dev.millrace.engine.sharing.PartialEntry;
+import dev.millrace.engine.time.Delays;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
@@ -23,6 +24,7 @@ import dev.millrace.engine.window.Shard;
 import dev.millrace.engine.window.ShardScope;
 import dev.millrace.engine.window.WindowLimits;
 import dev.millrace.records.Watermark;
+import dev.millrace.records.wire.Appended;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
@@ -54,7 +56,8 @@ public final class TwoClockShard implements WindowShard {
     private static final int RUN = 64;
     private static final int PARTS_OF_AN_OUTGROWTH = 8;
 
-    private record Saved(List<MeasuredStream.Saved> streams) {}
+    private record Saved(
+            List<MeasuredStream.Saved> streams, @Appended List<Delays.Saved> delays) {}
 
     /** Something to do to an alarm, between the results that close by this edge and the rest. */
     private record Order(long queryId, long edge, Consumer<Shard> action) {}
@@ -156,6 +159,11 @@ public final class TwoClockShard implements WindowShard {
     @Override
     public void markWindows(Gap span) {
         onArrival.markWindows(span);
+    }
+
+    @Override
+    public void markDelay(int streamId, Gap span) {
+        onArrival.markDelay(streamId, span);
     }
 
     @Override
@@ -358,7 +366,7 @@ public final class TwoClockShard implements WindowShard {
     public Bytes checkpoint() {
         endedStops.clear();
         Saved saved =
-                new Saved(streams.values().stream().map(MeasuredStream::save).toList());
+                new Saved(streams.values().stream().map(MeasuredStream::save).toList(), onArrival.delays());
         long expectedBytes = (long) (savedShare * retainedBytes());
         ByteWriter out = new ByteWriter((int) Math.min(expectedBytes + expectedBytes / 8, Integer.MAX_VALUE / 2));
         Sections.write(out, section -> Codec.of(Saved.class).write(saved, section));
@@ -370,8 +378,9 @@ public final class TwoClockShard implements WindowShard {
     @Override
     public void restore(Bytes checkpoint) {
         ByteReader in = new ByteReader(checkpoint);
-        for (MeasuredStream.Saved saved :
-                Codec.of(Saved.class).decode(in.getBytes()).streams()) {
+        Saved all = Codec.of(Saved.class).decode(in.getBytes());
+        all.delays.forEach(delay -> onArrival.markDelay(delay.streamId(), delay.span()));
+        for (MeasuredStream.Saved saved : all.streams) {
             Optional.ofNullable(streams.get(saved.streamId())).ifPresent(stream -> stream.restore(saved));
         }
         onArrival.restore(in.getRaw(in.remaining()));

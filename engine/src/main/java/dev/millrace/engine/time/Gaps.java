@@ -7,7 +7,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 
 /** The gaps that can still touch a window. Windows close in order, so of those that have begun only the last matters. */
-public final class Gaps {
+public final class Gaps implements Stretches {
     private final NavigableMap<Long, Gap> byStart = new TreeMap<>();
 
     /** A gap may be added again. Those that overlap become one. */
@@ -20,7 +20,7 @@ public final class Gaps {
         byStart.put(whole.from(), whole);
     }
 
-    /** Whether a gap shares an instant with {@code [start, end)}. */
+    @Override
     public boolean overlap(long start, long end) {
         Map.Entry<Long, Gap> latest = byStart.lowerEntry(end);
         return latest != null && latest.getValue().to() > start;

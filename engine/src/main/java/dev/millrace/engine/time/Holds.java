@@ -3,6 +3,7 @@ package dev.millrace.engine.time;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -39,6 +40,11 @@ public final class Holds {
     public long timeThatReaches(long instant) {
         Map.Entry<Long, Long> hold = untilByFrom.lowerEntry(instant);
         return hold == null ? instant : Math.max(instant, hold.getValue());
+    }
+
+    /** Of the first hold that begins at or after this time, which there must be. */
+    public long nextStart(long time) {
+        return Objects.requireNonNull(untilByFrom.ceilingKey(time));
     }
 
     /** The end of the newest hold, or 0. */

@@ -26,6 +26,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
@@ -40,6 +42,9 @@ final class Alarms {
 
     /** Set in the id of a saved {@link Handling}. */
     private static final long HANDLING = 1L << 60;
+
+    /** Set in the id of a saved {@link Blindness}. */
+    private static final long BLINDNESS = 1L << 56;
 
     /** The id under which the {@link StreamClocks} are saved. */
     private static final long CLOCKS = 1L << 57;
@@ -83,8 +88,12 @@ final class Alarms {
                 registered);
         query.alarm = alarm;
         byId.put(query.id, alarm);
-        if (plan.rule().measured() != null) {
+        AlarmRule.Measured measured = plan.rule().measured();
+        if (measured != null) {
             stream.alarms().add(alarm);
+            if (!measured.watermark().isDerived()) {
+                alarm.blindness = new Blindness(stream.unawaited(), outages, results.rules, registered.startsAt());
+            }
         }
         if (AlarmRule.Roster.of(plan) != null) {
             rosters.add(alarm);
@@ -179,10 +188,14 @@ final class Alarms {
         Holds unawaited = clocks.of(streamId).unawaited();
         unawaited.forgetBefore(closedThrough);
         unawaited.add(spell);
+        clocks.of(streamId).alarms().forEach(this::resetTimer);
     }
 
-    /** Whether a timer may have run out only because the cluster held up the record that would have stopped it. */
+    /** Whether the cluster may have held up a record that would have stopped a timer, or made it late. */
     private boolean isInDoubt(StandingAlarm alarm, long end) {
+        if (alarm.blindness != null && alarm.blindness.isBlindAt(end)) {
+            return true;
+        }
         StreamClocks.Clock stream = clocks.of(alarm.streamId);
         return alarm.timesRecords
                 && (stream.unawaited().isHeldAt(end)
@@ -312,12 +325,17 @@ final class Alarms {
     }
 
     @Nullable
-    RaisedNow raised(long queryId) {
+    RaisedNow raised(long queryId, long time) {
         StandingAlarm alarm = byId.get(queryId);
         if (alarm == null || alarm.query.stopped) {
             return null;
         }
         RaisedNow raised = alarm.keys.raised();
+        if (alarm.blindness == null
+                ? raised.rowCount() > 0 && isInDoubt(alarm, time)
+                : alarm.blindness.lingersAt(time)) {
+            raised = raised.withGap();
+        }
         if (alarm.handling == null) {
             return raised;
         }
@@ -345,6 +363,9 @@ final class Alarms {
             if (alarm.handling != null) {
                 Sections.write(out.putUnsigned(alarm.query.id | HANDLING), alarm.handling::write);
             }
+            if (alarm.blindness != null) {
+                Sections.write(out.putUnsigned(alarm.query.id | BLINDNESS), alarm.blindness::write);
+            }
         }
         if (clocks.hasMovedBy(time)) {
             Sections.write(out.putUnsigned(CLOCKS), section -> clocks.write(time, section));
@@ -359,10 +380,12 @@ final class Alarms {
         List.copyOf(byId.values()).stream().filter(alarm -> alarm.query.stopped).forEach(alarm -> remove(alarm.query));
         for (ByteReader in = new ByteReader(saved.states()); in.remaining() > 0; ) {
             long id = in.getUnsigned();
-            StandingAlarm alarm = byId.get(id & ~HANDLING);
+            StandingAlarm alarm = byId.get(id & ~(HANDLING | BLINDNESS));
             ByteReader state = new ByteReader(in.getBytes());
             if (id == CLOCKS) {
                 clocks.read(state);
+            } else if (alarm != null && (id & BLINDNESS) != 0) {
+                Objects.requireNonNull(alarm.blindness).read(state);
             } else if (alarm != null && (id & HANDLING) != 0) {
                 handlingOf(alarm).read(state);
                 alarm.handledAt = time;
@@ -372,6 +395,7 @@ final class Alarms {
         }
         for (StandingAlarm alarm : byId.values()) {
             alarm.keys.resumeAt(time);
+            Optional.ofNullable(alarm.blindness).ifPresent(blindness -> blindness.resumeAt(time));
             noteState(alarm);
         }
     }
@@ -434,8 +458,22 @@ final class Alarms {
                 changes.markGap();
             }
             results.addChanges(alarm.query, end, changes);
+            if (alarm.blindness != null) {
+                tellIfBlind(alarm.query, alarm.blindness, end, changes.count() > 0);
+            }
             noteState(alarm);
         }
+    }
+
+    private void tellIfBlind(StandingQuery query, Blindness blindness, long end, boolean hasChanges) {
+        boolean tells = !hasChanges && blindness.tellsOfLossAt(end);
+        if (tells) {
+            if (results.losses.touches(query, end)) {
+                results.losses.passTo(query, end);
+            }
+            results.addLoss(query, blindness.lossStart(end), end);
+        }
+        blindness.onResult(end, hasChanges || tells);
     }
 
     private void noteState(StandingAlarm alarm) {
@@ -449,7 +487,7 @@ final class Alarms {
     }
 
     private void resetTimer(StandingAlarm alarm) {
-        long end = alarm.keys.nextEnd();
+        long end = Math.min(alarm.keys.nextEnd(), alarm.blindness == null ? Alarm.NEVER : alarm.blindness.nextEnd());
         if (alarm.handling != null && alarm.handling.clearsAny()) {
             end = Math.min(end, alarm.query.grid.firstEndAfter(alarm.handledAt));
         }
@@ -465,7 +503,7 @@ final class Alarms {
     private AlarmMaker maker() {
         if (maker == null) {
             maker = new AlarmMaker(
-                    new Surroundings(outages, results.gaps, results.rules, results.closeTimes),
+                    new Surroundings(outages, results.gaps, results.delays, results.rules, results.closeTimes),
                     results.room.work().effort);
         }
         return maker;

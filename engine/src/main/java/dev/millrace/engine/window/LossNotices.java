@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Comparator;
 import java.util.TreeSet;
+import java.util.function.LongUnaryOperator;
 
 /**
  * The windows that could have held lost records, and have yet to close. One that gives rows is marked. Any other would give
@@ -22,6 +23,7 @@ final class LossNotices {
     private final TreeSet<Pending> byEnd =
             new TreeSet<>(Comparator.comparingLong(Pending::nextEnd).thenComparingLong(pending -> pending.query.id));
     private boolean joinsWindows;
+    private LongUnaryOperator lastTogether = LongUnaryOperator.identity();
 
     LossNotices(Results results) {
         this.results = results;
@@ -30,6 +32,14 @@ final class LossNotices {
     /** Empty windows that one advance closes are then told as one. Every replica must make the same advances. */
     void joinWindows() {
         joinsWindows = true;
+    }
+
+    /**
+     * For a window's end, the function gives how far the windows that close at the same moment go. Their empty ones are told as one, however
+     * many advances it takes to pass them.
+     */
+    void joinThrough(LongUnaryOperator newLastTogether) {
+        lastTogether = newLastTogether;
     }
 
     /** The lost records' times are from {@code from} through {@code through}, and no window that holds one has closed. */
@@ -82,7 +92,7 @@ final class LossNotices {
 
     /** Every result through this time has been given. */
     void tellThrough(long time) {
-        while (!byEnd.isEmpty() && nextEnd() <= time) {
+        while (!byEnd.isEmpty() && nextEnd() <= time && lastTogether.applyAsLong(nextEnd()) <= time) {
             tell(byEnd.first(), time);
         }
     }
@@ -123,7 +133,8 @@ final class LossNotices {
         long through = Math.min(time, lastEnd);
         Pending left = new Pending(query, pending.start, pending.nextEnd, lastEnd);
         while (left.nextEnd <= through) {
-            long end = joinsWindows ? query.grid.lastEndAtOrBefore(through) : left.nextEnd;
+            long end = query.grid.lastEndAtOrBefore(
+                    joinsWindows ? through : Math.min(through, lastTogether.applyAsLong(left.nextEnd)));
             results.addLoss(query, left.start, end);
             left = after(end, query, lastEnd);
         }

@@ -6,6 +6,7 @@ import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.WindowNote;
 import dev.millrace.engine.alarm.Changes;
 import dev.millrace.engine.alarm.CloseTimes;
+import dev.millrace.engine.time.Delays;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gaps;
 import dev.millrace.engine.time.RuleChange;
@@ -28,6 +29,7 @@ final class Results {
 
     final TickRows tickRows = new TickRows();
     final Gaps gaps = new Gaps();
+    final Delays delays = new Delays();
     final CloseTimes closeTimes = new CloseTimes();
     final Alarms alarms = new Alarms(this);
     final LossNotices losses = new LossNotices(this);
@@ -128,7 +130,13 @@ final class Results {
 
     /** Whether a gap distorts the query's oldest open window. An alert's rows are what they are. */
     boolean hasGap(StandingQuery query) {
-        return query.projection != null && gaps.overlap(query.seesFrom(), query.nextEnd);
+        if (query.projection == null) {
+            return false;
+        }
+        long from = query.seesFrom();
+        return gaps.overlap(from, query.nextEnd)
+                || (delays.reachPast(from)
+                        && delays.overlap(query.fold.identity.example().streamId(), from, query.nextEnd));
     }
 
     private void putNote(WindowNote note) {

@@ -15,6 +15,7 @@ import dev.millrace.engine.group.KeyBounds;
 import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.engine.sharing.PartialEntry;
+import dev.millrace.engine.time.Delays;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
@@ -37,6 +38,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -188,6 +190,20 @@ public final class Shard {
         results.losses.joinWindows();
     }
 
+    /** See {@link LossNotices#joinThrough}. */
+    public void joinLostWindowsThrough(LongUnaryOperator lastTogether) {
+        results.losses.joinThrough(lastTogether);
+    }
+
+    public void markDelay(int streamId, Gap span) {
+        results.delays.add(streamId, span, closedThrough);
+    }
+
+    /** For the owner's checkpoint. */
+    public List<Delays.Saved> delays() {
+        return results.delays.before(closedThrough);
+    }
+
     public void markWindows(Gap span) {
         results.gaps.add(span);
     }
@@ -275,7 +291,7 @@ public final class Shard {
     }
 
     public @Nullable RaisedNow raised(long queryId) {
-        return results.alarms.raised(queryId);
+        return results.alarms.raised(queryId, closedThrough);
     }
 
     public @Nullable RaisedNow latest(long queryId, Lookup lookup) {

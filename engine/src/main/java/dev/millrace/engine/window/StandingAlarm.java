@@ -29,6 +29,10 @@ final class StandingAlarm {
 
     Alarm keys;
 
+    /** Null unless it reads records in a stream's measured time. */
+    @Nullable
+    Blindness blindness;
+
     /** Null until an operator handles a key. */
     @Nullable
     Handling handling;

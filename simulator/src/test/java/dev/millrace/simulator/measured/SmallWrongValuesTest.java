@@ -11,11 +11,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.status.ClusterStatus;
-import dev.millrace.simulator.fleet.Host;
-import dev.millrace.testkit.KnownBug;
-import dev.millrace.simulator.measured.Desk.Seen;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.simulator.fleet.Host;
+import dev.millrace.simulator.measured.Desk.Seen;
+import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -38,26 +38,39 @@ final class SmallWrongValuesTest {
         desk.send(stamp);
         desk.world.runFor(4_000);
 
-        assertThat(desk.follow(new Cursor("q", stamp))).anyMatch(line -> line instanceof ResultLine.Window || line instanceof ResultLine.Lost);
+        assertThat(desk.follow(new Cursor("q", stamp)))
+                .anyMatch(line -> line instanceof ResultLine.Window || line instanceof ResultLine.Lost);
     }
 
     @KnownBug("W13")
     @Test
     void aStepOfUnder100MsMarksTheWindowThatItStretches() {
         Desk desk = new Desk(ON_CLOCK + count("q", "TUMBLE(s, accepted_at, INTERVAL '200 ms')"));
-        desk.world.every(10, () -> desk.fleet.call("ingest", desk.fleet.hosts().get(0), node -> node.ingest("s", RecordFormat.NDJSON, Bytes.of("{}".getBytes(StandardCharsets.UTF_8)), null), ack -> {}, error -> {}));
+        desk.world.every(
+                10,
+                () -> desk.fleet.call(
+                        "ingest",
+                        desk.fleet.hosts().get(0),
+                        node -> node.ingest(
+                                "s", RecordFormat.NDJSON, Bytes.of("{}".getBytes(StandardCharsets.UTF_8)), null),
+                        ack -> {},
+                        error -> {}));
         desk.world.runFor(2_000);
         long steppedAt = desk.now();
         desk.fleet.hosts().forEach(host -> host.machine().setClockErrorMs(-90));
         desk.world.runFor(2_000);
 
-        assertThat(Desk.only(ResultLine.Window.class, desk.follow(new Cursor("q", steppedAt - 500)))).isNotEmpty().allMatch(window -> window.gap() || Desk.valuesOf(window).get(0) <= 25);
+        assertThat(Desk.only(ResultLine.Window.class, desk.follow(new Cursor("q", steppedAt - 500))))
+                .isNotEmpty()
+                .allMatch(window -> window.gap() || Desk.valuesOf(window).get(0) <= 25);
     }
 
     @KnownBug("W13")
     @Test
     void recordsWithOneStampGoByOffsetBesideIncrease() {
-        Desk desk = new Desk(ON_DATA + "CREATE QUERY q AS SELECT FIRST_VALUE(kw), INCREASE(kw) FROM TUMBLE(s, ts, INTERVAL '1 s') GROUP BY window_end");
+        Desk desk = new Desk(
+                ON_DATA
+                        + "CREATE QUERY q AS SELECT FIRST_VALUE(kw), INCREASE(kw) FROM TUMBLE(s, ts, INTERVAL '1 s') GROUP BY window_end");
         desk.send(null, "{\"ts\":%1$d,\"kw\":9}\n{\"ts\":%1$d,\"kw\":3}".formatted(HISTORY));
         desk.send(HISTORY + 10_000);
         desk.world.runFor(2_000);
@@ -102,22 +115,29 @@ final class SmallWrongValuesTest {
         desk.sql("DROP QUERY q");
         desk.sql(countPer("2 s"));
 
-        assertThat(Desk.only(ResultLine.Ended.class, desk.follow(new Cursor("q", HISTORY + 1_000)))).hasSize(1);
+        assertThat(Desk.only(ResultLine.Ended.class, desk.follow(new Cursor("q", HISTORY + 1_000))))
+                .hasSize(1);
     }
 
     @KnownBug("W13")
     @Test
     void statusTellsOfTheQueriesThatItLeavesOut() {
-        Desk desk = new Desk(ON_DATA + IntStream.range(0, 101).mapToObj(i -> "CREATE QUERY q%d AS SELECT %d / (kw - 1) FROM s;".formatted(i, i)).collect(Collectors.joining()));
+        Desk desk = new Desk(ON_DATA
+                + IntStream.range(0, 101)
+                        .mapToObj(i -> "CREATE QUERY q%d AS SELECT %d / (kw - 1) FROM s;".formatted(i, i))
+                        .collect(Collectors.joining()));
         desk.send(HISTORY);
 
         ClusterStatus status = status(desk);
-        assertThat(status.arithmeticFaults().size() == 101 || status.problems().stream().anyMatch(problem -> problem.contains("101"))).isTrue();
+        assertThat(status.arithmeticFaults().size() == 101
+                        || status.problems().stream().anyMatch(problem -> problem.contains("101")))
+                .isTrue();
     }
 
     private static ClusterStatus status(Desk desk) {
         desk.world.runFor(3_000);
-        CompletableFuture<ClusterStatus> status = Objects.requireNonNull(desk.fleet.hosts().get(0).node()).status();
+        CompletableFuture<ClusterStatus> status =
+                Objects.requireNonNull(desk.fleet.hosts().get(0).node()).status();
         assertThat(desk.world.runUntil(status::isDone, 5_000)).isTrue();
         return status.join();
     }

@@ -1,0 +1,94 @@
+package dev.millrace.engine.window;
+
+import dev.millrace.engine.alarm.Alarm;
+import dev.millrace.engine.alarm.Outages;
+import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.Holds;
+import dev.millrace.engine.time.RuleChange;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+
+/**
+ * What an alarm on records in measured time says of the spells in which its watermark did not wait for rows that the cluster held up.
+ * Such rows are late, so it never sees them. Its changes in a spell are marked, and at each whole second with none it tells of a loss.
+ */
+final class Blindness {
+    /** A key that missed a reading is right again at its next, and meters commonly report this often. */
+    private static final long REMEMBERED_MS = 15 * 60_000;
+
+    private static final long SECOND = 1000;
+
+    private final Holds spells;
+    private final Outages outages;
+    private final RuleChange rules;
+
+    /** Each result through this time has been given. */
+    private long judgedThrough;
+
+    /** The ends of its last result, and of its last in a spell. */
+    private long toldThrough;
+
+    private long blindAt;
+
+    Blindness(Holds spells, Outages outages, RuleChange rules, long startsAt) {
+        this.spells = spells;
+        this.outages = outages;
+        this.rules = rules;
+        judgedThrough = toldThrough = startsAt;
+    }
+
+    /** The next result that may have to tell of a loss. */
+    long nextEnd() {
+        long after = Math.max(judgedThrough, rules.time(Edition.THIRD));
+        if (after >= spells.lastUntil()) {
+            return Alarm.NEVER;
+        }
+        long edge = secondAfter(Math.max(after, outages.endOfGapAt(after) - 1));
+        return spells.isHeldAt(edge)
+                ? edge
+                : edge > spells.lastUntil() ? Alarm.NEVER : secondAfter(spells.nextStart(edge));
+    }
+
+    boolean isBlindAt(long end) {
+        return spells.isHeldAt(end) && rules.appliesToClose(Edition.THIRD, end);
+    }
+
+    /** For a result with no changes. The seconds inside a stall are told as one, after it. */
+    boolean tellsOfLossAt(long end) {
+        return end % SECOND == 0 && isBlindAt(end) && outages.endOfGapAt(end) == end;
+    }
+
+    long lossStart(long end) {
+        return Math.max(Math.max(toldThrough, rules.time(Edition.THIRD)), outages.startOfGapAt(end - SECOND));
+    }
+
+    void onResult(long end, boolean wasGiven) {
+        judgedThrough = end;
+        if (wasGiven && rules.appliesToClose(Edition.THIRD, end)) {
+            toldThrough = end;
+            blindAt = isBlindAt(end) ? end : blindAt;
+        }
+    }
+
+    /** Whether what is raised at this time may still lack something that the alarm missed. */
+    boolean lingersAt(long time) {
+        return isBlindAt(time) || (blindAt > 0 && time < blindAt + REMEMBERED_MS);
+    }
+
+    void resumeAt(long time) {
+        judgedThrough = Math.max(judgedThrough, time);
+    }
+
+    void write(ByteWriter out) {
+        out.putUnsigned(toldThrough).putUnsigned(blindAt);
+    }
+
+    void read(ByteReader in) {
+        toldThrough = in.getUnsigned();
+        blindAt = in.getUnsigned();
+    }
+
+    private static long secondAfter(long time) {
+        return time - Math.floorMod(time, SECOND) + SECOND;
+    }
+}
