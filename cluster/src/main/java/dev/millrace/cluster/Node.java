@@ -102,6 +102,11 @@ public final class Node implements Backend {
     }
 
     @Override
+    public CompletableFuture<StreamInfo> currentStream(String name) {
+        return onLoop(reply -> parts.ticks.findCurrentStream(name, reply::complete, reply::completeExceptionally));
+    }
+
+    @Override
     public CompletableFuture<OnTime> onTime(StreamInfo stream) {
         return onLoop(reply -> reply.complete(stream.onTimeIn(parts.ticks.view())));
     }

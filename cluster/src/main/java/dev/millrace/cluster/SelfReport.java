@@ -12,7 +12,6 @@ import java.util.stream.Stream;
 
 /** Gathers from a node's parts what it tells the leader about itself, and judges whether it is ready. */
 final class SelfReport {
-    private static final long FRESH_WITHIN_MS = 1000;
 
     private final Environment environment;
     private final String rack;
@@ -64,8 +63,7 @@ final class SelfReport {
     }
 
     private boolean isCaughtUp() {
-        return parts.ticks.self() != null
-                && parts.ticks.silenceMs() < FRESH_WITHIN_MS
+        return parts.ticks.isCurrent()
                 && (parts.consensus.isVoting() || !parts.ticks.view().voters().contains(environment.address()))
                 && parts.log.isCaughtUp()
                 && parts.tables.isCaughtUp()

@@ -1,14 +1,16 @@
 package dev.millrace.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.millrace.simulator.fleet.Host;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.ParameterizedTest;
+
 import dev.millrace.records.Ack;
+import dev.millrace.simulator.fleet.Host;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Two pairs of five nodes lose sight of each other, and the fifth still reaches all. */
 class BridgedPartitionTest {
     private static final int QUERIES = 16;
@@ -19,8 +21,11 @@ class BridgedPartitionTest {
     @ValueSource(ints = {1, 3})
     void everyShardKeepsUp(int bridge) {
         IntStream.range(0, QUERIES)
-                .forEach(n -> scene.sql(0, "CREATE QUERY q" + n + " AS SELECT id + " + n + " AS x FROM s WHERE id * " + (n + 2) + " > 1"));
-        List<String> ring = new ArrayList<>(scene.fleet.hosts().stream().map(Host::address).toList());
+                .forEach(n -> scene.sql(
+                        0,
+                        "CREATE QUERY q" + n + " AS SELECT id + " + n + " AS x FROM s WHERE id * " + (n + 2) + " > 1"));
+        List<String> ring =
+                new ArrayList<>(scene.fleet.hosts().stream().map(Host::address).toList());
         ring.remove(bridge);
         List<CompletableFuture<Ack>> acks = new ArrayList<>();
         scene.world.every(50, () -> IntStream.range(0, 5).forEach(node -> acks.add(scene.ingest(node, 1, 1))));

@@ -76,6 +76,11 @@ final class CheckedSession implements Session {
     }
 
     @Override
+    public CompletableFuture<StreamInfo> currentStream(String name) {
+        return checked(() -> node.currentStream(name), Role.READ, Role.INGEST, Role.DEFINE);
+    }
+
+    @Override
     public CompletableFuture<OnTime> onTime(StreamInfo stream) {
         return checked(() -> node.onTime(stream), Role.READ, Role.INGEST, Role.DEFINE);
     }

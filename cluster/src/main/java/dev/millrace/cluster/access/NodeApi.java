@@ -33,7 +33,11 @@ import org.jspecify.annotations.Nullable;
 public interface NodeApi {
     CompletableFuture<List<StatementResult>> sql(String statements, @Nullable ProducerNumber number);
 
+    /** As far as this node has heard, for work that a tick will check. */
     CompletableFuture<StreamInfo> stream(String name);
+
+    /** With every change that was acknowledged before the call. */
+    CompletableFuture<StreamInfo> currentStream(String name);
 
     /** As far as this node has heard, for a stream that has a watermark. */
     CompletableFuture<OnTime> onTime(StreamInfo stream);

@@ -200,10 +200,9 @@ public final class SqlRequests {
 
     /** A statement may be bad only because this node has yet to hear of a new stream, column or query. */
     private void refuseUnlessChanged(Request request, Known known, MillraceException error) {
-        boolean lacksName = error.code() == ErrorCode.UNKNOWN_STREAM || error.code() == ErrorCode.UNKNOWN_QUERY;
         ticks.afterFreshTick(
                 () -> goOnUnlessChanged(request, known, () -> request.reply().completeExceptionally(error)),
-                noTick -> request.reply().completeExceptionally(lacksName ? noTick : error));
+                noTick -> request.reply().completeExceptionally(known.wasRead() ? noTick : error));
     }
 
     private static Submission.Definitions asSubmission(Request request, List<Definition> definitions) {

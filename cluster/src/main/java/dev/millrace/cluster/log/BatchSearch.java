@@ -1,16 +1,16 @@
 package dev.millrace.cluster.log;
 
-import java.util.function.Consumer;
-import java.util.List;
-import java.util.ArrayList;
-import dev.millrace.cluster.view.Member;
-import java.util.Comparator;
-import dev.millrace.cluster.runtime.Messenger;
-import dev.millrace.cluster.view.ClusterView;
-import java.util.Collections;
-import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.cluster.log.BatchSource.Fetched;
 import dev.millrace.cluster.log.Batches.FetchBatch;
+import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.TickBatch;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
 
 /** Looks for a batch on the other nodes: where it should be, by way of a node that can reach those, and at last everywhere. */
 final class BatchSearch {
@@ -37,17 +37,21 @@ final class BatchSearch {
         this.messenger = messenger;
         this.view = view;
         inTurn = new AskInTurn(messenger, view);
-        messenger.answer(RelayBatch.class, Fetched.class, (from, relay, reply) -> inTurn.ask(
-                relay.sources().stream()
-                        .filter(source -> view.member(source) != null && !isOutOfReach(source))
-                        .toList(),
-                question(relay.request(), relay.timeoutMs()),
-                reply,
-                allDenied -> reply.accept(new Fetched.Unreachable())));
+        messenger.answer(
+                RelayBatch.class,
+                Fetched.class,
+                (from, relay, reply) -> inTurn.ask(
+                        relay.sources().stream()
+                                .filter(source -> view.member(source) != null && !isOutOfReach(source))
+                                .toList(),
+                        question(relay.request(), relay.timeoutMs()),
+                        reply,
+                        allDenied -> reply.accept(new Fetched.Unreachable())));
     }
 
     void find(TickBatch batch, Consumer<Fetched> then) {
-        FetchBatch request = new FetchBatch(batch.id(), view.catalog().stream(batch.streamId()).retentionMs());
+        FetchBatch request = new FetchBatch(
+                batch.id(), view.catalog().stream(batch.streamId()).retentionMs());
         long timeoutMs = TIMEOUT_MS + batch.rowCount() / ROWS_PER_EXTRA_MS;
         List<Member> likely = Placement.likelySourcesOf(batch, view);
         List<String> cutOff = likely.stream()
@@ -61,10 +65,14 @@ final class BatchSearch {
                 .map(Member::address)
                 .toList();
         AskInTurn.Question<Fetched> question = question(request, timeoutMs);
-        inTurn.ask(direct, question, then, denied -> askRelays(new RelayBatch(request, timeoutMs, cutOff), then, () -> {
-            boolean allDenied = denied && direct.size() == likely.size();
-            askTheRest(Placement.otherSourcesOf(batch, view, likely), question, allDenied, then);
-        }));
+        inTurn.ask(
+                direct,
+                question,
+                then,
+                denied -> askRelays(new RelayBatch(request, timeoutMs, cutOff), then, () -> {
+                    boolean allDenied = denied && direct.size() == likely.size();
+                    askTheRest(Placement.otherSourcesOf(batch, view, likely), question, allDenied, then);
+                }));
     }
 
     private void askRelays(RelayBatch request, Consumer<Fetched> then, Runnable otherwise) {

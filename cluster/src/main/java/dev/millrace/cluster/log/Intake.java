@@ -166,23 +166,24 @@ final class Intake {
                 packer.add(stream, parcel);
             };
         } catch (MillraceException badBody) {
-            return () -> refuseUnlessChanged(
-                    stream, fresh -> parse(fresh, format, body, number, ticket), () -> ticket.fail(badBody));
+            return () ->
+                    refuseUnlessChanged(stream, fresh -> parse(fresh, format, body, number, ticket), badBody, ticket);
         }
     }
 
     /** A body may be bad only because this node has yet to hear of a new column, or of a new stream of that name. */
-    private void refuseUnlessChanged(StreamInfo stream, Consumer<StreamInfo> again, Runnable refuse) {
+    private void refuseUnlessChanged(
+            StreamInfo stream, Consumer<StreamInfo> again, MillraceException badBody, Ticket ticket) {
         ticks.afterFreshTick(
                 () -> {
                     StreamInfo fresh = ticks.view().catalog().stream(stream.name());
                     if (fresh == null || fresh.equals(stream)) {
-                        refuse.run();
+                        ticket.fail(badBody);
                     } else {
                         again.accept(fresh);
                     }
                 },
-                noTick -> refuse.run());
+                ticket::fail);
     }
 
     /** A request that was let in. Its body has been paid for, and it pays here for whatever more its rows take. */

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** This node's place in the tree: it keeps the view, follows a parent, and serves its own children. */
 public final class TickLink implements Ticks {
     private static final Codec<Tick> TICKS = Codec.of(Tick.class);
+    private static final long FRESH_WITHIN_MS = 1000;
 
     /** Makes the report that goes with a heartbeat. */
     public interface Reporter {
@@ -49,6 +50,8 @@ public final class TickLink implements Ticks {
     private final List<Listener> listeners = new ArrayList<>();
     private @Nullable String hintedLeader;
     private long advancedAtMs;
+    private boolean inDoubt;
+    private boolean checkingDoubt;
     private long nextWholeViewAtMs = Long.MIN_VALUE;
 
     public TickLink(Environment environment, Messenger messenger, Root root, List<String> seeds) {
@@ -135,6 +138,11 @@ public final class TickLink implements Ticks {
                         new MillraceException(ErrorCode.UNAVAILABLE, "this node cannot reach the cluster's leader"));
             }
         });
+    }
+
+    /** Whether ticks are coming now. Those that follow a silence may have waited in a socket, so they count only after a round trip. */
+    public boolean isCurrent() {
+        return self() != null && silenceMs() < FRESH_WITHIN_MS && !inDoubt;
     }
 
     /** Asks for each tick at once for a while, because this node has work that waits on them. */
@@ -332,8 +340,21 @@ public final class TickLink implements Ticks {
     }
 
     private void noteProgress() {
+        inDoubt |= silenceMs() >= FRESH_WITHIN_MS;
         advancedAtMs = nowMs();
         parent.onProgress();
+        if (inDoubt && !checkingDoubt && self() != null) {
+            checkingDoubt = true;
+            environment.loop().execute(this::checkDoubt);
+        }
+    }
+
+    private void checkDoubt() {
+        long askedAtMs = nowMs();
+        submit(new Submission.Barrier(), outcome -> {
+            checkingDoubt = false;
+            inDoubt = !(outcome instanceof Outcome.Done) || nowMs() - askedAtMs >= FRESH_WITHIN_MS;
+        });
     }
 
     private void noteIncarnation() {

@@ -49,8 +49,12 @@ public interface Ticks {
         StreamInfo known = view().catalog().findStream(name);
         if (known != null && self() != null) {
             then.accept(known);
-            return;
+        } else {
+            findCurrentStream(name, then, otherwise);
         }
+    }
+
+    default void findCurrentStream(String name, Consumer<StreamInfo> then, Consumer<MillraceException> otherwise) {
         afterFreshTick(
                 () -> {
                     StreamInfo fresh = view().catalog().findStream(name);

@@ -81,7 +81,7 @@ final class StreamEndpoints {
     static Call describe(Request request) {
         Session node = request.node();
         return Call.withoutBody(() -> request.reply(
-                node.stream(request.name())
+                node.currentStream(request.name())
                         .thenCompose(stream -> stream.schema().watermark() == null
                                 ? CompletableFuture.completedFuture(description(stream))
                                 : node.onTime(stream).thenApply(onTime -> description(stream, onTime))),

@@ -101,6 +101,11 @@ final class FakeNode implements Session, Gate {
     }
 
     @Override
+    public CompletableFuture<StreamInfo> currentStream(String name) {
+        return stream(name);
+    }
+
+    @Override
     public CompletableFuture<StreamInfo> stream(String name) {
         return name.equals("s")
                 ? completedFuture(new StreamInfo(1, Name.unquoted("S"), schema, 0, 1000))

@@ -1,0 +1,39 @@
+# L7: nodes spliced two histories after `accept-loss`
+
+## How it showed
+
+Two of three disks were lost while the third node ran on. After `accept-loss` the cluster hung, and after a restart its results held unmarked rows of
+records that were not in the log. A fourth node, no voter, kept a query from the lost end and gave 404 for a newer one.
+
+## The cause
+
+A tick was known only by its index. A node dropped any tick whose index its view had, so it skipped the new log's first ticks and went on from there.
+The survivor was in that state because the tree had brought it ticks that its Raft log lacked. `Lineage` looked only at a start.
+
+## The fix
+
+- Every view has a running checksum of the ticks, the `Chain`, from the tick that begins the third edition. Runs of ticks and heartbeats carry it.
+  Of two nodes that differ, the one whose log stands still stops. The other takes neither ticks nor reports from it.
+- Each proposal carries the leader's checksum. A voter's view gets a tick from its own sequencer only once the leader is known to have made the same,
+  so a voter whose sequencer slips, as in [L2](bug-l2-sequencer-state-outside-snapshot.md), stops before it has served or saved the tick.
+- A voter takes no tick from the tree that its Raft log lacks. The last voter left therefore has nothing to take back. If Raft has not reached it for
+  0.8 s while the tree goes on, it follows the tree, since one broken link must not take a node out.
+- The log names a lost end with its span. A node whose disk or view has a tick inside it stops at once, even after a jump of its view.
+  `Lineage` also checks each jump, and nothing is saved until it has had its answer.
+- Incarnations jump at a lost end. A start that was admitted there left batches on disks, under ids that would have been given out again.
+
+Receipts are not in the checksum: a later release may word a refusal otherwise, and must still replay this log.
+
+## What did not work
+
+At first a voter took ticks only from its own sequencer. The leader's word of a commit comes later than its tick, so five tests of delays and reruns
+failed: a tick that the leader had pushed just before it paused was unknown to all during the election.
+
+## The tests
+
+`LostEndTest` has the survivor, the node that followed the lost end, and a voter whose state is made to slip.
+
+## The cost
+
+Every node encodes each tick once more, and a proposal is about 14 bytes longer. A voter with a slow disk hears of ticks as late as Raft feeds it.
+A voter that loses only its link to the leader stands still for 0.8 s. While it then follows the tree, it is not fit to be the last survivor.
