@@ -71,7 +71,7 @@ class PostgresAnswersTest {
     }
 
     @Test
-    @KnownBug("E6")
+    
     void aParameterKeepsWhatItsTypeMeans() throws SQLException {
         assertThat(ask("SELECT SUM(wh) / ? FROM t", new BigDecimal("1000"))).containsExactly("1.9");
         assertThat(ask("SELECT id FROM t WHERE wh = ? LIMIT ?", new BigDecimal("400"), BigDecimal.ONE))

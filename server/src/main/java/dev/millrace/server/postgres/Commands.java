@@ -1,5 +1,8 @@
 package dev.millrace.server.postgres;
 
+import dev.millrace.sql.plan.Flavour;
+import java.util.stream.IntStream;
+import java.util.HashMap;
 import dev.millrace.cluster.tables.TableVersion;
 import dev.millrace.cluster.view.Listing;
 import dev.millrace.records.Name;
@@ -73,7 +76,8 @@ final class Commands {
         } else if (verb.equals("SELECT") && !Sandbox.answers(outline)) {
             return select(statement, formats, binder);
         }
-        String text = outline.with(binder.apply(statement.types(Map::of)));
+        List<PgType> types = statement.types(Map::of);
+String text = outline.with(binder.apply(types), types.stream().map(PgType::flavour).toList());
         return switch (verb) {
             case "" -> Portal.ofAction(() -> "");
             case "SELECT" -> {
@@ -94,7 +98,9 @@ final class Commands {
             transaction.checkMayRead();
         }
         Select select = new Select(planner, context);
-        ReadPlan plan = select.plan(binder.apply(statement.types(select::impliedTypes)), settings.facts());
+        List<PgType> types = statement.types(() -> impliedTypes(select, planner));
+List<Expr> values = binder.apply(types);
+ReadPlan plan = select.plan(IntStream.range(0, values.size()).mapToObj(index -> planner.flavoured(types.get(index).flavour(), values.get(index))).toList(), settings.facts());
         statement.checkColumns(plan.columns());
         formats.checkFits(plan.outputs().size());
         TableVersion table = select.table();
@@ -102,7 +108,14 @@ final class Commands {
                 .holding(table == null ? null : context.reader().pin(table));
     }
 
-    private Listing list(Outline outline, String text) {
+    private static Map<Integer, PgType> impliedTypes(Select select, ReadPlanner planner) {
+Map<Integer, Flavour> flavours = planner.impliedFlavours();
+Map<Integer, PgType> types = new HashMap<>();
+select.impliedTypes().forEach((number, type) -> types.put(number, PgType.of(type, flavours.getOrDefault(number, Flavour.PLAIN))));
+return types;
+}
+
+private Listing list(Outline outline, String text) {
         return settings.show(outline).orElseGet(() -> {
             transaction.checkMayRead();
             return Objects.requireNonNull(context.interruption()

@@ -1,5 +1,6 @@
 package dev.millrace.server.postgres;
 
+import dev.millrace.cluster.definitions.Contained;
 import dev.millrace.records.MillraceException;
 import dev.millrace.server.postgres.read.Context;
 import dev.millrace.server.postgres.read.Interruption;
@@ -85,11 +86,7 @@ final class Conversation {
         }
         try {
             answer(ClientMessage.parse(frame));
-        } catch (MillraceException refusal) {
-            fail(PgException.of(refusal));
-        } catch (PgException refusal) {
-            fail(refusal);
-        }
+        } catch (PgException refusal) { fail(refusal); } catch (RuntimeException | StackOverflowError thrown) { fail(PgException.of(Contained.failureOf(thrown))); }
         switch (frame.type()) {
             case 'Q', 'S', 'F' -> becomeReady();
             default -> link.flushIfFull();

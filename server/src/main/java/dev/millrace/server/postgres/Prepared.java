@@ -44,13 +44,13 @@ final class Prepared {
     }
 
     /** A parameter whose type is neither declared nor implied is text. */
-    List<PgType> types(Supplier<Map<Integer, ColumnType>> implying) {
+    List<PgType> types(Supplier<Map<Integer, PgType>> implying) {
         if (types == null) {
-            Map<Integer, ColumnType> implied = implying.get();
+            Map<Integer, PgType> implied = implying.get();
             types = IntStream.range(0, parameterCount())
                     .mapToObj(index -> index < declared.size() && !OPEN_OIDS.contains(declared.get(index))
                             ? PgType.withOid(declared.get(index))
-                            : PgType.of(implied.getOrDefault(index + 1, ColumnType.VARCHAR)))
+                            : implied.getOrDefault(index + 1, PgType.TEXT))
                     .toList();
         }
         return types;

@@ -100,10 +100,6 @@ public record Outline(String text, List<String> words, int parameters, Set<Strin
         return position < words.size() ? words.get(position).toUpperCase(Locale.ROOT) : "";
     }
 
-    public String with(List<Expr> constants) {
-        return with(constants, Collections.nCopies(constants.size(), Flavour.PLAIN));
-    }
-
     /** The text with each parameter written as its constant. Each stays one value, whatever it holds. */
     public String with(List<Expr> constants, List<Flavour> flavours) {
         if (parameters == 0) {

@@ -1,5 +1,6 @@
 package dev.millrace.server.postgres.read;
 
+import dev.millrace.cluster.definitions.Contained;
 import dev.millrace.cluster.view.Listing;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.records.ErrorCode;
@@ -42,8 +43,7 @@ public final class SelectOnce {
             Listing listing = collect(plan, select.rows(plan), context.memory().lease("this answer; add a LIMIT"));
             return StatementResult.of(listing).withNotice(notices.isEmpty() ? null : String.join("; ", notices));
         } catch (PgException refusal) {
-            throw refusal.toError();
-        }
+            throw refusal.toError(); } catch (RuntimeException | StackOverflowError thrown) { throw Contained.failureOf(thrown); }
     }
 
     private static void checkSize(long bytes) {
