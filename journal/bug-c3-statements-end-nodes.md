@@ -12,6 +12,7 @@
 
 A deadline for compiling was not added: it would need a real clock in `cluster`, and would refuse a request on a busy node that an idle one takes.
 
-**Tests.** `SqlLimitsTest.aHugeExpressionIsRefusedBeforeAnythingWalksOrCopiesIt`, the last three of `PostgresAnswersTest`, and `ContainedBugsTest`.
+**Tests.** `SqlLimitsTest.aHugeExpressionIsRefusedBeforeAnythingWalksOrCopiesIt`, the last three of `PostgresAnswersTest`, `ContainedBugsTest`, and
+`ProtocolTest.aBugFailsItsStatementAndTheSessionGoesOn`.
 
 **Cost.** A plan can hold 6.4 million characters of literals. Each call takes one entry of a map while its expression is bound.

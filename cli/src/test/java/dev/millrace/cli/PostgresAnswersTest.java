@@ -5,7 +5,6 @@ import static dev.millrace.cli.PostgresCluster.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.millrace.testkit.KnownBug;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -71,7 +70,6 @@ class PostgresAnswersTest {
     }
 
     @Test
-    
     void aParameterKeepsWhatItsTypeMeans() throws SQLException {
         assertThat(ask("SELECT SUM(wh) / ? FROM t", new BigDecimal("1000"))).containsExactly("1.9");
         assertThat(ask("SELECT id FROM t WHERE wh = ? LIMIT ?", new BigDecimal("400"), BigDecimal.ONE))
@@ -94,6 +92,14 @@ class PostgresAnswersTest {
                 new BigDecimal("9007199254740993"),
                 Date.valueOf("2026-12-30"));
         assertThat(rows(jdbc, "SELECT id, wh, day > '2026-12-29' FROM p")).containsExactly("7|9007199254740993|true");
+    }
+
+    @Test
+    void aFileMaySpellAnEarlyTimeAsTextButNotAsANumber() throws IOException, SQLException {
+        execute(jdbc, "CREATE STREAM early (ts TIMESTAMP); CREATE QUERY earlies AS SELECT ts FROM early");
+        cluster.ingest("early", "ts\n1970-01-10T00:00:00Z\n");
+        assertThatThrownBy(() -> cluster.ingest("early", "ts\n777600000\n")).hasMessageContaining("wrong unit");
+        assertThat(rows(jdbc, "SELECT TO_CHAR(ts, 'YYYY-MM-DD') FROM earlies")).containsExactly("1970-01-10");
     }
 
     @Test

@@ -16,11 +16,13 @@ import java.util.List;
  * The columns for which a binary body was encoded. Its values go by place, so without this they would land in other columns of a
  * stream that was created again. It may come before the body's first chunk, and is not stored.
  *
- * <pre>claim = 0x80, or 0x81 if the stream may have no later column | columns (4 bytes) | XXH3 of their names and types (8 bytes)</pre>
+ * <pre>claim = kind | columns (4 bytes) | XXH3 of their names and types (8 bytes)
+ * kind = 0x80, plus 1 if the stream may have no later column, plus 2 if the rows were read from text</pre>
  */
 public final class ColumnClaim {
-    private static final int OF_FIRST_COLUMNS = 0x80;
-    private static final int OF_ALL_COLUMNS = 0x81;
+    private static final int CLAIM = 0x80;
+    private static final int OF_ALL_COLUMNS = 1;
+    private static final int OF_TEXT = 2;
     private static final int BYTES = 1 + Integer.BYTES + Long.BYTES;
 
     private final Bytes encoded;
@@ -38,12 +40,13 @@ public final class ColumnClaim {
 
     /** For rows that have nothing to put in a column that is added later. */
     public static ColumnClaim ofFirstColumns(Schema schema) {
-        return new ColumnClaim(OF_FIRST_COLUMNS, schema.columns());
+        return new ColumnClaim(CLAIM, schema.columns());
     }
 
     /** For rows that were read from text. If unknown fields were left out, one of them may belong in a column that is added later. */
     public static ColumnClaim ofText(Schema readAs) {
-        return new ColumnClaim(readAs.ignoresUnknownFields() ? OF_ALL_COLUMNS : OF_FIRST_COLUMNS, readAs.columns());
+        return new ColumnClaim(
+                CLAIM | OF_TEXT | (readAs.ignoresUnknownFields() ? OF_ALL_COLUMNS : 0), readAs.columns());
     }
 
     /** The body with this claim, unless it has one or is empty. */
@@ -73,8 +76,9 @@ public final class ColumnClaim {
         int kind = in.getByte() & 0xFF;
         int count = in.getInt();
         List<Column> columns = schema.columns();
-        List<Column> claimed =
-                kind == OF_ALL_COLUMNS ? columns : columns.subList(0, Math.max(0, Math.min(count, columns.size())));
+        List<Column> claimed = (kind & OF_ALL_COLUMNS) != 0
+                ? columns
+                : columns.subList(0, Math.max(0, Math.min(count, columns.size())));
         if (!new ColumnClaim(kind, claimed).encoded.equals(body.slice(0, BYTES))) {
             throw new MillraceException(
                     ErrorCode.COLUMNS_CHANGED,
@@ -83,8 +87,13 @@ public final class ColumnClaim {
         return body.slice(BYTES, body.length() - BYTES);
     }
 
+    /** Whether a parser of text has checked the units of the body's times, while it could still tell a date from a number. */
+    public static boolean isOfText(Bytes body) {
+        return isIn(body) && (body.array()[body.offset()] & OF_TEXT) != 0;
+    }
+
     private static boolean isIn(Bytes body) {
         int first = body.length() < BYTES ? 0 : body.array()[body.offset()] & 0xFF;
-        return first == OF_FIRST_COLUMNS || first == OF_ALL_COLUMNS;
+        return (first & ~(OF_ALL_COLUMNS | OF_TEXT)) == CLAIM;
     }
 }

@@ -20,7 +20,7 @@ public final class RowsChecker {
     private final List<Column> columns;
     private final int firstWidth;
 
-    /** A query's results are in the right unit whatever they look like. */
+    /** A query's results, and times that were read from text, are in the right unit whatever they look like. */
     private final boolean doubtsUnits;
 
     private final ByteReader in;
@@ -28,16 +28,25 @@ public final class RowsChecker {
     private int rowCount;
     private long textBytes;
 
-    private RowsChecker(Schema schema, Bytes rows) {
+    private RowsChecker(Schema schema, Bytes rows, boolean ofText) {
         columns = schema.columns();
         firstWidth = schema.widthAt(0);
-        doubtsUnits = !schema.isDerived();
+        doubtsUnits = !schema.isDerived() && !ofText;
         in = new ByteReader(rows);
     }
 
     /** Returns the same bytes, or throws {@link MillraceException}. */
     public static EncodedRows check(Schema schema, Bytes rows) {
-        RowsChecker checker = new RowsChecker(schema, rows);
+        return check(new RowsChecker(schema, rows, false), rows);
+    }
+
+    /** As {@link #check}, for a body that may begin with a {@link ColumnClaim}. Returns its chunks. */
+    public static EncodedRows checkBody(Schema schema, Bytes body) {
+        Bytes rows = ColumnClaim.check(schema, body);
+        return check(new RowsChecker(schema, rows, ColumnClaim.isOfText(body)), rows);
+    }
+
+    private static EncodedRows check(RowsChecker checker, Bytes rows) {
         while (checker.in.remaining() > 0) {
             checker.checkChunk();
         }

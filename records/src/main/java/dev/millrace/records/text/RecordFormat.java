@@ -3,7 +3,6 @@ package dev.millrace.records.text;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
-import dev.millrace.records.encoding.ColumnClaim;
 import dev.millrace.records.encoding.KeyChecker;
 import dev.millrace.records.encoding.RowsChecker;
 import dev.millrace.records.wire.Bytes;
@@ -50,7 +49,7 @@ public enum RecordFormat {
         EncodedRows rows = switch (this) {
             case NDJSON -> NdjsonParser.parse(schema, body, dialect);
             case CSV -> CsvParser.parse(schema, body, dialect);
-            case BINARY -> RowsChecker.check(schema, ColumnClaim.check(schema, body));
+            case BINARY -> RowsChecker.checkBody(schema, body);
         };
         if (schema.isTable()) {
             KeyChecker.check(schema, rows.bytes());

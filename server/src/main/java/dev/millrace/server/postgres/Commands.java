@@ -1,8 +1,5 @@
 package dev.millrace.server.postgres;
 
-import dev.millrace.sql.plan.Flavour;
-import java.util.stream.IntStream;
-import java.util.HashMap;
 import dev.millrace.cluster.tables.TableVersion;
 import dev.millrace.cluster.view.Listing;
 import dev.millrace.records.Name;
@@ -14,14 +11,17 @@ import dev.millrace.server.postgres.wire.ClientMessage.Formats;
 import dev.millrace.server.postgres.wire.PgType;
 import dev.millrace.server.postgres.wire.SqlState;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Flavour;
 import dev.millrace.sql.plan.ReadPlan;
 import dev.millrace.sql.planner.ReadPlanner;
 import dev.millrace.sql.syntax.Outline;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Tells what kind a statement is, and makes its portal. Only running that portal changes anything. */
 final class Commands {
@@ -77,7 +77,8 @@ final class Commands {
             return select(statement, formats, binder);
         }
         List<PgType> types = statement.types(Map::of);
-String text = outline.with(binder.apply(types), types.stream().map(PgType::flavour).toList());
+        String text = outline.with(
+                binder.apply(types), types.stream().map(PgType::flavour).toList());
         return switch (verb) {
             case "" -> Portal.ofAction(() -> "");
             case "SELECT" -> {
@@ -99,8 +100,12 @@ String text = outline.with(binder.apply(types), types.stream().map(PgType::flavo
         }
         Select select = new Select(planner, context);
         List<PgType> types = statement.types(() -> impliedTypes(select, planner));
-List<Expr> values = binder.apply(types);
-ReadPlan plan = select.plan(IntStream.range(0, values.size()).mapToObj(index -> planner.flavoured(types.get(index).flavour(), values.get(index))).toList(), settings.facts());
+        List<Expr> values = binder.apply(types);
+        ReadPlan plan = select.plan(
+                IntStream.range(0, values.size())
+                        .mapToObj(index -> planner.flavoured(types.get(index).flavour(), values.get(index)))
+                        .toList(),
+                settings.facts());
         statement.checkColumns(plan.columns());
         formats.checkFits(plan.outputs().size());
         TableVersion table = select.table();
@@ -109,13 +114,15 @@ ReadPlan plan = select.plan(IntStream.range(0, values.size()).mapToObj(index -> 
     }
 
     private static Map<Integer, PgType> impliedTypes(Select select, ReadPlanner planner) {
-Map<Integer, Flavour> flavours = planner.impliedFlavours();
-Map<Integer, PgType> types = new HashMap<>();
-select.impliedTypes().forEach((number, type) -> types.put(number, PgType.of(type, flavours.getOrDefault(number, Flavour.PLAIN))));
-return types;
-}
+        Map<Integer, Flavour> flavours = planner.impliedFlavours();
+        Map<Integer, PgType> types = new HashMap<>();
+        select.impliedTypes()
+                .forEach((number, type) ->
+                        types.put(number, PgType.of(type, flavours.getOrDefault(number, Flavour.PLAIN))));
+        return types;
+    }
 
-private Listing list(Outline outline, String text) {
+    private Listing list(Outline outline, String text) {
         return settings.show(outline).orElseGet(() -> {
             transaction.checkMayRead();
             return Objects.requireNonNull(context.interruption()

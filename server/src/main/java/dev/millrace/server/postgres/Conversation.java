@@ -1,7 +1,6 @@
 package dev.millrace.server.postgres;
 
 import dev.millrace.cluster.definitions.Contained;
-import dev.millrace.records.MillraceException;
 import dev.millrace.server.postgres.read.Context;
 import dev.millrace.server.postgres.read.Interruption;
 import dev.millrace.server.postgres.wire.ClientMessage;
@@ -86,7 +85,11 @@ final class Conversation {
         }
         try {
             answer(ClientMessage.parse(frame));
-        } catch (PgException refusal) { fail(refusal); } catch (RuntimeException | StackOverflowError thrown) { fail(PgException.of(Contained.failureOf(thrown))); }
+        } catch (PgException refusal) {
+            fail(refusal);
+        } catch (RuntimeException | StackOverflowError thrown) {
+            fail(PgException.of(Contained.failureOf(thrown)));
+        }
         switch (frame.type()) {
             case 'Q', 'S', 'F' -> becomeReady();
             default -> link.flushIfFull();

@@ -1,7 +1,6 @@
 package dev.millrace.server.postgres;
 
 import dev.millrace.records.Column;
-import dev.millrace.records.ColumnType;
 import dev.millrace.server.postgres.wire.PgType;
 import dev.millrace.server.postgres.wire.SqlState;
 import dev.millrace.sql.syntax.Outline;

@@ -150,6 +150,13 @@ class ProtocolTest {
         assertThat(client.replies()).isEqualTo("T D 57P03 ZI");
     }
 
+    /** This node answers a listing with no result at all. */
+    @Test
+    void aBugFailsItsStatementAndTheSessionGoesOn() throws Exception {
+        assertThat(client.query("SHOW QUERIES").replies()).isEqualTo("XX000 ZI");
+        assertThat(client.query("SELECT 1").replies()).isEqualTo("T D C ZI");
+    }
+
     @Test
     void onlyTheRightKeyCancelsAndTheSessionGoesOn() throws Exception {
         byte[] wrong = client.cancelRequest();

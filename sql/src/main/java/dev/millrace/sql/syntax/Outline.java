@@ -8,7 +8,6 @@ import dev.millrace.sql.plan.Flavour;
 import dev.millrace.sql.plan.Literals;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;

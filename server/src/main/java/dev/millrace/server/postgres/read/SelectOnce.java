@@ -43,7 +43,10 @@ public final class SelectOnce {
             Listing listing = collect(plan, select.rows(plan), context.memory().lease("this answer; add a LIMIT"));
             return StatementResult.of(listing).withNotice(notices.isEmpty() ? null : String.join("; ", notices));
         } catch (PgException refusal) {
-            throw refusal.toError(); } catch (RuntimeException | StackOverflowError thrown) { throw Contained.failureOf(thrown); }
+            throw refusal.toError();
+        } catch (RuntimeException | StackOverflowError thrown) {
+            throw Contained.failureOf(thrown);
+        }
     }
 
     private static void checkSize(long bytes) {
