@@ -2,18 +2,19 @@
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| `CURRENT_DATE - 7` went back 7 ms, `AT TIME ZONE` went the wrong way, and a `numeric` parameter divided as an integer | Six types stand for PostgreSQL's many, and the binder guessed the rest from an expression's look | `Flavours` carries the missing type through operators, aggregates, aliases, parameters and a `SELECT`'s subqueries |
+| `CURRENT_DATE - 7` went back 7 ms, `AT TIME ZONE` went the wrong way, and a `numeric` parameter divided as an integer | Six types stand for PostgreSQL's many, and the binder guessed the rest from an expression's look | `Flavours` carries the missing type through operators, aggregates, aliases, parameters and subqueries |
 | `'20210101'` was epoch milliseconds, `INSERT` took epoch seconds, and JDBC's `setDate` was refused | A statement's times were read as ingest's, without ingest's check of the unit | `TimeLiterals` |
 | `millrace ingest` refused a time of January 1970 that was written as text | The node checked the unit again, once the command had made it a number | A body's `ColumnClaim` says that it was read from text |
 | `$1::interval` failed at Describe | It was described as text | It is an `interval` |
 | A join on the `window_end` of a `LEFT JOIN` matched NULL | Any two ends counted as the join's window | One must be the new input's. The other must be there, or the join is refused |
 | `ORDER BY -kw` took an alias, `ORDER BY (1)` did not sort, and an ambiguous column was the first | Names were resolved alike wherever they stood | As in PostgreSQL |
 | `CONCAT_WS` left out a long part; `CONCAT(TRUE)`; `TRUNC` of a `BIGINT`; `ROUND(5) / 2`; `TO_HEX(-1)` | Each was spelt with operators that differ at an edge | Other spellings |
-| Escapes in a range, mixed lazy and greedy quantifiers, `\"` in `TO_CHAR`, `::timestamptz(0)`, `ISNULL` | RE2 or the grammar read them otherwise | Refused |
+| Escapes in a range, mixed lazy and greedy quantifiers, captures in uneven repeats, `\"` in `TO_CHAR`, `::timestamptz(0)`, `ISNULL` | RE2 or the grammar read them otherwise | Refused |
 
 But for ingest's, every fix is in the compiler. Mending `RegexDialect` or `TimeFormat` would have changed what stored plans give on replay, so those cases are refused instead.
 A new column type for dates was dropped for the same reason.
 
-**Test.** `PostgresAnswersTest`, whose answers were checked on a PostgreSQL 15 server.
+**Test.** `PostgresAnswersTest`, whose answers were checked on a PostgreSQL 15 server. Random expressions of dates, zones, numbers and patterns against that server
+then found two more cases: `NULLIF` of a date, and the captures.
 
 **Cost.** Some texts are now refused, or mean something else when they are created again. Stored queries run as they did.

@@ -98,20 +98,24 @@ class PostgresAnswersTest {
     void aFileMaySpellAnEarlyTimeAsTextButNotAsANumber() throws IOException, SQLException {
         execute(jdbc, "CREATE STREAM early (ts TIMESTAMP); CREATE QUERY earlies AS SELECT ts FROM early");
         cluster.ingest("early", "ts\n1970-01-10T00:00:00Z\n");
-        assertThatThrownBy(() -> cluster.ingest("early", "ts\n777600000\n")).hasMessageContaining("wrong unit");
+        assertThatThrownBy(() -> cluster.ingest("early", "ts\n777600000\n")).hasMessageContaining("seconds since 1970");
         assertThat(rows(jdbc, "SELECT TO_CHAR(ts, 'YYYY-MM-DD') FROM earlies")).containsExactly("1970-01-10");
     }
 
     @Test
-    void aJoinedColumnIsAnInstantWhateverItsKeyIs() throws IOException, SQLException {
+    void aStandingQueryKnowsInstantsFromDatesAndLocalTimes() throws IOException, SQLException {
         execute(jdbc, """
                 CREATE STREAM days (ts TIMESTAMP);
                 CREATE TABLE tariffs (day TIMESTAMP PRIMARY KEY, peak TIMESTAMP);
                 INSERT INTO tariffs VALUES ('2026-07-01', '2026-07-01T12:00:00Z');
                 CREATE QUERY peaks AS SELECT TO_CHAR(peak AT TIME ZONE 'Europe/Paris', 'HH24') AS hour
-                FROM days JOIN tariffs ON day = DATE_TRUNC('day', ts AT TIME ZONE 'Europe/Paris')""");
+                FROM days JOIN tariffs ON day = DATE_TRUNC('day', ts AT TIME ZONE 'Europe/Paris');
+                CREATE QUERY layered AS WITH both_ways AS (SELECT ts::date AS day, ts AT TIME ZONE 'Europe/Paris' AS local FROM days
+                  UNION ALL SELECT DATE '2026-01-08', NULL FROM days)
+                SELECT TO_CHAR(day - 7, 'MM-DD') AS before, TO_CHAR(local AT TIME ZONE 'Europe/Paris', 'HH24') AS hour FROM both_ways""");
         cluster.ingest("days", "ts\n2026-07-01T08:00:00Z\n");
         assertThat(rows(jdbc, "SELECT hour FROM peaks")).containsExactly("14");
+        assertThat(rows(jdbc, "SELECT before, hour FROM layered")).containsExactly("06-24|08", "01-01|null");
     }
 
     @Test

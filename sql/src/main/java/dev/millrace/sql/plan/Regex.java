@@ -43,15 +43,19 @@ public final class Regex {
      * Refuses a pattern that would not give PostgreSQL's answer.
      *
      * @param locates it matters where a match ends, and not only whether there is one
+     * @param captures the text of its groups matters too
      * @throws IllegalArgumentException with a message for whoever wrote the pattern
      */
-    public void checkFaithful(boolean locates) {
+    public void checkFaithful(boolean locates, boolean captures) {
         if (dialect.hasEscapeInRange()) {
             throw new IllegalArgumentException(
                     "an escape is not supported beside a - in brackets; put a plain - last, and list an escaped character by itself");
         } else if (locates && dialect.mixesPreferences()) {
             throw new IllegalArgumentException(
                     "a lazy quantifier is not supported together with a greedy one or with |; use a class such as [^-]* in its place");
+        } else if (captures && dialect.repeatsUnevenCapture()) {
+            throw new IllegalArgumentException(
+                    "capturing within a repeated group that has a quantifier or | is not supported; begin such a group with (?:");
         }
     }
 

@@ -14,11 +14,14 @@ final class RegexDialect {
     private static final Pattern BOUND = Pattern.compile("\\{(\\d{1,9})(?:,(\\d{0,9}))?}");
     private static final Pattern NAMED_CLASS = Pattern.compile("\\[:(\\w+):]");
 
+    /** @param choices how many quantifiers and bars have been read */
+    private record Mark(long size, int choices, int captures) {}
+
     private final String source;
     private final boolean ignoresCase;
     private final StringBuilder out = new StringBuilder();
-    /** The size at which each open group began. */
-    private final Deque<Long> open = new ArrayDeque<>();
+    /** How things stood where each open group began. */
+    private final Deque<Mark> open = new ArrayDeque<>();
 
     private int at;
     private long size = 1;
@@ -30,6 +33,10 @@ final class RegexDialect {
     private boolean hasAlternatives;
     private boolean hasEscapeInRange;
     private boolean endsAnchored;
+    private int choices;
+    private int captures;
+    private boolean lastAtomCapturesUnevenly;
+    private boolean repeatsUnevenCapture;
 
     /** To ignore case, letters become small ones, as those of the text must. */
     RegexDialect(String source, boolean ignoresCase) {
@@ -67,6 +74,11 @@ final class RegexDialect {
         return hasLazyPart && (hasAlternatives || !lazy || (hasGreedyPart && !endsAnchored));
     }
 
+    /** Whether a group is repeated in rounds that may differ in length. RE2 and PostgreSQL divide the text among those differently. */
+    boolean repeatsUnevenCapture() {
+        return repeatsUnevenCapture;
+    }
+
     private void readOne() {
         Matcher bound = BOUND.matcher(source).region(at, source.length());
         if (bound.lookingAt()) {
@@ -79,12 +91,14 @@ final class RegexDialect {
         int point = next();
         long before = size++;
         hasAlternatives |= point == '|';
+        choices += point == '|' ? 1 : 0;
+        Mark opened = point == ')' ? open.poll() : null;
         endsAnchored = point == '$';
         switch (point) {
             case '*', '+', '?' -> quantify(Character.toString(point));
             case '(' -> openGroup(before);
             case ')' -> {
-                before = open.isEmpty() ? before : open.pop();
+                before = opened == null ? before : opened.size;
                 out.append(')');
             }
             case '[' -> readBracket();
@@ -92,12 +106,15 @@ final class RegexDialect {
             default -> out.appendCodePoint(ignoresCase ? LetterCase.lower(point) : point);
         }
         lastAtom = size - before;
+        lastAtomCapturesUnevenly = opened != null && choices > opened.choices && captures > opened.captures;
     }
 
     private void quantify(String quantifier) {
         boolean shortest = skip("?");
         lazy |= shortest && !quantified;
         quantified = true;
+        choices++;
+        repeatsUnevenCapture |= lastAtomCapturesUnevenly && !quantifier.equals("?");
         endsAnchored = false;
         hasLazyPart |= shortest;
         hasGreedyPart |= !shortest && !quantifier.matches("\\{\\d+}");
@@ -105,8 +122,10 @@ final class RegexDialect {
     }
 
     private void openGroup(long sizeBefore) {
-        open.push(sizeBefore);
-        out.append(skip("?:") ? "(?:" : "(");
+        open.push(new Mark(sizeBefore, choices, captures));
+        boolean isCapture = !skip("?:");
+        captures += isCapture ? 1 : 0;
+        out.append(isCapture ? "(" : "(?:");
         if (skip("?")) {
             throw new IllegalArgumentException(
                     "looking ahead or behind is not supported, nor an option but a leading (?i)");

@@ -2,7 +2,9 @@ package dev.millrace.sql.planner;
 
 import dev.millrace.records.Name;
 import dev.millrace.sql.Statement;
+import dev.millrace.sql.plan.Flavour;
 import dev.millrace.sql.plan.ResultSchema;
+import java.util.List;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
@@ -11,4 +13,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param subquery its definition, unless it was given by name
  */
-record Branch(Name query, ResultSchema schema, Statement.@Nullable CreateQuery subquery, Token place) {}
+record Branch(
+        Name query,
+        ResultSchema schema,
+        Statement.@Nullable CreateQuery subquery,
+        Token place,
+        List<Flavour> flavours) {}

@@ -11,6 +11,7 @@ import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.Cadence;
 import dev.millrace.sql.plan.Derivation;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Flavour;
 import dev.millrace.sql.plan.Operator;
 import dev.millrace.sql.plan.ResultSchema;
 import dev.millrace.sql.plan.Timing;
@@ -21,6 +22,7 @@ import dev.millrace.sql.syntax.Tokens;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +40,14 @@ final class Derivations {
         this.budget = budget;
         inputs = new ArrayList<>(union);
         cadence = commonCadence(union);
-        columns.add(qualifier, unite(union), false);
+        ResultSchema united = unite(union);
+        columns.add(
+                qualifier,
+                united,
+                IntStream.range(0, united.columns().size())
+                        .mapToObj(column -> flavourOf(union, column, united))
+                        .toList(),
+                false);
     }
 
     void join(JoinContext join, Branch input, @Nullable Name qualifier) {
@@ -51,7 +60,7 @@ final class Derivations {
         List<Expr> shared = join.shared.stream()
                 .map(name -> known(columns.find(Tokens.name(name), name.start), name))
                 .toList();
-        columns.add(qualifier, input.schema(), isOuter);
+        columns.add(qualifier, input.schema(), input.flavours(), isOuter);
         inputs.add(input);
 
         List<Derivation.Key> keys = new ArrayList<>();
@@ -192,6 +201,15 @@ final class Derivations {
             nulls.retainAll(next.nullColumns());
         }
         return new ResultSchema(columns, first.cadence(), ends, nulls);
+    }
+
+    private static Flavour flavourOf(List<Branch> union, int column, ResultSchema united) {
+        return Flavours.common(
+                united.columns().get(column).type(),
+                union.stream()
+                        .filter(branch -> !branch.schema().nullColumns().contains(column))
+                        .map(branch -> branch.flavours().get(column))
+                        .toList());
     }
 
     /** Tumbling windows that end wherever a window of any branch does. */

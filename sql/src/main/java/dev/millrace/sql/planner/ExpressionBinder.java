@@ -262,7 +262,11 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
             conditions.add(
                     subject == null
                             ? Types.require(when, ColumnType.BOOLEAN, "WHEN", branch.start)
-                            : Comparisons.compare(Operator.EQUAL, subject, when, branch.start));
+                            : Comparisons.compare(
+                                    Operator.EQUAL,
+                                    subject,
+                                    flavours.comparedWith(subject, when, branch.start),
+                                    branch.start));
             values.add(bind(branch.then));
         }
         values.add(choice.otherwise == null ? Types.BARE_NULL : bind(choice.otherwise));
@@ -288,6 +292,10 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
                 && arguments.size() == 1
                 && flavours.of(arguments.get(0)) != Flavour.WIDE) {
             return scope.call(function, List.of(Scalars.inOwnWidth(arguments.get(0))), place);
+        } else if (function.equals("NULLIF") && arguments.size() == 2) {
+            List<Expr> compared =
+                    List.of(arguments.get(0), flavours.comparedWith(arguments.get(0), arguments.get(1), place));
+            return flavours.likeAll(scope.call(function, compared, place), compared.subList(0, 1));
         } else if (function.equals("MOD")) {
             Functions.checkArity(function, arguments, 2, 2, place);
             return flavours.arithmetic(Operator.REMAINDER, arguments.get(0), arguments.get(1), place);

@@ -40,20 +40,23 @@ final class Flavours {
                 .filter(each -> each.type() != ColumnType.VARCHAR)
                 .map(this::of)
                 .toList();
-        if (picked.type() != ColumnType.TIMESTAMP) {
-            return as(ofNumber(picked, all), picked);
+        return as(common(picked.type(), all), picked);
+    }
+
+    /** Of a value of this type that is picked from among values with these flavours. */
+    static Flavour common(ColumnType type, List<Flavour> all) {
+        if (type != ColumnType.TIMESTAMP) {
+            return ofNumber(type, all);
         }
         boolean hasZone = all.isEmpty() || all.contains(Flavour.PLAIN);
-        return as(
-                hasZone ? Flavour.PLAIN : all.stream().allMatch(Flavour.DATE::equals) ? Flavour.DATE : Flavour.LOCAL,
-                picked);
+        return hasZone ? Flavour.PLAIN : all.stream().allMatch(Flavour.DATE::equals) ? Flavour.DATE : Flavour.LOCAL;
     }
 
     /** For a call of a scalar function, whose name is in capitals. */
     Expr ofCall(String function, Expr call, List<Expr> arguments) {
         return switch (function) {
             case "COALESCE", "GREATEST", "LEAST", "ABS" -> likeAll(call, arguments);
-            case "NULLIF" -> likeAll(call, arguments.subList(0, 1));
+
             case "ROUND", "TRUNC" -> Types.isInteger(call.type()) ? as(Flavour.NUMERIC, call) : call;
             case "DATE_TRUNC" ->
                 arguments.size() == 2 && of(arguments.get(1)) == Flavour.LOCAL ? as(Flavour.LOCAL, call) : call;
@@ -94,14 +97,14 @@ final class Flavours {
             return addDays(operator, right, left, symbol);
         }
         List<Flavour> sides = List.of(of(left), of(right));
-        boolean keepsFraction = operator == Operator.DIVIDE && ofNumber(left, sides) == Flavour.NUMERIC;
+        boolean keepsFraction = operator == Operator.DIVIDE && ofNumber(left.type(), sides) == Flavour.NUMERIC;
         Expr result =
                 Calls.arithmetic(operator, keepsFraction ? Types.cast(left, ColumnType.DOUBLE) : left, right, symbol);
         if (result.type() == ColumnType.TIMESTAMP) {
             return movedFrom(left.type() == ColumnType.TIMESTAMP ? left : right, result);
         }
         boolean ofTimes = left.type() == ColumnType.TIMESTAMP && right.type() == ColumnType.TIMESTAMP;
-        return as(ofTimes ? Flavour.INTERVAL : ofNumber(result, sides), result);
+        return as(ofTimes ? Flavour.INTERVAL : ofNumber(result.type(), sides), result);
     }
 
     private Expr addDays(Operator operator, Expr date, Expr days, Token symbol) {
@@ -129,8 +132,8 @@ final class Flavours {
                                         || call.operands().stream().anyMatch(Flavours::mayBeMilliseconds))));
     }
 
-    private static Flavour ofNumber(Expr result, List<Flavour> operands) {
-        if (!Types.isInteger(result.type())) {
+    private static Flavour ofNumber(ColumnType result, List<Flavour> operands) {
+        if (!Types.isInteger(result)) {
             return Flavour.PLAIN;
         }
         return operands.contains(Flavour.INTERVAL)

@@ -7,6 +7,7 @@ import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.Codec;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Flavour;
 import dev.millrace.sql.plan.KeyCondition;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.QueryPlan;
@@ -23,6 +24,7 @@ import dev.millrace.sql.syntax.SqlParser.SourceContext;
 import dev.millrace.sql.syntax.SqlParser.UnionContext;
 import dev.millrace.sql.syntax.Tokens;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -42,7 +44,16 @@ final class Layers {
     private static final long LEAST_SUBQUERY_RETENTION_MS = TimeUnit.HOURS.toMillis(1);
 
     /** A query that has no name yet. */
-    record Planned(Origin origin, List<Statement.JoinedTable> tables, QueryPlan plan, List<String> columnNames) {
+    record Planned(
+            Origin origin,
+            List<Statement.JoinedTable> tables,
+            QueryPlan plan,
+            List<String> columnNames,
+            List<Flavour> flavours) {
+        Planned(Origin origin, List<Statement.JoinedTable> tables, QueryPlan plan, List<String> columnNames) {
+            this(origin, tables, plan, columnNames, Collections.nCopies(columnNames.size(), Flavour.PLAIN));
+        }
+
         Statement.CreateQuery as(Name name, int line, String text, long retentionMs, boolean replaces) {
             return new Statement.CreateQuery(
                     name,
@@ -132,7 +143,7 @@ final class Layers {
                     "SESSION cannot go with ORDER BY, LIMIT, LAG, INCREASE or TIME_WEIGHTED_AVG");
         }
         return inSequence(
-                new Planned(origin, planner.tables(), plan, planner.columnNames()),
+                new Planned(origin, planner.tables(), plan, planner.columnNames(), planner.flavours()),
                 planner.series(),
                 sessionGapMs,
                 select.start);
@@ -163,7 +174,8 @@ final class Layers {
                 new Derivations(List.of(inOrder), null, budget).origin(List.of(), true, place),
                 List.of(),
                 parts.reader(),
-                whole.columnNames);
+                whole.columnNames,
+                whole.flavours);
     }
 
     private <T> T within(SelectsContext selects, Supplier<T> body) {
@@ -234,7 +246,8 @@ final class Layers {
                 name,
                 ResultSchema.of(planned.plan(), planned.columnNames()),
                 planned.as(name, place.getLine(), "", retentionMs, true),
-                place);
+                place,
+                planned.flavours());
     }
 
     private Planned everythingIn(List<Branch> union, Token place) {
@@ -255,7 +268,8 @@ final class Layers {
                 origin,
                 List.of(),
                 plan,
-                columns.stream().map(column -> column.name().written()).toList());
+                columns.stream().map(column -> column.name().written()).toList(),
+                outputs.stream().map(from.scope.flavours()::of).toList());
     }
 
     private Origin originOf(SourceContext source, @Nullable NameContext alias, List<JoinContext> joins) {
@@ -325,6 +339,11 @@ final class Layers {
             throw SqlErrors.bad(relation.start, QueryPlan.Latest.GIVES_NO_RESULTS);
         }
         // However it is spelt, its readers share one derived stream.
-        return List.of(new Branch(new Name(name.key(), true), results, null, relation.start));
+        return List.of(new Branch(
+                new Name(name.key(), true),
+                results,
+                null,
+                relation.start,
+                Collections.nCopies(results.columns().size(), Flavour.PLAIN)));
     }
 }

@@ -8,6 +8,7 @@ import dev.millrace.records.Schema;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.Cadence;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Flavour;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.Ranking;
 import dev.millrace.sql.plan.Timing;
@@ -60,6 +61,12 @@ final class QueryPlanner {
     /** Known once the query is planned. */
     List<String> columnNames() {
         return outputNames.spellings();
+    }
+
+    List<Flavour> flavours() {
+        return outputs.stream()
+                .map(output -> from.scope.flavours().of(output.expr))
+                .toList();
     }
 
     @Nullable

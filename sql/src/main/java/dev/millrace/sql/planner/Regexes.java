@@ -6,12 +6,15 @@ import dev.millrace.sql.plan.Scalar;
 import dev.millrace.sql.syntax.SqlErrors;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.antlr.v4.runtime.Token;
 
 /** Checks and builds the functions of regular expressions. */
 final class Regexes {
     private static final Expr NO_FLAGS = new Expr.TextLiteral("");
     private static final Expr ONE = Scalars.integer(1);
+
+    private static final Pattern GROUP_REFERENCE = Pattern.compile("\\\\[1-9]");
 
     private Regexes() {}
 
@@ -29,7 +32,7 @@ final class Regexes {
                 && Scalars.constant(flags, "flags", place).contains("g")) {
             throw SqlErrors.bad(place, "only REGEXP_REPLACE takes the flag g");
         }
-        compile(all.get(1), flags, function != Scalar.REGEXP_LIKE, place);
+        compile(all.get(1), flags, function != Scalar.REGEXP_LIKE, readsGroups(function, all), place);
         all.add(2, flags);
         return Scalars.checked(function, all, place);
     }
@@ -44,15 +47,25 @@ final class Regexes {
     /** The first group of the first match, or all of the match if there are no groups. */
     static Expr substring(Expr text, Expr pattern, Token place) {
         Expr group = Scalars.integer(
-                Math.min(1, compile(pattern, NO_FLAGS, true, place).groups()));
+                Math.min(1, compile(pattern, NO_FLAGS, true, true, place).groups()));
         return Scalars.checked(Scalar.REGEXP_SUBSTR, List.of(text, pattern, NO_FLAGS, ONE, ONE, group), place);
     }
 
-    private static Regex compile(Expr pattern, Expr flags, boolean locates, Token place) {
+    /** The last argument, once the flags are taken out, is the group or the replacement. */
+    private static boolean readsGroups(Scalar function, List<Expr> arguments) {
+        Expr last = arguments.get(arguments.size() - 1);
+        return function == Scalar.REGEXP_SUBSTR
+                ? !last.equals(Scalars.integer(0))
+                : function == Scalar.REGEXP_REPLACE
+                        && !(last instanceof Expr.TextLiteral text
+                                && !GROUP_REFERENCE.matcher(text.value()).find());
+    }
+
+    private static Regex compile(Expr pattern, Expr flags, boolean locates, boolean captures, Token place) {
         try {
             Regex regex =
                     new Regex(Scalars.constant(pattern, "pattern", place), Scalars.constant(flags, "flags", place));
-            regex.checkFaithful(locates);
+            regex.checkFaithful(locates, captures);
             return regex;
         } catch (IllegalArgumentException mistake) {
             throw SqlErrors.bad(place, String.valueOf(mistake.getMessage()));

@@ -8,6 +8,7 @@ import dev.millrace.records.Watermark;
 import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.Derivation;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Flavour;
 import dev.millrace.sql.plan.Operator;
 import dev.millrace.sql.plan.ResultSchema;
 import dev.millrace.sql.syntax.SqlErrors;
@@ -46,12 +47,13 @@ final class ResultColumns implements Resolver {
     private final List<Column> columns = new ArrayList<>(
             List.of(new Column(END, ColumnType.TIMESTAMP), new Column(Name.unquoted("_row"), ColumnType.BIGINT)));
     private final List<Block> blocks = new ArrayList<>();
+    private final Flavours flavours = new Flavours();
 
     /** Keys that were joined on a column of the same name, which then stands for both. */
     private final Set<Expr> repeats = new HashSet<>();
 
     /** @param mayBeMissing it is the right side of a LEFT JOIN */
-    void add(@Nullable Name qualifier, ResultSchema results, boolean mayBeMissing) {
+    void add(@Nullable Name qualifier, ResultSchema results, List<Flavour> ofColumns, boolean mayBeMissing) {
         int first = columns.size();
         Expr start = new Expr.Input(first, ColumnType.TIMESTAMP);
         // Each input has an object of its own, by which ON tells whose end it names.
@@ -69,9 +71,11 @@ final class ResultColumns implements Resolver {
         for (Column column : results.columns()) {
             values.add(new Sources.Starred(
                     column.name(),
-                    results.endColumns().contains(values.size())
-                            ? end
-                            : new Expr.Input(columns.size(), column.type())));
+                    flavours.as(
+                            ofColumns.get(values.size()),
+                            results.endColumns().contains(values.size())
+                                    ? end
+                                    : new Expr.Input(columns.size(), column.type()))));
             columns.add(column);
         }
         blocks.add(new Block(qualifier, first, start, end, values));
@@ -179,6 +183,11 @@ final class ResultColumns implements Resolver {
                         .count()
                 - 1;
         return new Derivation.Key(input, earlier.index() - blocks.get(input).first, later.index() - last);
+    }
+
+    @Override
+    public Flavours flavours() {
+        return flavours;
     }
 
     @Override

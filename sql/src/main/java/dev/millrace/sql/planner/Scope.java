@@ -18,7 +18,7 @@ final class Scope implements Resolver {
     private final Grouping grouping;
     private final PlanBudget budget;
     private final Map<String, Expr> aliases = new HashMap<>();
-    private final Flavours flavours = new Flavours();
+    private final Flavours flavours;
     private @Nullable Series series;
 
     Scope(Sources sources, StreamColumns columns, Grouping grouping, PlanBudget budget) {
@@ -26,6 +26,8 @@ final class Scope implements Resolver {
         this.columns = columns;
         this.grouping = grouping;
         this.budget = budget;
+        StreamColumns.OfResults results = columns.results();
+        flavours = results == null ? new Flavours() : results.columns().flavours();
     }
 
     void addAlias(Name alias, Expr expr) {
