@@ -7,7 +7,11 @@
 **Fix.** `Meters` leaves out of the partition each key that comes from a table or from the time. It refuses a query in which that leaves the meter in doubt.
 `TIME_WEIGHTED_AVG` refuses keys from the time, since its last value would stand on into the other group's hours.
 
-A key that is a plain column of the stream still names the counter. Nothing tells a tariff column from a second register of the same meter.
+A `FILTER` on the time or a table had the same fault, and now picks among the steps.
+
+**Still open.** A key that is a plain column of the stream still names the counter, since nothing tells a tariff column from a second register of the same meter.
+Refusing two such keys would refuse `GROUP BY feeder_id, meter_id`, and guessing from the values would take like meters for one. It needs a way to say which keys
+name the meter.
 
 **Test.** `MetersTest.aKeyThatChangesForAMeterLosesNoStepAndCountsNoneTwice`.
 

@@ -8,6 +8,7 @@ import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.simulator.fleet.Host;
+import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -86,6 +87,31 @@ final class MetersTest {
         assertThatThrownBy(() -> desk.sql("CREATE QUERY x AS SELECT TIME_WEIGHTED_AVG(v)" + FOURS
                         + "GROUP BY window_end, k, EXTRACT(MINUTE FROM ts)"))
                 .hasMessageContaining("a key that comes from the time");
+    }
+
+    @Test
+    void aFilterOnTheTimePicksStepsAndAnyOtherPicksReadings() {
+        Desk desk = new Desk(INTEGERS
+                + "CREATE QUERY q AS SELECT INCREASE(v) FILTER (WHERE EXTRACT(MINUTE FROM ts) IN (1, 5) AND v <> 7) AS peak,"
+                + " INCREASE(v) FILTER (WHERE EXTRACT(MINUTE FROM ts) NOT IN (1, 5) AND v <> 7) AS rest" + FOURS
+                + "GROUP BY window_end, k");
+        send(desk, 0, "100 101 7 103 104 105 106 107");
+        assertThat(shown(desk, "q")).isEqualTo("1 2, 1 3");
+    }
+
+    @Test
+    @KnownBug("E4")
+    void aColumnOfTheStreamThatChangesForAMeterCountsNoStepTwice() {
+        Desk desk = new Desk(
+                "CREATE STREAM s (ts TIMESTAMP, k INT, tariff INT, v BIGINT, WATERMARK FOR ts AS ts); CREATE QUERY q"
+                        + USED + ", tariff");
+        desk.send(
+                null,
+                IntStream.range(0, 4)
+                        .mapToObj(at -> "{\"ts\":%d,\"k\":1,\"tariff\":%d,\"v\":%d}\n"
+                                .formatted(T + at * MINUTE, at % 2, 100 + at))
+                        .collect(Collectors.joining()));
+        assertThat(shown(desk, "q")).isIn("1 2", "null null!");
     }
 
     @Test

@@ -316,9 +316,13 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
             return expr;
         });
         clause = outer;
+        Expr filter = call.filter() == null
+                ? Literals.TRUE
+                : written.get(call.condition().size());
         return switch (Tokens.keyword(call.start)) {
-            case "INCREASE" -> scope.series(call.start).increase(aggregate.argument(), call.start);
-            case "TIME_WEIGHTED_AVG" -> scope.series(call.start).timeWeightedMean(aggregate.argument(), call.start);
+            case "INCREASE" -> scope.series(call.start).increase(written.get(0), filter, call.start);
+            case "TIME_WEIGHTED_AVG" ->
+                scope.series(call.start).timeWeightedMean(aggregate.argument(), filter, call.start);
             case "COUNT" -> scope.aggregate(aggregate, call.start);
             default ->
                 flavours.likeAll(

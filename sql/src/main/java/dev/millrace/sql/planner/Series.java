@@ -1,6 +1,7 @@
 package dev.millrace.sql.planner;
 
 import dev.millrace.records.ColumnType;
+import dev.millrace.records.MillraceException;
 import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
@@ -9,9 +10,11 @@ import dev.millrace.sql.plan.Scalar;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.Tokens;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
@@ -55,10 +58,17 @@ final class Series {
         return new Expr.Call(skipsNull ? Operator.LAG_KNOWN : Operator.LAG, List.of(value), value.type());
     }
 
-    /** Each step counts in the window of its later reading. One that cannot be known makes that window's value NULL. */
-    Expr increase(Expr written, Token at) {
-        Expr counter = Types.cast(written, Types.widened(written.type()));
-        Expr base = earlier(Operator.COUNTER_BASE, counter);
+    /** Each step counts in the window of its later reading. One that cannot be known makes that window's value NULL. A filter on the time or a
+     * table picks among the steps, as such a key does, and any other picks among the readings.
+     */
+    Expr increase(Expr written, Expr filter, Token at) {
+        Map<Boolean, List<Expr>> picksSteps = Join.conjunctsOf(filter).stream()
+                .collect(Collectors.partitioningBy(
+                        condition -> new Meters(List.of(condition), columns, stamp).areCircumstances()));
+        Expr number = Types.requireNumber(written, "INCREASE", at);
+        Expr counter = onlyIfAll(
+                picksSteps.getOrDefault(false, List.of()), Types.cast(number, Types.widened(number.type())), at);
+        Expr base = onlyIfAll(picksSteps.getOrDefault(true, List.of()), earlier(Operator.COUNTER_BASE, counter), at);
         Expr step = onlyIf(
                 Comparisons.compare(Operator.GREATER_OR_EQUAL, counter, base, at),
                 apply(Operator.SUBTRACT, counter, base),
@@ -70,7 +80,10 @@ final class Series {
     }
 
     /** Each value stands until the next, or the window's end. The one before the window stands from its start. */
-    Expr timeWeightedMean(Expr number, Token at) {
+    Expr timeWeightedMean(Expr number, Expr filter, Token at) {
+        if (new Meters(List.of(filter), columns, stamp).areSplitByTime()) {
+            throw splitByTime();
+        }
         if (columns.results() != null) {
             throw SqlErrors.bad(
                     at,
@@ -118,15 +131,19 @@ final class Series {
         Meters meters = new Meters(groupKeys, columns, stamp);
         List<Expr> identity = meters.identity(place);
         if (weighsTime && meters.areSplitByTime()) {
-            throw SqlErrors.bad(
-                    place,
-                    "TIME_WEIGHTED_AVG cannot go with a key that comes from the time; use shorter windows, and group those in a further query");
+            throw splitByTime();
         } else if (partition != null && !Set.copyOf(partition).equals(Set.copyOf(identity))) {
             throw SqlErrors.bad(
                     place,
                     "beside INCREASE or TIME_WEIGHTED_AVG, a LAG's PARTITION BY must be the query's keys, less any from a table or the time");
         }
         return Objects.requireNonNullElse(partition, identity);
+    }
+
+    private MillraceException splitByTime() {
+        return SqlErrors.bad(
+                place,
+                "TIME_WEIGHTED_AVG cannot go with a FILTER or a key that comes from the time; use shorter windows, and group those in a further query");
     }
 
     private Expr known(Expr value) {
@@ -143,6 +160,10 @@ final class Series {
 
     private Expr total(Aggregate.Kind kind, Expr argument, ColumnType type, Token at) {
         return scope.aggregate(new Aggregate(kind, argument, type), at);
+    }
+
+    private static Expr onlyIfAll(List<Expr> conditions, Expr value, Token at) {
+        return conditions.isEmpty() ? value : onlyIf(Calls.connect(Operator.AND, conditions, at), value, at);
     }
 
     private static Expr onlyIf(Expr condition, Expr value, Token at) {
