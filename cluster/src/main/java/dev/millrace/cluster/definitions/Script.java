@@ -9,54 +9,77 @@ import dev.millrace.records.ColumnType;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Schema;
 import dev.millrace.sql.Inquiry;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The answer to SHOW CREATE: statements in an order that replays. A query comes before the columns that its stream got
- * later, since they could change what its text means. So they keep the order in which they were made, but that a
- * reader waits for an input that was started again after it.
+ * later, since they could change what its text means. Those that read results come last, layer by layer, unless a subquery
+ * of theirs must come before such a column.
  */
 final class Script {
     /** The text is null for a CREATE, which is read from the leader. */
     private record Line(Inquiry.Subject subject, @Nullable String text) {}
 
+    /** What adds a statement, and where it goes unless another needs it sooner. */
+    private record Turn(int depth, int schemaVersion, Runnable add) {}
+
+    /** A stream's columns as they were when a query was defined. */
+    private record Version(int streamId, int number) {}
+
+    private final Inventory inventory;
     private final List<Line> lines = new ArrayList<>();
+    private final Map<String, QueryInfo> queriesByKey = new HashMap<>();
+    private final Map<Version, List<QueryInfo>> writtenFor = new HashMap<>();
+    private final Set<Long> addedQueries = new HashSet<>();
+    private final Set<Version> addedVersions = new HashSet<>();
 
-    /** By stream id, the version that the lines so far have brought it to. */
-    private final Map<Integer, Integer> versions = new HashMap<>();
-
-    private Script() {}
+    private Script(Inventory inventory) {
+        this.inventory = inventory;
+    }
 
     static Script ofAll(Inventory inventory) {
-        Script script = new Script();
-        inventory.streams().values().forEach(script::add);
-        List<QueryInfo> waiting = inventory.queries();
-        for (int depth = 0; !waiting.isEmpty(); depth++) {
-            waiting = script.addAllThatCan(waiting, depth > Limits.LAYERS, inventory);
-        }
+        Script script = new Script(inventory);
         inventory
-                .streams()
-                .values()
-                .forEach(stream -> script.alter(stream, stream.schema().version()));
+                .queries()
+                .forEach(query -> script.queriesByKey.put(query.name().key(), query));
+        List<Turn> turns = new ArrayList<>();
+        for (StreamInfo stream : inventory.streams().values()) {
+            script.create(stream);
+            IntStream.rangeClosed(1, stream.schema().version())
+                    .forEach(version -> turns.add(new Turn(0, version, () -> script.alter(stream, version))));
+        }
+        for (QueryInfo query : inventory.queries()) {
+            script.versionsUnder(query)
+                    .forEach(version -> script.writtenFor
+                            .computeIfAbsent(version, unused -> new ArrayList<>())
+                            .add(query));
+            turns.add(new Turn(script.depthOf(query), query.registration().schemaVersion(), () -> script.add(query)));
+        }
+        turns.sort(Comparator.comparingInt(Turn::depth).thenComparingInt(Turn::schemaVersion));
+        turns.forEach(turn -> turn.add.run());
         return script;
     }
 
     static Script of(Inquiry.Subject subject, Inventory inventory) {
-        Script script = new Script();
+        Script script = new Script(inventory);
         StreamInfo stream = inventory.stream(subject);
         if (stream != null) {
-            script.add(stream);
+            script.create(stream);
             script.alter(stream, stream.schema().version());
         } else {
-            script.add(inventory.query(subject));
+            script.create(inventory.query(subject));
         }
         return script;
     }
@@ -81,46 +104,68 @@ final class Script {
         return listing.build();
     }
 
-    /** Returns those whose inputs are still to come. What a stopped reader read is forgotten, so it goes last. */
-    private List<QueryInfo> addAllThatCan(List<QueryInfo> queries, boolean isLast, Inventory inventory) {
-        Set<String> toCome =
-                queries.stream().map(query -> query.name().key()).collect(Collectors.toCollection(HashSet::new));
-        List<QueryInfo> waiting = new ArrayList<>();
-        for (QueryInfo query : queries) {
-            StreamInfo stream = inventory.streams().get(query.registration().streamId());
-            DerivedStream results = inventory.derived().get(query.registration().streamId());
-            if (stream != null) {
-                alter(stream, query.registration().schemaVersion());
-            } else if (!isLast
-                    && (results == null
-                            || results.plan().inputs().stream()
-                                    .anyMatch(input ->
-                                            toCome.contains(input.query().key())))) {
-                waiting.add(query);
-                continue;
-            }
-            add(query);
-            toCome.remove(query.name().key());
-        }
-        return waiting;
-    }
-
-    private void add(StreamInfo stream) {
+    private void create(StreamInfo stream) {
         lines.add(new Line(new Inquiry.Subject(Inquiry.Kind.STREAM, stream.name()), null));
     }
 
+    private void create(QueryInfo query) {
+        lines.add(new Line(new Inquiry.Subject(Inquiry.Kind.QUERY, query.name()), null));
+    }
+
+    /** Each column follows the queries that were written without it. */
     private void alter(StreamInfo stream, int toVersion) {
         Schema schema = stream.schema();
-        for (int version = versions.getOrDefault(stream.id(), 0) + 1; version <= toVersion; version++) {
-            Column added = schema.columns().get(schema.widthAt(version) - 1);
-            String text = "ALTER STREAM " + stream.name().sql() + " ADD COLUMN "
-                    + added.name().sql() + " " + added.type();
-            lines.add(new Line(new Inquiry.Subject(Inquiry.Kind.STREAM, stream.name()), text));
-            versions.put(stream.id(), version);
+        for (int version = 1; version <= toVersion; version++) {
+            if (addedVersions.add(new Version(stream.id(), version))) {
+                writtenFor
+                        .getOrDefault(new Version(stream.id(), version - 1), List.of())
+                        .forEach(this::add);
+                Column added = schema.columns().get(schema.widthAt(version) - 1);
+                String text = "ALTER STREAM " + stream.name().sql() + " ADD COLUMN "
+                        + added.name().sql() + " " + added.type();
+                lines.add(new Line(new Inquiry.Subject(Inquiry.Kind.STREAM, stream.name()), text));
+            }
         }
     }
 
+    /** A query follows its inputs, and the columns that it was written with. */
     private void add(QueryInfo query) {
-        lines.add(new Line(new Inquiry.Subject(Inquiry.Kind.QUERY, query.name()), null));
+        if (addedQueries.add(query.id())) {
+            inputsOf(query).forEach(this::add);
+            StreamInfo stream = inventory.streams().get(query.registration().streamId());
+            if (stream != null) {
+                alter(stream, query.registration().schemaVersion());
+            }
+            create(query);
+        }
+    }
+
+    /** Those that its own text reads, which includes its subqueries'. */
+    private Set<Version> versionsUnder(QueryInfo query) {
+        Set<Version> versions = new HashSet<>();
+        Set<Long> seen = new HashSet<>();
+        for (Deque<QueryInfo> parts = new ArrayDeque<>(List.of(query)); !parts.isEmpty(); ) {
+            QueryInfo part = parts.remove();
+            versions.add(new Version(
+                    part.registration().streamId(), part.registration().schemaVersion()));
+            inputsOf(part)
+                    .filter(input -> input.name().isInternal() && seen.add(input.id()))
+                    .forEach(parts::add);
+        }
+        return versions;
+    }
+
+    /** How many layers of queries lie under it. What a stopped reader read is forgotten, so that counts as the deepest. */
+    private int depthOf(QueryInfo query) {
+        int streamId = query.registration().streamId();
+        DerivedStream results = inventory.derived().get(streamId);
+        return results != null ? results.depth() : inventory.streams().containsKey(streamId) ? 0 : Limits.LAYERS + 1;
+    }
+
+    private Stream<QueryInfo> inputsOf(QueryInfo query) {
+        return Stream.ofNullable(inventory.derived().get(query.registration().streamId()))
+                .flatMap(results -> results.plan().inputs().stream())
+                .flatMap(input ->
+                        Stream.ofNullable(queriesByKey.get(input.query().key())));
     }
 }

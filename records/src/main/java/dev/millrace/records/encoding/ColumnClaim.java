@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.millrace.records.Column;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
 import dev.millrace.records.wire.ByteReader;
@@ -75,10 +76,12 @@ public final class ColumnClaim {
         ByteReader in = new ByteReader(body);
         int kind = in.getByte() & 0xFF;
         int count = in.getInt();
+        if (count < 1 || count > Limits.COLUMNS + 1) {
+            throw new MillraceException(ErrorCode.BAD_RECORD, "the body claims " + count + " columns");
+        }
         List<Column> columns = schema.columns();
-        List<Column> claimed = (kind & OF_ALL_COLUMNS) != 0
-                ? columns
-                : columns.subList(0, Math.max(0, Math.min(count, columns.size())));
+        List<Column> claimed =
+                (kind & OF_ALL_COLUMNS) != 0 ? columns : columns.subList(0, Math.min(count, columns.size()));
         if (!new ColumnClaim(kind, claimed).encoded.equals(body.slice(0, BYTES))) {
             throw new MillraceException(
                     ErrorCode.COLUMNS_CHANGED,
