@@ -11,6 +11,7 @@ Nothing could interrupt a step. And only forks were ever given up, so in a found
 ## The fix
 
 - A step asks, as it counts work, whether the query in hand has since been stopped or split off at an earlier time, or its run has ended.
+- A query that is given up before its first window owes nothing. It used to owe the epoch in which it began, which in a test on real nodes was the costly one.
 - A dropped query that passes a limit is split off like any other, and its fork is given up.
 - For work that no limit sees, `DroppedWork` counts on disk the starts that began a dropped query's last work and did not finish it. After three, or
   once a founding shard has stood in one step for 10 s, the node runs it no more. It is split off, and its fork stands still until it is given up.

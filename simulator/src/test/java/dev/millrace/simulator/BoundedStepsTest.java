@@ -26,11 +26,11 @@ class BoundedStepsTest {
     @Test
     void aCostlyQueryLeavesTheFoldThatItSharesAndOnceDroppedIsNeverRunAgain() {
         Scene scene = new Scene(3, COUNT);
-        scene.sql(0, "CREATE QUERY p AS " + ENDLESS);
         scene.subscribe(1);
-        scene.subscribe(1, "p");
+        scene.world.runFor(2100 - scene.world.nowMs() % 1000);
+        // Its first epoch is the costly one.
+        scene.sql(0, "CREATE QUERY p AS " + ENDLESS);
         // A simulated task cannot be interrupted, so the fork gets no turn until its query has been given up.
-        scene.world.runFor(2000);
         forEachMachine(scene, host -> host.machine().setBackgroundWaitMicros(30_000_000));
         scene.await(scene.ingest(0, LongStream.range(0, GROUPS)));
         scene.world.runFor(2500);

@@ -153,7 +153,10 @@ final class DroppedWork {
                 .filter(shard -> replicas.containsKey(shard)
                         && !map.isFinished(shard)
                         && map.fitsThrough(shard) < query.endsAt()
-                        && Objects.requireNonNull(replicas.get(shard)).resultsThrough() < query.endsAt())
+                        && shard.lane()
+                                        .epochStart(Objects.requireNonNull(replicas.get(shard))
+                                                .resultsThrough())
+                                < query.endsAt())
                 .toList();
     }
 

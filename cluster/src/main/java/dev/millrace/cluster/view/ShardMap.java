@@ -1,6 +1,7 @@
 package dev.millrace.cluster.view;
 
 import dev.millrace.engine.KeyRange;
+import dev.millrace.engine.time.Edition;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -248,9 +249,7 @@ public final class ShardMap {
      */
     public long foldsUntil(ShardId shard, QueryInfo query) {
         Change.QueryStopped stopped = view.catalog().stop(query.id());
-        long stopsAt = stopped == null
-                ? Long.MAX_VALUE
-                : Math.min(stopped.time(), shard.lane().epochEnd(stopped.stop().at() - 2));
+        long stopsAt = stopped == null ? Long.MAX_VALUE : Math.min(stopped.time(), lastEdgeOwed(shard, query, stopped));
         return Math.min(Math.min(query.endsAt(), stopsAt), leavesAt(shard, query.id()));
     }
 
@@ -373,6 +372,14 @@ public final class ShardMap {
         reaches.clear();
         unretired = null;
         changedAt = 0;
+    }
+
+    /** One that was stopped before its first window owes nothing, not even for the epoch in which it began. */
+    private long lastEdgeOwed(ShardId shard, QueryInfo query, Change.QueryStopped stopped) {
+        long startsAt = query.registration().startsAt();
+        return stopped.stop().at() == startsAt + 1 && view.follows(Edition.THIRD)
+                ? shard.lane().epochStart(startsAt)
+                : shard.lane().epochEnd(stopped.stop().at() - 2);
     }
 
     private Stream<Stay> unsortedStays(QueryInfo query) {
