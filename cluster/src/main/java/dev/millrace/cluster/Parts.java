@@ -82,6 +82,7 @@ final class Parts {
         log = new Log(environment, messenger, ticks);
         Transfers transfers = new Transfers(environment, messenger);
         tables = new TableHost(environment, ticks, log, messenger);
+        sequencer.weighTablesWith(tables::loggedBytes);
 
         ShardMail mail = new ShardMail(environment.loop(), messenger, ticks.view());
 
