@@ -31,6 +31,8 @@ public final class Limits {
     public static final int STREAMS = 10_000;
 
     /** Dropped streams included, since the log names a stream by its position. */
+
+    /** Of each kind, in the logs of releases before 0.3.0. */
     public static final int STREAMS_EVER = 100_000;
 
     /** SHOW, DESCRIBE and EXPLAIN statements in one request, and the size of their answers. */
@@ -47,7 +49,7 @@ public final class Limits {
     /** How many queries may lie under one that reads results, each reading the next. */
     public static final int LAYERS = 16;
 
-    /** They have limits of their own, so that queries cannot keep a stream from being created. {@link #STREAMS_EVER} holds for each kind. */
+    /** They have limits of their own, so that queries cannot keep a stream from being created. */
     public static final int DERIVED_STREAMS = 2_000;
 
     public static final int UNION_BRANCHES = 64;

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.Node;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Shape;
-import dev.millrace.testkit.KnownBug;
+import java.nio.charset.StandardCharsets;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -29,7 +31,6 @@ class NothingUsedUpTest {
     }
 
     @Test
-    @KnownBug("C8")
     void theForksOfAQueryThatHasRejoinedAreRetired() {
         Scene scene = new Scene(Shape.ofNodes(3).withShardBudget(9), "SELECT id FROM s WHERE id < 0");
         scene.sql(0, """
@@ -58,6 +59,36 @@ class NothingUsedUpTest {
         scene.sql(0, "DROP QUERY peek");
 
         assertThat(scene.rows(0, "SHOW QUERIES")).isEmpty();
+    }
+
+    @Test
+    void droppedStreamsAreForgottenAndTheOthersKeepTheirOffsets() {
+        Scene scene = new Scene(3, "SELECT id FROM s");
+        String columns =
+                "(ts TIMESTAMP" + each(0, 200, n -> ", c" + n + "x".repeat(100) + " INT") + ", WATERMARK FOR ts AS ts)";
+        for (int n = 0; n < 60; n++) {
+            scene.sql(0, "CREATE STREAM gone" + n + columns);
+            scene.await(scene.node(0).ingest("gone" + n, RecordFormat.CSV, utf8("ts\n1700000000000\n"), null));
+            scene.sql(0, "DROP STREAM gone" + n);
+        }
+        scene.sql(0, "CREATE STREAM last (k INT)");
+        scene.await(scene.node(0).ingest("last", RecordFormat.CSV, utf8("k\n1\n2\n"), null));
+        scene.world.runFor(330_000);
+        assertThat(view(scene).catalog().streams()).hasSizeLessThan(20);
+
+        scene.fleet.hosts().forEach(host -> host.machine().cutPower());
+        scene.machine(2).disk().wipe();
+        scene.world.runFor(3000);
+        scene.awaitReady();
+
+        assertThat(scene.await(scene.node(2).ingest("last", RecordFormat.CSV, utf8("k\n3\n"), null))
+                        .firstOffset())
+                .isEqualTo(2);
+        assertThat(scene.rows(2, "SHOW CREATE STREAM last").toString()).contains("(k INT)");
+    }
+
+    private static Bytes utf8(String text) {
+        return Bytes.of(text.getBytes(StandardCharsets.UTF_8));
     }
 
     private static ClusterView view(Scene scene) {

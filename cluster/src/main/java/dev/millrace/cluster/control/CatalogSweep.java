@@ -6,6 +6,7 @@ import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Takes out of the catalog what has been dropped and is of no more use, so that nothing is used up for good. */
@@ -13,13 +14,18 @@ final class CatalogSweep {
     /** Every node's loop does them in one go, and 40,000 held up the whole cluster for half a second. */
     private static final int MOST_AT_ONCE = 1000;
 
-    /** While dropped queries take less, a purged one stays for its retention, so that a repeat of its DROP is answered. */
+    /** While what has been dropped takes less, it stays, so that a repeat of its DROP is answered. */
     private static final long TOLERATED_DROPPED_BYTES = 4 << 20;
 
     private final ClusterView view;
 
     /** The cut at which a search last found nothing. */
     private long searchedAt;
+
+    /** Streams that were unused at that time. Until the log is cut there, a shard may replay their records. */
+    private Set<Integer> unused = Set.of();
+
+    private long unusedAt;
 
     CatalogSweep(ClusterView view) {
         this.view = view;
@@ -33,6 +39,18 @@ final class CatalogSweep {
         }
         if (expired.length > 0) {
             decide.accept(new Decision.Make(new Change.QueriesExpired(expired)));
+        }
+        if (view.cut().time() >= unusedAt && view.catalog().droppedBytes() > TOLERATED_DROPPED_BYTES) {
+            Set<Integer> stillUnused = view.catalog().unusedStreams();
+            int[] due = unused.stream()
+                    .filter(stillUnused::remove)
+                    .mapToInt(Integer::intValue)
+                    .toArray();
+            unused = stillUnused;
+            unusedAt = view.time();
+            if (due.length > 0) {
+                decide.accept(new Decision.Make(new Change.StreamsForgotten(due)));
+            }
         }
     }
 

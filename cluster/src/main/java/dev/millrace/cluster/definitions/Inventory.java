@@ -11,7 +11,6 @@ import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.sql.Inquiry;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -36,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 record Inventory(
         NavigableMap<Integer, StreamInfo> streams,
         Map<Integer, DerivedStream> derived,
-        long[] nextOffsets,
+        Map<Integer, Long> nextOffsets,
         List<QueryInfo> queries,
         Map<String, QueryStop> stops,
         Map<Long, QueryInfo> beforeMoves,
@@ -49,8 +48,8 @@ record Inventory(
                 .forEach(stream -> streams.put(stream.id(), stream));
         Map<Integer, DerivedStream> derived = new TreeMap<>();
         view.derived().all().forEach(stream -> derived.put(stream.streamId(), stream));
-        long[] nextOffsets = new long[catalog.streams().size()];
-        Arrays.setAll(nextOffsets, view::nextOffset);
+        Map<Integer, Long> nextOffsets = new TreeMap<>();
+        streams.keySet().forEach(id -> nextOffsets.put(id, view.nextOffset(id)));
         Map<Long, QueryInfo> beforeMoves = new TreeMap<>();
         NavigableMap<Long, QueryInfo> byFirstId = new TreeMap<>();
         catalog.queries().stream().filter(catalog::isNewestDefinition).forEach(query -> {

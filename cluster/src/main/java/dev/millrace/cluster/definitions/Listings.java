@@ -19,6 +19,7 @@ import dev.millrace.records.Schema;
 import dev.millrace.sql.Inquiry;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -93,8 +94,8 @@ final class Listings {
     }
 
     private static Listing streams(List<StreamInfo> streams, Inventory inventory) {
-        int[] readers = new int[inventory.nextOffsets().length];
-        inventory.queries().forEach(query -> readers[query.registration().streamId()]++);
+        Map<Integer, Integer> readers = new HashMap<>();
+        inventory.queries().forEach(query -> readers.merge(query.registration().streamId(), 1, Integer::sum));
         Listing.Builder listing = new Listing.Builder()
                 .columns(VARCHAR, "name")
                 .columns(BIGINT, "columns", "records", "queries", "retention_ms")
@@ -103,8 +104,8 @@ final class Listings {
             listing.add(
                     stream.name().written(),
                     stream.schema().columns().size(),
-                    inventory.nextOffsets()[stream.id()],
-                    readers[stream.id()],
+                    inventory.nextOffsets().getOrDefault(stream.id(), 0L),
+                    readers.getOrDefault(stream.id(), 0),
                     stream.retentionMs(),
                     stream.createdAt());
         }

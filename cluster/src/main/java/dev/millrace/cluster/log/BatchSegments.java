@@ -14,6 +14,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * all and its segments expire whole. Calls block. One thread at a time may write, while one other reads.
  */
 final class BatchSegments {
+    private static final Pattern SHELF = Pattern.compile("keep-(\\d{1,19})ms");
     private static final int FORMAT_VERSION = 1;
     private static final int SEGMENTS_IN_RETENTION = 8;
 
@@ -75,11 +78,13 @@ final class BatchSegments {
     }
 
     /** The streams' retentions name the segments, some of which may not have been opened since the start. */
-    void deleteExpired(long[] streamRetentionsMs, Horizon horizon) {
-        for (long retentionMs : streamRetentionsMs) {
-            if (!byRetention.containsKey(roundUp(retentionMs))
-                    && !disk.list(folderOf(roundUp(retentionMs))).isEmpty()) {
-                shelfFor(retentionMs);
+    void deleteExpired(Horizon horizon) {
+        for (String folder : disk.folders("batches")) {
+            Matcher shelf = SHELF.matcher(folder);
+            if (shelf.matches()
+                    && !byRetention.containsKey(Long.parseLong(shelf.group(1)))
+                    && !disk.list("batches/" + folder).isEmpty()) {
+                shelfFor(Long.parseLong(shelf.group(1)));
             }
         }
         byRetention.forEach((retentionMs, shelf) -> {

@@ -8,7 +8,6 @@ import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.view.BatchId;
 import dev.millrace.cluster.view.ClusterView;
-import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,12 +87,8 @@ final class BatchStore {
 
     void doChores(ClusterView view) {
         if (writer.size() <= 1) {
-            long[] retentionsMs = view.catalog().streams().stream()
-                    .mapToLong(StreamInfo::retentionMs)
-                    .distinct()
-                    .toArray();
             Horizon horizon = Horizon.of(view);
-            changeDisk(() -> segments.deleteExpired(retentionsMs, horizon), () -> {});
+            changeDisk(() -> segments.deleteExpired(horizon), () -> {});
         }
         scrubber.step();
     }

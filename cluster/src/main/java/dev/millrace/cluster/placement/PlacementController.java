@@ -211,10 +211,14 @@ public final class PlacementController {
         return disks >= Math.min(2, ReplicaMoves.copies(view));
     }
 
+    /** A registration that has rejoined stays in the catalog as long as its heir, but its results do not. */
     private boolean hasExpiredIn(ShardId shard, QueryInfo query) {
         Fork next = map.departure(shard, query.id());
-        return next != null
-                && next.edge() <= Math.min(view.cut().time(), view.expiredThrough(query.retentionMs()))
-                && query.clock().endAt(next.edge(), view) <= view.derived().readThrough(query);
+        if (next == null && query.ending() != QueryInfo.Ending.MOVED) {
+            return false;
+        }
+        long lastPlace = next == null ? query.endsAt() : next.edge();
+        return lastPlace <= Math.min(view.cut().time(), view.expiredThrough(query.retentionMs()))
+                && query.clock().endAt(lastPlace, view) <= view.derived().readThrough(query);
     }
 }

@@ -39,8 +39,7 @@ public final class CatalogRoom {
     }
 
     private static long growthBy(Change change, Catalog catalog, Registry registry) {
-        if (change instanceof Change.StreamAltered altered
-                && altered.streamId() < catalog.streams().size()) {
+        if (change instanceof Change.StreamAltered altered && altered.streamId() < catalog.nextStreamId()) {
             return Charges.of(change)
                     - Charges.of(catalog.stream(altered.streamId()).schema());
         } else if (change instanceof Change.QueryDropped dropped) {

@@ -107,7 +107,7 @@ public final class Owners {
     }
 
     private static boolean isDerived(int streamId, Catalog catalog) {
-        return streamId < catalog.streams().size()
+        return streamId < catalog.nextStreamId()
                 && catalog.stream(streamId).schema().isDerived();
     }
 

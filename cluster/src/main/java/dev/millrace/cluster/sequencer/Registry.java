@@ -19,9 +19,9 @@ import dev.millrace.records.Invariants;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.sql.Inquiry;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,9 +44,12 @@ final class Registry {
             List<Owners.Ownership> owners) {}
 
     private final ClusterView view;
-    private final List<String> streamTexts = new ArrayList<>();
+
+    /** Of the live streams. Never iterated, like the lanes. */
+    private final Map<Integer, String> streamTexts = new HashMap<>();
+
     private final Map<Long, QueryText> queryTexts = new LinkedHashMap<>();
-    private final List<Map<Lane, Integer>> liveQueriesByLane = new ArrayList<>();
+    private final Map<Integer, Map<Lane, Integer>> liveQueriesByLane = new HashMap<>();
     private final HeavyQueries heavy = new HeavyQueries();
     private final Owners owners = new Owners();
 
@@ -63,9 +66,10 @@ final class Registry {
     }
 
     int laneMask(int streamId) {
+        Map<Lane, Integer> counts = liveQueriesByLane.getOrDefault(streamId, Map.of());
         int mask = 0;
         for (Lane lane : Lane.values()) {
-            mask |= liveQueriesByLane.get(streamId).getOrDefault(lane, 0) > 0 ? TickBatch.bitOf(lane) : 0;
+            mask |= counts.getOrDefault(lane, 0) > 0 ? TickBatch.bitOf(lane) : 0;
         }
         return mask;
     }
@@ -182,7 +186,7 @@ final class Registry {
     }
 
     String streamText(int streamId) {
-        return streamTexts.get(streamId);
+        return streamTexts.getOrDefault(streamId, "");
     }
 
     String queryText(long queryId) {
@@ -208,7 +212,9 @@ final class Registry {
         return new Saved(
                 nextQueryId,
                 watermarks.snapshot(),
-                List.copyOf(streamTexts),
+                view.catalog().streams().stream()
+                        .map(stream -> streamText(stream.id()))
+                        .toList(),
                 List.copyOf(queryTexts.values()),
                 owners.snapshot());
     }
@@ -221,7 +227,8 @@ final class Registry {
         heavy.clear();
         successions.clear();
         liveQueriesByLane.clear();
-        saved.streamTexts().forEach(this::addStream);
+        Iterator<String> texts = saved.streamTexts().iterator();
+        view.catalog().streams().forEach(stream -> putStreamText(stream.id(), texts.next()));
         saved.queryTexts().forEach(this::addQuery);
         owners.restore(saved.owners());
         nextQueryId = saved.nextQueryId();
@@ -242,9 +249,9 @@ final class Registry {
                 release(dropped.queryId());
             }
         } else if (change instanceof Change.StreamDropped dropped) {
-            textBytes -= Charges.ofText(streamTexts.set(dropped.streamId(), ""));
-        } else if (change instanceof Change.StreamCreated) {
-            addStream(text);
+            putStreamText(dropped.streamId(), "");
+        } else if (change instanceof Change.StreamCreated created) {
+            putStreamText(created.stream().id(), text);
         }
     }
 
@@ -253,10 +260,9 @@ final class Registry {
         return lives.get(lives.size() - 1);
     }
 
-    private void addStream(String text) {
-        streamTexts.add(text);
-        textBytes += Charges.ofText(text);
-        liveQueriesByLane.add(new EnumMap<>(Lane.class));
+    private void putStreamText(int streamId, String text) {
+        textBytes += Charges.ofText(text) - Charges.ofText(streamText(streamId));
+        streamTexts.compute(streamId, (id, before) -> text.isEmpty() ? null : text);
     }
 
     private void putText(QueryText text) {
@@ -289,6 +295,11 @@ final class Registry {
     private void count(long queryId, int step) {
         RegisteredQuery query =
                 Objects.requireNonNull(view.catalog().query(queryId)).registration();
-        liveQueriesByLane.get(query.streamId()).merge(query.lane(), step, Integer::sum);
+        Map<Lane, Integer> counts =
+                liveQueriesByLane.computeIfAbsent(query.streamId(), id -> new EnumMap<>(Lane.class));
+        counts.merge(query.lane(), step, (held, more) -> held + more == 0 ? null : held + more);
+        if (counts.isEmpty()) {
+            liveQueriesByLane.remove(query.streamId());
+        }
     }
 }

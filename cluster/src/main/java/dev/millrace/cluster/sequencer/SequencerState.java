@@ -28,6 +28,7 @@ import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
 import dev.millrace.sql.Inquiry;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -446,6 +447,10 @@ public final class SequencerState {
         changes.add(change);
         if (change instanceof Change.NewRules) {
             derived.restore();
+        } else if (change instanceof Change.StreamsForgotten forgotten) {
+            Arrays.stream(forgotten.streamIds())
+                    .filter(id -> view.catalog().stream(id).schema().watermark() == null)
+                    .forEach(registry.watermarks()::forget);
         }
     }
 

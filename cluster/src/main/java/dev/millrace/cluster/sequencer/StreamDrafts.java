@@ -7,6 +7,7 @@ import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
@@ -30,6 +31,7 @@ final class StreamDrafts {
     /** Empty for one that the draft drops. */
     private final Map<String, Optional<Written<StreamInfo>>> touched = new HashMap<>();
 
+    private final int mostEver;
     private int nextId;
     private final Quota declared;
     private final Quota derived;
@@ -39,7 +41,9 @@ final class StreamDrafts {
         this.registry = registry;
         this.time = time;
         this.steps = steps;
-        nextId = catalog.streams().size();
+        nextId = catalog.nextStreamId();
+        // Since the third edition, dropped streams count only by their memory, until they are forgotten.
+        mostEver = view.follows(Edition.THIRD) ? Integer.MAX_VALUE - 1 : Limits.STREAMS_EVER;
         int liveDerived = view.derived().all().size();
         declared = new Quota(
                 "streams", Limits.STREAMS, catalog.liveStreams().size() - liveDerived, nextId - catalog.derivedEver());
@@ -53,7 +57,7 @@ final class StreamDrafts {
                     create.text(), create.line(), "stream " + create.name().written());
         }
         checkCompanion(create);
-        quotaOf(create.schema()).take(create.line());
+        quotaOf(create.schema()).take(create.line(), mostEver);
         StreamInfo stream =
                 new StreamInfo(nextId++, create.name(), create.schema(), time, create.retentionMs(), create.priority());
         touched.put(create.name().key(), Optional.of(new Written<>(stream, create.text())));
@@ -149,15 +153,13 @@ final class StreamDrafts {
             this.ever = ever;
         }
 
-        void take(int line) {
+        void take(int line, int mostEver) {
             if (++live > mostLive) {
                 throw Draft.refusal(ErrorCode.LIMIT_EXCEEDED, line, "past the limit of " + mostLive + " " + kind);
             }
-            if (++ever > Limits.STREAMS_EVER) {
+            if (++ever > mostEver) {
                 throw Draft.refusal(
-                        ErrorCode.LIMIT_EXCEEDED,
-                        line,
-                        "past the limit of " + Limits.STREAMS_EVER + " " + kind + " ever created");
+                        ErrorCode.LIMIT_EXCEEDED, line, "past the limit of " + mostEver + " " + kind + " ever created");
             }
         }
     }

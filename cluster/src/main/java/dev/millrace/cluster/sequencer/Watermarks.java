@@ -112,6 +112,13 @@ final class Watermarks {
         return clock == null ? 0 : clock.completeFrom();
     }
 
+    /** For a dropped stream that leaves the view. */
+    void forget(int streamId) {
+        clocks.remove(streamId);
+        restless.remove(streamId);
+        outdated.remove(streamId);
+    }
+
     List<Saved> snapshot() {
         return clocks.entrySet().stream()
                 .map(clock -> new Saved(clock.getKey(), clock.getValue().save()))

@@ -46,7 +46,7 @@ public record Vitals(
                 view.isOverloaded(),
                 active.size(),
                 (int) active.stream().filter(member -> !member.up()).count(),
-                view.catalog().streams().size() - view.catalog().derivedEver(),
+                view.catalog().liveStreams().size() - view.derived().all().size(),
                 view.catalog().liveQueryCount(),
                 view.catalog().standingStops().count(),
                 recordsLate,

@@ -11,10 +11,14 @@ import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
 import dev.millrace.records.wire.MalformedBytesException;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One table's copy on this disk. While the table does not change, only a small mark is rewritten. Calls block. */
 final class TableFiles {
+    private static final Pattern FILE_NAME = Pattern.compile("(\\d{1,9})\\..+");
     private static final int FORMAT_VERSION = 2;
 
     /** A table, and how far it is known to be right. */
@@ -32,6 +36,14 @@ final class TableFiles {
     TableFiles(Disk disk, int tableId) {
         rows = new SealedFile(disk, "tables/" + tableId + ".rows", FORMAT_VERSION);
         mark = new SealedFile(disk, "tables/" + tableId + ".mark", FORMAT_VERSION);
+    }
+
+    static IntStream idsOn(Disk disk) {
+        return disk.list("tables").stream()
+                .map(FILE_NAME::matcher)
+                .filter(Matcher::matches)
+                .mapToInt(name -> Integer.parseInt(name.group(1)))
+                .distinct();
     }
 
     /** Reads a file of rows. The mark is the content of the other file, or empty. */

@@ -4,6 +4,7 @@ import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.fold.TableSource;
 import dev.millrace.cluster.log.Log;
 import dev.millrace.cluster.log.TableRoom;
+import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
@@ -23,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -76,11 +78,14 @@ public final class TableHost implements Ticks.Listener, TableSource {
         followCatalog();
         replicas.values().forEach(TableReplica::run);
         // Some may have been dropped while this node was down.
-        view.catalog().streams().stream()
-                .filter(stream -> stream.schema().isTable() && !replicas.containsKey(stream.id()))
-                .forEach(gone -> context.environment()
-                        .io()
-                        .execute(new TableFiles(context.environment().disk(), gone.id())::delete));
+        Set<Integer> needed = Set.copyOf(replicas.keySet());
+        int nextId = view.catalog().nextStreamId();
+        Disk disk = context.environment().disk();
+        context.environment()
+                .io()
+                .execute(() -> TableFiles.idsOn(disk)
+                        .filter(id -> id < nextId && !needed.contains(id))
+                        .forEach(id -> new TableFiles(disk, id).delete()));
     }
 
     /** Nothing will read a dropped table that no query ever joined. */

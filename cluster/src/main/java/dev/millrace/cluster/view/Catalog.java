@@ -3,6 +3,8 @@ package dev.millrace.cluster.view;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.Name;
+import dev.millrace.records.Schema;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
@@ -10,7 +12,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,9 +33,12 @@ import org.jspecify.annotations.Nullable;
 public final class Catalog {
     private record Expiry(long runningTime, QueryInfo query) {}
 
-    private final List<StreamInfo> streams = new ArrayList<>();
+    private static final Name FORGOTTEN = Name.internal("forgotten");
+    private static final Schema NO_COLUMNS = new Schema(List.of(), false);
+
+    private final Int2ObjectLinkedOpenHashMap<StreamInfo> streams = new Int2ObjectLinkedOpenHashMap<>();
     private final Map<String, StreamInfo> streamsByKey = new LinkedHashMap<>();
-    private final Set<String> droppedStreamKeys = new HashSet<>();
+    private final Map<String, Integer> droppedStreamsByKey = new HashMap<>();
     private final Long2ObjectLinkedOpenHashMap<QueryInfo> queries = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<String, List<QueryInfo>> livesByKey = new ConcurrentHashMap<>();
     private final NavigableSet<Expiry> droppedByExpiry = new TreeSet<>(Comparator.comparingLong(Expiry::runningTime)
@@ -58,9 +62,14 @@ public final class Catalog {
     private long streamBytes;
     private long droppedBytes;
 
-    /** By id, from 0. Dropped ones are among them. */
-    public List<StreamInfo> streams() {
-        return Collections.unmodifiableList(streams);
+    /** In order of id. Dropped ones are among them until they are forgotten. */
+    public Collection<StreamInfo> streams() {
+        return Collections.unmodifiableCollection(streams.values());
+    }
+
+    /** The newest stream is never forgotten, so it keeps the count. */
+    public int nextStreamId() {
+        return streams.isEmpty() ? 0 : streams.lastIntKey() + 1;
     }
 
     /** In order of id. */
@@ -68,7 +77,7 @@ public final class Catalog {
         return Collections.unmodifiableCollection(streamsByKey.values());
     }
 
-    /** How many of {@link #streams} are derived. */
+    /** Of use only while no stream has been forgotten. */
     public int derivedEver() {
         return derivedEver;
     }
@@ -79,11 +88,17 @@ public final class Catalog {
     }
 
     public boolean hasDroppedStream(Name name) {
-        return droppedStreamKeys.contains(name.key());
+        return droppedStreamsByKey.containsKey(name.key());
     }
 
+    /** Old ticks may name one that has been forgotten. It has no columns, and its records have expired. */
     public StreamInfo stream(int id) {
-        return streams.get(id);
+        StreamInfo kept = streams.get(id);
+        if (kept != null) {
+            return kept;
+        }
+        Objects.checkIndex(id, nextStreamId());
+        return new StreamInfo(id, FORGOTTEN, NO_COLUMNS, 0, 0);
     }
 
     public @Nullable StreamInfo stream(Name name) {
@@ -130,7 +145,7 @@ public final class Catalog {
         return streamBytes + queryBytes + replacedRules.bytes();
     }
 
-    /** The part of {@link #bytes} that is for dropped queries. */
+    /** The part of {@link #bytes} that is for dropped queries and streams. */
     public long droppedBytes() {
         return droppedBytes;
     }
@@ -241,9 +256,9 @@ public final class Catalog {
     }
 
     void add(StreamInfo stream) {
-        Invariants.check(stream.id() == streams.size(), "streams come in order of id");
+        Invariants.check(stream.id() >= nextStreamId(), "streams come in order of id");
         derivedEver += stream.schema().isDerived() ? 1 : 0;
-        streams.add(stream);
+        streams.put(stream.id(), stream);
         streamBytes += Charges.of(stream.schema());
         streamsByKey.put(stream.name().key(), stream);
     }
@@ -251,14 +266,48 @@ public final class Catalog {
     void alter(Change.StreamAltered change) {
         StreamInfo stream = streams.get(change.streamId()).withSchema(change.schema());
         streamBytes += Charges.of(stream.schema())
-                - Charges.of(streams.set(stream.id(), stream).schema());
+                - Charges.of(streams.put(stream.id(), stream).schema());
         streamsByKey.put(stream.name().key(), stream);
     }
 
     void dropStream(int id) {
         String key = streams.get(id).name().key();
         streamsByKey.remove(key);
-        droppedStreamKeys.add(key);
+        droppedStreamsByKey.merge(key, 1, Integer::sum);
+        droppedBytes += Charges.of(streams.get(id).schema());
+    }
+
+    /** Returns false, having done nothing, unless the stream is dropped, kept, and not the newest. */
+    boolean forgetStream(int id) {
+        StreamInfo stream = streams.get(id);
+        if (stream == null || isLive(stream) || id == streams.lastIntKey()) {
+            return false;
+        }
+        streams.remove(id);
+        droppedStreamsByKey.computeIfPresent(stream.name().key(), (key, count) -> count == 1 ? null : count - 1);
+        streamBytes -= Charges.of(stream.schema());
+        droppedBytes -= Charges.of(stream.schema());
+        return true;
+    }
+
+    /** The dropped streams that no table, and no query that is remembered, refers to. Nothing can come to refer to one. */
+    public Set<Integer> unusedStreams() {
+        Set<Integer> unused = new TreeSet<>();
+        streams.values().stream().filter(stream -> !isLive(stream)).forEach(stream -> unused.add(stream.id()));
+        unused.remove(nextStreamId() - 1);
+        unused.removeAll(tables.keySet());
+        Stream.concat(expired.all().stream(), queries.values().stream())
+                .forEach(query -> unused.remove(query.registration().streamId()));
+        for (Change.ReaderEnded ended : readerEnds.values()) {
+            for (WindowClock clock : ended.roots().all()) {
+                if (clock instanceof WindowClock.OfData data) {
+                    unused.remove(data.streamId());
+                } else if (clock instanceof WindowClock.Held held) {
+                    unused.remove(held.streamId());
+                }
+            }
+        }
+        return unused;
     }
 
     /** Otherwise the cut could never pass a table whose every copy is gone. */

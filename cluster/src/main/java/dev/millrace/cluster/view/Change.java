@@ -65,7 +65,8 @@ public sealed interface Change
                 Change.LossAcceptedAt,
                 Change.ShardRestarted,
                 Change.LastWindowsFound,
-                Change.PurgedEnds {
+                Change.PurgedEnds,
+                Change.StreamsForgotten {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -239,6 +240,9 @@ public sealed interface Change
 
     /** An operator's word, in the tick with this index. The leader's giving up on a silent member makes none. */
     record DeclaredLost(int memberId, long tickIndex) implements Change {}
+
+    /** Dropped streams that nothing refers to any more leave the view. Their ids are not used again. */
+    record StreamsForgotten(int[] streamIds) implements Change {}
 
     /** In no tick: the {@link Chain} of all ticks so far. */
     record Chained(long checksum) implements Change {}

@@ -26,6 +26,7 @@ public final class Charges {
     private static final long NAME_COPIES = 3;
 
     private static final long DROPPED_RATIO = 3;
+    private static final long STREAM_BYTES = 600;
     private static final long COLUMN_BYTES = 120;
 
     private Charges() {}
@@ -52,10 +53,11 @@ public final class Charges {
 
     /** For a stream or a table, apart from its text. */
     public static long of(Schema schema) {
-        return schema.columns().stream()
-                .mapToLong(column -> COLUMN_BYTES
-                        + NAME_COPIES * Texts.heapBytes(column.name().written()))
-                .sum();
+        return STREAM_BYTES
+                + schema.columns().stream()
+                        .mapToLong(column -> COLUMN_BYTES
+                                + NAME_COPIES * Texts.heapBytes(column.name().written()))
+                        .sum();
     }
 
     /** For what it defines, apart from its text. */

@@ -4,6 +4,7 @@ import dev.millrace.engine.Lane;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.Invariants;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -27,7 +28,7 @@ public final class ClusterView {
 
     private static final long FIRST_TICK_PERIOD_MS = 25;
 
-    /** The whole view, for a node that cannot get there tick by tick. */
+    /** The whole view, for a node that cannot get there tick by tick. The offsets are in the order of its streams. */
     public record Snapshot(long tickIndex, long time, long[] nextOffsets, List<Change> changes) {}
 
     private long tickIndex;
@@ -36,7 +37,7 @@ public final class ClusterView {
     private Tokens tokens = new Tokens();
     private Purges purges = new Purges();
     private DerivedStreams derived = new DerivedStreams();
-    private long[] nextOffsets = new long[0];
+    private final Int2LongOpenHashMap nextOffsets = new Int2LongOpenHashMap();
     private final List<Member> members = new ArrayList<>();
     private final Map<String, Member> membersByAddress = new HashMap<>();
     private final Map<Integer, List<Integer>> replicas = new TreeMap<>();
@@ -96,7 +97,7 @@ public final class ClusterView {
     }
 
     public long nextOffset(int streamId) {
-        return nextOffsets[streamId];
+        return nextOffsets.get(streamId);
     }
 
     /** For a stream whose watermark follows its data. */
@@ -265,8 +266,8 @@ public final class ClusterView {
     public void apply(Tick tick) {
         Invariants.check(tick.index() == tickIndex + 1 && tick.time() > time, "ticks come in order");
         for (TickBatch batch : tick.batches()) {
-            Invariants.check(batch.firstOffset() == nextOffsets[batch.streamId()], "offsets have no gaps");
-            nextOffsets[batch.streamId()] += batch.rowCount();
+            long expected = nextOffsets.addTo(batch.streamId(), batch.rowCount());
+            Invariants.check(batch.firstOffset() == expected, "offsets have no gaps");
             if (!hasActiveHolder(batch)) {
                 standingsSinceTick = tick.index();
             }
@@ -289,7 +290,12 @@ public final class ClusterView {
     public void apply(Change change) {
         if (change instanceof Change.StreamCreated created) {
             catalog.add(created.stream());
-            nextOffsets = Arrays.copyOf(nextOffsets, catalog.streams().size());
+        } else if (change instanceof Change.StreamsForgotten forgotten) {
+            Arrays.stream(forgotten.streamIds()).filter(catalog::forgetStream).forEach(id -> {
+                nextOffsets.remove(id);
+                trails.remove(id);
+                spells.remove(id);
+            });
         } else if (change instanceof Change.TableChanged changed) {
             catalog.put(changed.table());
         } else if (change instanceof Change.StreamAltered altered) {
@@ -464,7 +470,10 @@ public final class ClusterView {
         changes.add(catalog.forgotten().snapshot());
         trails.forEach((streamId, trail) -> changes.addAll(trail.toChanges(streamId)));
         spells.forEach((streamId, past) -> changes.addAll(past.toChanges(streamId)));
-        return new Snapshot(tickIndex, time, nextOffsets.clone(), changes);
+        long[] offsets = catalog.streams().stream()
+                .mapToLong(stream -> nextOffset(stream.id()))
+                .toArray();
+        return new Snapshot(tickIndex, time, offsets, changes);
     }
 
     public void restore(Snapshot snapshot) {
@@ -485,7 +494,11 @@ public final class ClusterView {
         membersByAddress.clear();
         snapshot.changes().forEach(this::apply);
         forgetBeforeCut();
-        nextOffsets = snapshot.nextOffsets().clone();
+        nextOffsets.clear();
+        int position = 0;
+        for (StreamInfo stream : catalog.streams()) {
+            nextOffsets.put(stream.id(), snapshot.nextOffsets()[position++]);
+        }
         tickIndex = standingsSinceTick = snapshot.tickIndex();
         time = snapshot.time();
     }

@@ -28,8 +28,8 @@ public final class Patience {
 
     public static long leastIn(Catalog catalog) {
         long least = MOST_MS;
-        for (StreamInfo stream : catalog.streams()) {
-            if (of(stream) < least && catalog.isLive(stream)) {
+        for (StreamInfo stream : catalog.liveStreams()) {
+            if (of(stream) < least) {
                 least = of(stream);
             }
         }

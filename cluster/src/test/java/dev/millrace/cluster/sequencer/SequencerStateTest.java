@@ -10,11 +10,13 @@ import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StatementResult;
+import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.QueryStop;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.records.Column;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ErrorCode;
@@ -360,6 +362,28 @@ class SequencerStateTest {
         assertRefused(defineWithin(100_000, query("r", "short")), ErrorCode.LIMIT_EXCEEDED);
         assertThat(defineWithin(0, drop("q"))).isInstanceOf(Outcome.Defined.class);
         assertThat(defineWithin(100_000, query("r", "short"))).isInstanceOf(Outcome.Defined.class);
+    }
+
+    @Test
+    void streamsCanBeCreatedAndDroppedWithoutEnd() {
+        decide(new Decision.BeginEdition(Edition.THIRD));
+        Definition drop = new Definition.OfStreamDrop(new Statement.DropStream(Name.unquoted("s"), 1, false));
+        Definition[] cycles = IntStream.range(0, 2000)
+                .mapToObj(n -> n % 2 == 0 ? drop : STREAM)
+                .toArray(Definition[]::new);
+
+        for (int made = 0; made <= Limits.STREAMS_EVER; made += 1000) {
+            assertThat(define(cycles)).isInstanceOf(Outcome.Defined.class);
+            int[] unused = state.view().catalog().unusedStreams().stream()
+                    .mapToInt(Integer::intValue)
+                    .toArray();
+            decide(new Decision.Make(new Change.StreamsForgotten(unused)));
+            decide(new Decision.TicksArchived(state.view().tickIndex()));
+        }
+
+        assertThat(state.restoredCopy().view().catalog().streams())
+                .extracting(StreamInfo::id)
+                .containsExactly(101_000);
     }
 
     private Outcome defineWithin(long roomBytes, Definition statement) {

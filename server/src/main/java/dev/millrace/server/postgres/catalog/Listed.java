@@ -31,10 +31,12 @@ record Listed(long oid, String name, String kind, Supplier<List<Attribute>> colu
         for (StreamInfo stream : names.streams()) {
             if (!stream.schema().isDerived()) {
                 String kind = stream.schema().isTable() ? "table" : "stream";
+                // Later streams count down from the far end, since queries have the numbers after the early ones.
+                long oid =
+                        stream.id() < Limits.STREAMS_EVER ? FIRST_OID + stream.id() : Integer.MAX_VALUE - stream.id();
                 byName.put(
                         stream.name().key(),
-                        new Listed(
-                                FIRST_OID + stream.id(), stream.name().key(), kind, () -> columnsOf(stream.schema())));
+                        new Listed(oid, stream.name().key(), kind, () -> columnsOf(stream.schema())));
             }
         }
         for (QueryInfo query : names.queries()) {
