@@ -16,6 +16,7 @@ ticks from the socket set back to nothing. A restarted voter got its view from t
 - A stream is described only after a fresh tick.
 - After a second without ticks, a node is ready again only when a submission of its own has gone round within a second.
 - A voter's view no longer [runs ahead of its Raft log](bug-l7-two-histories.md), so it is not admitted, and opens no subscription, before its replay is done.
+- The replay takes turns of 64 entries, so other requests are answered meanwhile.
 
 ## The test
 

@@ -1,5 +1,7 @@
 package dev.millrace.cluster.consensus;
 
+import java.util.Deque;
+import java.util.ArrayDeque;
 import io.microraft.impl.state.RaftState;
 import io.microraft.statemachine.StateMachine;
 import java.util.List;
@@ -14,11 +16,15 @@ final class Applier implements StateMachine {
     /** Stands in the library's memory for a snapshot that is on disk. */
     private static final Object SAVED_SNAPSHOT = new Object();
 
+    /** A replay of thousands would otherwise hold up every request on the loop. */
+    private static final int MOST_IN_A_TURN = 64;
+
     private final ReplicatedState state;
     private final LoopExecutor executor;
     private final RaftStorage storage;
     private final VoteGate gate;
     private final Supplier<RaftState> raft;
+    private final Deque<Runnable> waiting = new ArrayDeque<>();
     private List<Long> electors = List.of();
     private long appliedIndex;
     private long bytesSinceSnapshot;
@@ -57,7 +63,7 @@ final class Applier implements StateMachine {
     @Override
     public Object runOperation(long index, Object operation) {
         executor.unswallowed(() -> gate.onCommitted((Operation) operation));
-        executor.later(() -> {
+        inOrder(() -> {
             appliedIndex = index;
             if (operation instanceof Operation.Command command) {
                 bytesSinceSnapshot += command.bytes().length();
@@ -79,14 +85,32 @@ final class Applier implements StateMachine {
         bytesSinceSnapshot = 0;
         int term = raft.get().log().getLogEntry(index).getTerm();
         Snapshot header = new Snapshot(index, term, RaftModels.roster(raft.get().committedGroupMembers()));
-        executor.later(() -> storage.saveSnapshot(new LoadedSnapshot(header, state.snapshot())));
+        inOrder(() -> storage.saveSnapshot(new LoadedSnapshot(header, state.snapshot())));
     }
 
     @Override
     public void installSnapshot(long index, List<Object> chunks) {
-        executor.later(() -> {
+        inOrder(() -> {
             appliedIndex = index;
             ((LoadedSnapshot) chunks.get(0)).install();
         });
+    }
+
+    private void inOrder(Runnable step) {
+        waiting.add(step);
+        if (waiting.size() == 1) {
+            executor.later(this::takeTurn);
+        }
+    }
+
+    /** A step stays in the queue while it runs, so that any which it adds asks for no second turn. */
+    private void takeTurn() {
+        for (int steps = Math.min(MOST_IN_A_TURN, waiting.size()); steps > 0; steps--) {
+            executor.execute(waiting.element());
+            waiting.remove();
+        }
+        if (!waiting.isEmpty()) {
+            executor.later(this::takeTurn);
+        }
     }
 }

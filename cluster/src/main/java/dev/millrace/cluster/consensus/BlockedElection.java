@@ -41,7 +41,7 @@ final class BlockedElection {
         messenger.on(LossAccepted.class, (from, word) -> accept());
     }
 
-    /** For a candidate that has the votes, but too many of them from these voters. */
+    /** For a candidate that has the votes, but too many of them from these voters. With none, it lacks an entry that is known to be committed. */
     void announce(List<String> voters) {
         if (clock.steadyMs() >= repeatAtMs) {
             repeatAtMs = clock.steadyMs() + REPEAT_GAP_MS;
@@ -66,7 +66,10 @@ final class BlockedElection {
     String problem() {
         return clock.steadyMs() >= newsUntilMs
                 ? null
-                : "the voters " + forgetful + " have lost their logs, so the newest acknowledged records may be gone."
+                : (forgetful.isEmpty()
+                                ? "the log was once committed further than any voter now has it"
+                                : "the voters " + forgetful + " have lost their logs")
+                        + ", so the newest acknowledged records may be gone."
                         + " Start any voter that is down, or restore their folders, or run 'millrace accept-loss'";
     }
 

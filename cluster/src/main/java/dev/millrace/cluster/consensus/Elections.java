@@ -1,5 +1,7 @@
 package dev.millrace.cluster.consensus;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
@@ -15,10 +17,11 @@ import java.util.function.Consumer;
  * a gated vote like any other. Every attempt begins with a trial, so a voter that cannot win disturbs nobody.
  */
 final class Elections {
+    private static final Logger LOG = LoggerFactory.getLogger(Elections.class);
     private static final long MIN_ATTEMPT_MS = 30;
     private static final long MAX_ATTEMPT_MS = 80;
 
-    private record Ballot(String voter, long start, boolean gated, boolean complete, List<Peers.Start> knownStarts) {}
+    private record Ballot(String voter, long start, boolean gated, boolean complete, long commitHeardOf, List<Peers.Start> knownStarts) {}
 
     private final Voter.Host host;
     private final RaftNodeImpl node;
@@ -112,7 +115,7 @@ final class Elections {
     void onVote(RaftEnvelope envelope, RaftEnvelope.Vote vote) {
         int askedTerm = vote.trial() ? raft.term() + 1 : raft.term();
         Ballot ballot = new Ballot(
-                envelope.from().address(), envelope.fromStart(), envelope.gated(), vote.complete(), vote.knownStarts());
+                envelope.from().address(), envelope.fromStart(), envelope.gated(), vote.complete(), vote.commitHeardOf(), vote.knownStarts());
         if (envelope.term() > askedTerm) {
             node.toFollower(envelope.term());
         } else if (envelope.term() == askedTerm && vote.granted() && vote.trial()) {
@@ -144,17 +147,35 @@ final class Elections {
     private void countVotes() {
         List<Ballot> ballots = validBallots(votes);
         if (raft.role() == RaftRole.CANDIDATE && wins(ballots)) {
+            warnIfUnproven(ballots);
             onElected.accept(
                     sparesOne(ballots) ? ballots.stream().map(Ballot::start).toList() : List.of());
         }
     }
 
-    private boolean wins(List<Ballot> ballots) {
-        return ballots.stream().filter(ballot -> !ballot.gated()).count() >= roster().majority()
-                || (sparesOne(ballots) && mayElectFrom(ballots));
+    /** No disk shows whether it is old. Only the operator can know that one was restored. */
+    private void warnIfUnproven(List<Ballot> ballots) {
+        List<String> emptied = ballots.stream()
+                .filter(ballot -> !ballot.complete())
+                .map(Ballot::voter)
+                .toList();
+        if (!emptied.isEmpty() && !isWonByTheUngated(ballots)) {
+            LOG.warn(
+                    "The voters {} have no log, and the others have restarted since they last voted. Nothing is lost, unless one of"
+                            + " those was given an older disk too: then acknowledged records may be gone",
+                    emptied);
+        }
     }
 
-    /** Every majority that could have committed an entry must have a complete log among these. If not, it says so. */
+    private boolean isWonByTheUngated(List<Ballot> ballots) {
+        return ballots.stream().filter(ballot -> !ballot.gated()).count() >= roster().majority();
+    }
+
+    private boolean wins(List<Ballot> ballots) {
+        return isWonByTheUngated(ballots) || (sparesOne(ballots) && mayElectFrom(ballots));
+    }
+
+    /** Every majority that could have committed an entry must have a complete log among these, and nobody may know of a commit that this one lacks. If not, it says so. */
     private boolean mayElectFrom(List<Ballot> ballots) {
         List<String> forgetful = ballots.stream()
                 .filter(ballot -> !ballot.complete())
@@ -162,11 +183,13 @@ final class Elections {
                 .sorted()
                 .toList();
         int complete = ballots.size() - forgetful.size();
-        if (roster().voters().size() - complete < roster().majority()
-                || host.blockedElection().isAccepted()) {
+        boolean enoughAreComplete = roster().voters().size() - complete < roster().majority();
+        long lastIndex = raft.log().lastLogOrSnapshotIndex();
+        boolean hasAllCommits = ballots.stream().allMatch(ballot -> ballot.commitHeardOf() <= lastIndex);
+        if ((enoughAreComplete && hasAllCommits) || host.blockedElection().isAccepted()) {
             return true;
         }
-        host.blockedElection().announce(forgetful);
+        host.blockedElection().announce(enoughAreComplete ? List.of() : forgetful);
         return false;
     }
 
@@ -180,7 +203,7 @@ final class Elections {
         cast.values().forEach(ballot -> known.addAll(ballot.knownStarts()));
         List<Ballot> valid = new ArrayList<>();
         valid.add(new Ballot(
-                host.messenger().address(), host.peers().ownStart(), !gate.isOpen(), storage.isComplete(), List.of()));
+                host.messenger().address(), host.peers().ownStart(), !gate.isOpen(), storage.isComplete(), gate.commitHeardOf(storage.isComplete()), List.of()));
         cast.forEach((seat, ballot) -> {
             if (raft.isVotingMember(seat)
                     && known.stream()

@@ -30,7 +30,8 @@ record RaftEnvelope(
     /** A trial changes nobody's term. A request that is not polite is granted even under a live leader. */
     record VoteWanted(boolean trial, boolean polite, long lastIndex, int lastTerm) implements Body {}
 
-    record Vote(boolean trial, boolean granted, boolean complete, List<Peers.Start> knownStarts) implements Body {}
+    /** See {@link VoteGate#commitHeardOf}. */
+    record Vote(boolean trial, boolean granted, boolean complete, long commitHeardOf, List<Peers.Start> knownStarts) implements Body {}
 
     record TakeOver(long lastIndex, int lastTerm) implements Body {}
 }

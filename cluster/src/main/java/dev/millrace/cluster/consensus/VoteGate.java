@@ -30,6 +30,8 @@ final class VoteGate {
     /** Those who have spoken since they learned of this start. */
     private final Set<String> witnesses = new HashSet<>();
 
+    private final long committedWhenSeated;
+    private long commitHeardOf;
     private boolean introduced;
     private boolean open;
 
@@ -40,6 +42,7 @@ final class VoteGate {
         this.start = start;
         this.lost = lost;
         heard.put(seat.address(), whenSeated);
+        committedWhenSeated = whenSeated.commitIndex();
     }
 
     boolean isIntroduced() {
@@ -65,10 +68,21 @@ final class VoteGate {
         if (open || (!isFresh && witnesses.contains(from))) {
             return;
         }
+        if (theirs.lastLogIndex() > 0) {
+            commitHeardOf = Math.max(commitHeardOf, theirs.commitIndex());
+        }
         heard.merge(from, theirs, (before, now) -> now.term() >= before.term() ? now : before);
         if (isFresh) {
             witnesses.add(from);
         }
+    }
+
+    /**
+     * How far a voter has said that the log was committed, while this one was gated. Whoever leads must have that much. What it was told
+     * with its seat counts only until its own log is complete, since a loss may have been accepted since.
+     */
+    long commitHeardOf(boolean hasCompleteLog) {
+        return open ? 0 : Math.max(commitHeardOf, hasCompleteLog ? 0 : committedWhenSeated);
     }
 
     void onAppended(Entry entry) {

@@ -1,0 +1,39 @@
+# L9: an old disk beside a lost one went unnoticed
+
+## How it showed
+
+One node of three was down, a second lost its disk, and the third was rolled back. Ten of eleven acknowledged records were gone, and the cluster said `Ready`,
+with no `lost` line and nothing in its logs.
+
+## The cause
+
+The vote gate allows for one bad disk. Here two logs looked complete, so the election went ahead. If the emptied voter had started before the rollback, it had
+heard how far the log was committed, and had even stored that with its seat. Nothing read it.
+
+## The fix
+
+Each gated vote says the highest commit that its voter has heard of. A candidate whose log is shorter does not win. It says so, as for lost logs, and waits for
+`accept-loss`, after which subscribers are told of the lost stretch. What came with the seat counts only until the voter's own log is complete, and what a
+non-voter remembers does not count, since either may date from before an accepted loss.
+
+## Where there is no evidence
+
+If the emptied voter starts only after the rollback, the three disks are exactly those that a power cut and one lost disk leave, and that loses nothing.
+No rule can tell the two apart, so whatever is done in one case is done in both.
+
+| Option | What the promised fault would then do |
+|---|---|
+| Wait for `accept-loss` | The cluster stays down after a fault that it promises to survive unattended |
+| Give every query a `lost` line | Every alert and alarm says that acknowledged records may be gone, when none is. A controller must treat `lost` as an emergency, and resend or fall back. A line that is false after each such power cut would soon be ignored when it is true |
+| **Go on, and tell the operator** | Chosen. The windows of the outage are marked `gap` in any case |
+
+A disk does not become old by itself: somebody restores it. That person is the only one who can know, so the new leader logs which voters had no log, and that
+records may be gone if another disk was restored. Subscribers are not told in this case. It takes three faults at once, one of them by hand.
+
+## The test
+
+`LostEndTest`, with the emptied voter running on, and restarted.
+
+## The cost
+
+None within the promised faults.
