@@ -12,7 +12,7 @@ import dev.millrace.records.Name;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.simulator.fleet.Host;
-import dev.millrace.testkit.KnownBug;
+import dev.millrace.simulator.world.FakeDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -20,13 +20,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Most voters lose their disks, and the cluster goes on from the log of the last one. */
 class LostEndTest {
     private final Scene scene = new Scene(3, "SELECT id FROM s");
 
     @Test
-    @KnownBug("L7")
     void aSurvivorWhoseRaftLogWasBehindGoesOnWithOneHistory() {
         scene.sql(
                 0,
@@ -65,9 +66,9 @@ class LostEndTest {
         }
     }
 
-    @Test
-    @KnownBug("L10")
-    void aNodeThatFollowedTheLostEndStopsBeforeItMisleadsAnyone() {
+    @ParameterizedTest
+    @ValueSource(longs = {300, 10_000})
+    void aNodeThatFollowedTheLostEndStopsBeforeItMisleadsAnyone(long lostMs) {
         Host witness = scene.fleet.addHost();
         scene.awaitReady();
         List<Host> voters = voters();
@@ -77,7 +78,7 @@ class LostEndTest {
         survivor.machine().kill();
         scene.world.runFor(1000);
         scene.sql(3, "CREATE QUERY lost AS SELECT id * 1000 AS id FROM s");
-        scene.world.runFor(10_000);
+        scene.world.runFor(lostMs);
         voters.subList(1, 3).forEach(LostEndTest::loseDisk);
         survivor.release();
         witness.hold();
@@ -152,6 +153,34 @@ class LostEndTest {
             assertThat(LongStream.range(from / 1000, to / 1000 + 2).map(second -> second * 1000 + 999))
                     .allMatch(stamp -> told.stream().anyMatch(lost -> lost.from() <= stamp && stamp < lost.to()));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aVoterThatHeardOfLaterCommitsBlocksAnElectionAmongOldDisks(boolean witnessRestarts) {
+        Host down = scene.fleet.hosts().get(0);
+        down.hold();
+        down.machine().kill();
+        scene.world.runFor(1500);
+        FakeDisk.Image old = scene.machine(2).disk().copy();
+        scene.await(scene.ingest(2, 1, 1));
+        scene.world.runFor(1000);
+        loseDisk(scene.fleet.hosts().get(1));
+        scene.world.runFor(3000);
+        scene.machine(2).kill();
+        scene.machine(2).disk().restore(old);
+        if (witnessRestarts) {
+            scene.machine(1).kill();
+        }
+        down.release();
+        scene.world.runFor(5000);
+
+        assertThatThrownBy(this::status).hasMessageContaining("committed further than any voter now has it");
+
+        acceptLossThrough(0);
+        scene.subscribe(0);
+        scene.world.runFor(500);
+        assertThat(scene.lines).anyMatch(ResultLine.Lost.class::isInstance);
     }
 
     private static Stream<Long> idsOf(ResultLine.Window window) {

@@ -1,9 +1,9 @@
 package dev.millrace.cluster.consensus;
 
-import java.util.Deque;
-import java.util.ArrayDeque;
 import io.microraft.impl.state.RaftState;
 import io.microraft.statemachine.StateMachine;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;

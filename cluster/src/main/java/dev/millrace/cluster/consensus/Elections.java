@@ -1,7 +1,5 @@
 package dev.millrace.cluster.consensus;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
@@ -11,6 +9,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * When this voter stands for election, and whether it has won. The library decides how each node votes, but would count
@@ -21,7 +21,13 @@ final class Elections {
     private static final long MIN_ATTEMPT_MS = 30;
     private static final long MAX_ATTEMPT_MS = 80;
 
-    private record Ballot(String voter, long start, boolean gated, boolean complete, long commitHeardOf, List<Peers.Start> knownStarts) {}
+    private record Ballot(
+            String voter,
+            long start,
+            boolean gated,
+            boolean complete,
+            long commitHeardOf,
+            List<Peers.Start> knownStarts) {}
 
     private final Voter.Host host;
     private final RaftNodeImpl node;
@@ -115,7 +121,12 @@ final class Elections {
     void onVote(RaftEnvelope envelope, RaftEnvelope.Vote vote) {
         int askedTerm = vote.trial() ? raft.term() + 1 : raft.term();
         Ballot ballot = new Ballot(
-                envelope.from().address(), envelope.fromStart(), envelope.gated(), vote.complete(), vote.commitHeardOf(), vote.knownStarts());
+                envelope.from().address(),
+                envelope.fromStart(),
+                envelope.gated(),
+                vote.complete(),
+                vote.commitHeardOf(),
+                vote.knownStarts());
         if (envelope.term() > askedTerm) {
             node.toFollower(envelope.term());
         } else if (envelope.term() == askedTerm && vote.granted() && vote.trial()) {
@@ -203,7 +214,12 @@ final class Elections {
         cast.values().forEach(ballot -> known.addAll(ballot.knownStarts()));
         List<Ballot> valid = new ArrayList<>();
         valid.add(new Ballot(
-                host.messenger().address(), host.peers().ownStart(), !gate.isOpen(), storage.isComplete(), gate.commitHeardOf(storage.isComplete()), List.of()));
+                host.messenger().address(),
+                host.peers().ownStart(),
+                !gate.isOpen(),
+                storage.isComplete(),
+                gate.commitHeardOf(storage.isComplete()),
+                List.of()));
         cast.forEach((seat, ballot) -> {
             if (raft.isVotingMember(seat)
                     && known.stream()

@@ -180,9 +180,15 @@ final class RaftOutbox implements Transport {
             return new RaftEnvelope.VoteWanted(
                     false, request.isSticky(), request.getLastLogIndex(), request.getLastLogTerm());
         } else if (message instanceof PreVoteResponse trial) {
-            return new RaftEnvelope.Vote(true, trial.isGranted(), storage.isComplete(), gate.commitHeardOf(storage.isComplete()), List.of());
+            return new RaftEnvelope.Vote(
+                    true, trial.isGranted(), storage.isComplete(), gate.commitHeardOf(storage.isComplete()), List.of());
         }
         List<Peers.Start> known = host.peers().knownStarts(RaftModels.roster(state.effectiveGroupMembers()));
-        return new RaftEnvelope.Vote(false, ((VoteResponse) message).isGranted(), storage.isComplete(), gate.commitHeardOf(storage.isComplete()), known);
+        return new RaftEnvelope.Vote(
+                false,
+                ((VoteResponse) message).isGranted(),
+                storage.isComplete(),
+                gate.commitHeardOf(storage.isComplete()),
+                known);
     }
 }

@@ -25,6 +25,7 @@ public final class Epoch {
 
     private final List<BatchRef> expected = new ArrayList<>();
     private final LongSet covered = new LongOpenHashSet();
+    private final LongSet writtenOff = new LongOpenHashSet(0);
     private final LongList lost = new LongArrayList();
     private final List<Piece> unmerged = new ArrayList<>();
     private final List<Piece> spares = new ArrayList<>();
@@ -37,6 +38,45 @@ public final class Epoch {
     public void expect(BatchRef batch) {
         expected.add(batch);
         missing = null;
+    }
+
+    /** The batches that no accepted partial covers. */
+    public List<BatchRef> uncovered() {
+        return expected.stream().filter(batch -> !covered.contains(batch.key())).toList();
+    }
+
+    /** Covers the batch without its records. False if they have been handed over already. */
+    public boolean writeOff(BatchRef batch) {
+        long key = batch.key();
+        if (!writtenOff.add(key)) {
+            return true;
+        }
+        dropPieces(piece -> Arrays.stream(piece.covered()).anyMatch(each -> each == key));
+        if (covered.contains(key)) {
+            return false;
+        }
+        accept(new Piece(new long[] {key}, new long[] {key}, Bytes.EMPTY, batch.tickIndex()));
+        return true;
+    }
+
+    /** Forgets every partial that has not been handed over. */
+    public void dropPartials() {
+        dropPieces(piece -> piece.covered().length != 1 || !writtenOff.contains(piece.covered()[0]));
+    }
+
+    private void dropPieces(Predicate<Piece> unwanted) {
+        missing = null;
+        for (Piece piece : unmerged.stream().filter(unwanted).toList()) {
+            covered.removeAll(LongList.of(piece.covered()));
+            lost.removeAll(LongList.of(piece.lost()));
+        }
+        for (List<Piece> pieces : List.of(unmerged, spares)) {
+            heldBytes -= pieces.stream()
+                    .filter(unwanted)
+                    .mapToLong(piece -> piece.bytes().length())
+                    .sum();
+            pieces.removeIf(unwanted);
+        }
     }
 
     /** The log itself is missing for this span, which begins in the epoch. */

@@ -14,7 +14,7 @@ import java.util.function.IntPredicate;
  * What some batches of one epoch add to some of a lane's shards.
  *
  * @param covered the keys of those batches
- * @param lost the keys of those among them whose loss was accepted, and which so added nothing
+ * @param lost the keys of those among them that were joined to a table whose loss was accepted
  * @param spare it is a rerun, which a shard keeps aside in case the first run arrives after all
  * @param mapChangedAt the {@link ShardMap#changedAt} that its folder knew. It may lack the queries that had left by then, so a
  *     replica must know as much before it takes the partial

@@ -101,6 +101,11 @@ final class HostedShard implements ShardResults {
     }
 
     @Override
+    public void onLossNamed() {
+        store.onLossNamed();
+    }
+
+    @Override
     public void reportDataLost(String message) {
         dataLost = message;
     }

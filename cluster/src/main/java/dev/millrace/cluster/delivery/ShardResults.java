@@ -31,6 +31,9 @@ public interface ShardResults {
      */
     void copyAhead(long through, Consumer<Boolean> then);
 
+    /** Deletes the results that a loss has made void. Appends then go on from the last that is sound. */
+    void onLossNamed();
+
     /** Tells subscribers why this replica cannot go on. The next append clears it. */
     void reportDataLost(String message);
 

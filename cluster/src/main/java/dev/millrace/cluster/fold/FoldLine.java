@@ -130,7 +130,7 @@ final class FoldLine {
     private FoldTask.Input inputOf(LoadedBatch batch) {
         return new FoldTask.Input(
                 batch.ref(),
-                batch.isWrittenOff() ? null : batch.toLoggedRows(view.catalog()),
+                batch.toLoggedRows(view.catalog()),
                 Objects.requireNonNull(node.tables().joinedTo(batch.ref())));
     }
 

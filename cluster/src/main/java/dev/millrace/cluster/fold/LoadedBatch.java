@@ -19,21 +19,7 @@ public record LoadedBatch(BatchRef ref, Bytes rows) {
             BatchSource source,
             Consumer<List<LoadedBatch>> then,
             BiConsumer<BatchRef, BatchSource.Fetched> otherwise) {
-        loadAll(refs, source, 0, then, otherwise);
-    }
-
-    /** A batch that is gone is given with no rows, if its tick is no later than {@code lossAcceptedThrough}. */
-    public static void loadAll(
-            List<BatchRef> refs,
-            BatchSource source,
-            long lossAcceptedThrough,
-            Consumer<List<LoadedBatch>> then,
-            BiConsumer<BatchRef, BatchSource.Fetched> otherwise) {
-        new Loading(refs, source, lossAcceptedThrough, then, otherwise).goOn();
-    }
-
-    boolean isWrittenOff() {
-        return rows.length() == 0;
+        new Loading(refs, source, then, otherwise).goOn();
     }
 
     LoggedRows toLoggedRows(Catalog catalog) {

@@ -13,7 +13,6 @@ final class Loading {
 
     private final List<BatchRef> refs;
     private final BatchSource source;
-    private final long lossAcceptedThrough;
     private final Consumer<List<LoadedBatch>> then;
     private final BiConsumer<BatchRef, BatchSource.Fetched> otherwise;
     private final LoadedBatch[] loaded;
@@ -24,12 +23,10 @@ final class Loading {
     Loading(
             List<BatchRef> refs,
             BatchSource source,
-            long lossAcceptedThrough,
             Consumer<List<LoadedBatch>> then,
             BiConsumer<BatchRef, BatchSource.Fetched> otherwise) {
         this.refs = refs;
         this.source = source;
-        this.lossAcceptedThrough = lossAcceptedThrough;
         this.then = then;
         this.otherwise = otherwise;
         loaded = new LoadedBatch[refs.size()];
@@ -54,11 +51,7 @@ final class Loading {
 
     private void take(int place, BatchSource.Fetched fetched) {
         BatchRef ref = refs.get(place);
-        Bytes rows = fetched instanceof BatchSource.Fetched.Found found
-                ? found.rows()
-                : fetched instanceof BatchSource.Fetched.Gone && ref.tickIndex() <= lossAcceptedThrough
-                        ? Bytes.EMPTY
-                        : null;
+        Bytes rows = fetched instanceof BatchSource.Fetched.Found found ? found.rows() : null;
         if (failed) {
             return;
         }

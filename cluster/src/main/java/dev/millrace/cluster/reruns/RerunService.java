@@ -248,7 +248,6 @@ public final class RerunService {
         LoadedBatch.loadAll(
                 run.batches,
                 source,
-                ticks.view().lossAcceptedThrough(),
                 loaded -> {
                     forksLoading -= ofFork;
                     loaded.forEach(batch -> gone.remove(batch.ref().key()));

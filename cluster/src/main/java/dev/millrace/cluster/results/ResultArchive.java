@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,8 +35,8 @@ import org.slf4j.LoggerFactory;
 /** One shard's results on disk. Every call blocks, and all come from one queue. Changes last from {@link #commit}. */
 final class ResultArchive {
     private static final Logger LOG = LoggerFactory.getLogger(ResultArchive.class);
-    /** Format 1 had no stubs, and nothing after the manifest. */
-    private static final int FORMAT = 2;
+    /** Format 1 had no stubs, and nothing after the manifest. Format 2 did not say which losses it knew of. */
+    private static final int FORMAT = 3;
 
     static final String ROOT = "results";
     private static final String MANIFEST = "manifest";
@@ -62,6 +63,7 @@ final class ResultArchive {
     private List<QueryStop> stops = List.of();
     private long knownAt;
     private long purgedAt;
+    private long lossesKnownAt;
     private boolean hasStrayFiles;
 
     ResultArchive(Environment environment, String name) {
@@ -92,6 +94,7 @@ final class ResultArchive {
                 stored == null ? Manifest.EMPTY : Codec.of(Manifest.class).read(in);
         knownAt = in.remaining() > 0 ? in.getUnsigned() : 0;
         purgedAt = in.remaining() > 0 ? in.getUnsigned() : 0;
+        lossesKnownAt = in.remaining() > 0 ? in.getUnsigned() : 0;
         held = manifest.held();
         segments.addAll(manifest.segments());
         nextSegmentId = manifest.nextSegmentId();
@@ -176,6 +179,46 @@ final class ResultArchive {
         return done;
     }
 
+    /** Deletes what was stored with no knowledge of a loss that makes it void. The function says through when the rest is sound. */
+    void forgetVoid(LongUnaryOperator soundThrough, long nowKnownAt) {
+        long through = soundThrough.applyAsLong(lossesKnownAt);
+        lossesKnownAt = Math.max(lossesKnownAt, nowKnownAt);
+        if (held.end() <= through) {
+            return;
+        }
+        held = held.minus(through, Long.MAX_VALUE);
+        for (Segment segment : List.copyOf(segments)) {
+            try {
+                if (segment.to() > through) {
+                    shorten(segment, through);
+                }
+            } catch (DamagedException e) {
+                dropDamaged(e.segmentId());
+            }
+        }
+        commit(stops, knownAt);
+    }
+
+    /** A scan passes over whatever a chunk holds past its end. */
+    private void shorten(Segment old, long through) throws DamagedException {
+        try (SegmentFile file = open(old.id())) {
+            List<Chunk> chunks = file.read(Chunk.Index.class, old.chunks()).chunks().stream()
+                    .filter(chunk -> chunk.from() < through)
+                    .map(chunk -> new Chunk(
+                            chunk.from(), Math.min(chunk.to(), through), chunk.directory(), chunk.lastWindows()))
+                    .toList();
+            if (chunks.isEmpty()) {
+                hasStrayFiles = true;
+            } else {
+                SegmentFile.Extent index = file.append(Chunk.Index.class, new Chunk.Index(chunks));
+                file.sync();
+                segments.add(new Segment(
+                        old.id(), old.retentionClassMs(), old.from(), through, old.expiresAt(), chunks.size(), index));
+            }
+            segments.remove(old);
+        }
+    }
+
     void onPurged(long at) {
         purgedAt = at;
         commit(stops, knownAt);
@@ -234,7 +277,11 @@ final class ResultArchive {
         knownAt = Math.max(knownAt, nowKnownAt);
         manifestFile.write(
                 Codec.of(Manifest.class).encode(manifest()),
-                new ByteWriter().putUnsigned(knownAt).putUnsigned(purgedAt).view());
+                new ByteWriter()
+                        .putUnsigned(knownAt)
+                        .putUnsigned(purgedAt)
+                        .putUnsigned(lossesKnownAt)
+                        .view());
         if (hasStrayFiles) {
             deleteStrayFiles();
         }

@@ -8,6 +8,8 @@ import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Fork;
+import dev.millrace.cluster.view.NamedLosses;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.RunningTime;
 import dev.millrace.cluster.view.ShardId;
@@ -28,6 +30,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -84,6 +87,7 @@ public final class ResultStore {
     private int savesUnderWay;
     private long writtenThrough;
     private long knownOnDiskAt;
+    private long lossesKnownAt;
     private boolean loaded;
     private boolean discarded;
 
@@ -104,7 +108,9 @@ public final class ResultStore {
         purger = new Purger(shard, view, this, archive);
         copying = new SpanCopy.Context(shard, this, environment, host.messenger(), view);
         filler = new GapFiller(copying);
-        changeDisk(archive::load, () -> {
+        lossesKnownAt = view.losses().latestAt();
+        io.post(archive::load);
+        changeDisk(forgetVoid(), () -> {
             loaded = true;
             addStops(onDisk.stops());
         });
@@ -150,6 +156,33 @@ public final class ResultStore {
         }
         trim();
         return fresh;
+    }
+
+    /** Deletes the results that a loss has made void. Call it before anything is computed without the lost records. */
+    public void onLossNamed() {
+        long through = soundThrough(view.losses()).applyAsLong(lossesKnownAt);
+        lossesKnownAt = view.losses().latestAt();
+        if (recent.to() > through) {
+            saveNow(() -> {});
+            recent.restartAt(through);
+            unsavedFrom = through;
+        }
+        if (!discarded) {
+            changeDisk(forgetVoid(), () -> writtenThrough = Math.min(writtenThrough, through));
+        }
+    }
+
+    private Runnable forgetVoid() {
+        NamedLosses losses = view.losses().copy();
+        LongUnaryOperator soundThrough = soundThrough(losses);
+        return () -> archive.forgetVoid(soundThrough, losses.latestAt());
+    }
+
+    /** By what was known of the losses. A fork has no results before its edge, whatever it has lost there. */
+    private LongUnaryOperator soundThrough(NamedLosses losses) {
+        ShardId shard = copying.shard();
+        Fork fork = view.shardMap().fork(shard);
+        return knownAt -> Math.max(fork == null ? 0 : fork.edge(), losses.soundThrough(shard, knownAt));
     }
 
     /** Call it a few times a second. */

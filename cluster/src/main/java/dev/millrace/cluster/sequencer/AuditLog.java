@@ -52,6 +52,7 @@ public final class AuditLog {
                     || change instanceof Change.StreamDerived
                     || change instanceof Change.DerivedMoved
                     || change instanceof Change.DeclaredLost
+                    || change instanceof Change.LossAcceptedAt
                     || change instanceof Change.WatermarkMoved) {
                 continue;
             }

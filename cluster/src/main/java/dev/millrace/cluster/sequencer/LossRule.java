@@ -2,23 +2,33 @@ package dev.millrace.cluster.sequencer;
 
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.Submission;
+import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.time.Edition;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Records an accepted loss, and names what the log goes on without, so that every replica goes on without the same. */
 final class LossRule {
     private final ClusterView view;
     private final Origins origins;
+    private final Registry registry;
     private final Consumer<Change> make;
 
-    LossRule(ClusterView view, Origins origins, Consumer<Change> make) {
+    LossRule(ClusterView view, Origins origins, Registry registry, Consumer<Change> make) {
         this.view = view;
         this.origins = origins;
+        this.registry = registry;
         this.make = make;
     }
 
     void accept() {
         make.accept(new Change.LossAccepted(view.tickIndex()));
+        if (view.follows(Edition.THIRD)) {
+            make.accept(new Change.LossAcceptedAt(view.time()));
+        }
     }
 
     /** Comes before the tick admits anyone. The lost ticks may have admitted starts, whose batches are on disks under their ids. */
@@ -29,6 +39,46 @@ final class LossRule {
                     && view.follows(Edition.THIRD)) {
                 origins.skipIncarnations();
                 make.accept(new Change.LossNamed(null, lost.since(), view.time(), new long[0]));
+            }
+        }
+    }
+
+    /** Passes over any request that is not about a loss. */
+    void carryOut(Submission submission) {
+        if (submission instanceof Submission.GiveUp giveUp) {
+            name(giveUp);
+        } else if (submission instanceof Submission.RestartShard restart) {
+            restart(restart);
+        }
+    }
+
+    private void name(Submission.GiveUp request) {
+        ShardId shard = request.shard();
+        if (request.after() >= view.cut().time()
+                && request.floor() == view.shardMap().floorOf(shard)
+                && view.losses().soundThrough(shard, request.knownAt()) == Long.MAX_VALUE) {
+            make.accept(new Change.LossNamed(shard, request.after(), view.time(), request.batchKeys()));
+        }
+    }
+
+    private void restart(Submission.RestartShard request) {
+        ShardId shard = request.shard();
+        Change.ShardRestarted earlier = view.losses().restartOf(shard);
+        if (request.cutTime() != view.cut().time()
+                || !view.losses().isAcceptedSince(view.cut())
+                || (earlier != null && earlier.time() >= view.cut().time())
+                || !view.shards().contains(shard)) {
+            return;
+        }
+        make.accept(new Change.ShardRestarted(shard, view.time(), view.tickIndex()));
+        for (QueryInfo query : List.copyOf(view.shardMap().queriesOf(shard))) {
+            if (view.shardMap().foldsUntil(shard, query) > view.time()) {
+                registry.stop(
+                        new QueryStop(
+                                query.id(),
+                                view.time() + 1,
+                                "every copy of its open windows was lost, and the loss was accepted"),
+                        make);
             }
         }
     }

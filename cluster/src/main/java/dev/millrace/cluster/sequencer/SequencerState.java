@@ -66,7 +66,7 @@ public final class SequencerState {
     private final DerivedRule derived = new DerivedRule(view, registry, this::make);
     private final BatchJudge judge = new BatchJudge(view, registry, producers, conditions, derived);
     private final HoldRule holdRule = new HoldRule(view, this::make);
-    private final LossRule lossRule = new LossRule(view, origins, this::make);
+    private final LossRule lossRule = new LossRule(view, origins, registry, this::make);
     private final Membership membership = new Membership(view, origins, this::make);
 
     /** The changes of the tick that is being made. */
@@ -296,6 +296,7 @@ public final class SequencerState {
                             ErrorCode.UNAVAILABLE,
                             "the records took too long to reach the leader; nothing was applied"));
         }
+        lossRule.carryOut(submission);
         return new Outcome.Done();
     }
 

@@ -2,7 +2,10 @@ package dev.millrace.cluster.shards;
 
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.HeavyLane;
+import dev.millrace.cluster.view.NamedLosses;
+import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.Lane;
+import dev.millrace.records.wire.Appended;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
@@ -12,16 +15,36 @@ import dev.millrace.records.wire.Codec;
  *
  * @param nextTickIndex the first tick that is later than {@code time}
  * @param state the engine's own, or no bytes for a shard that starts from nothing
+ * @param lossesKnownAt see {@link NamedLosses#latestAt}
  */
-record Checkpoint(long time, long nextTickIndex, Bytes state) {
+record Checkpoint(
+        long time,
+        long nextTickIndex,
+        Bytes state,
+        @Appended long lossesKnownAt) {
     static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class);
+
+    Checkpoint(long time, long nextTickIndex, Bytes state) {
+        this(time, nextTickIndex, state, 0);
+    }
+
+    Checkpoint knowing(NamedLosses losses) {
+        return new Checkpoint(time, nextTickIndex, state, losses.latestAt());
+    }
+
+    /** False if it holds records that the log has since gone on without. */
+    boolean isSoundFor(ShardId shard, ClusterView view) {
+        return time <= view.losses().soundThrough(shard, lossesKnownAt);
+    }
 
     /** Laid end to end, they are what {@link #CODEC} writes. The state is not copied. */
     Bytes[] encodeInParts() {
-        ByteWriter head = new ByteWriter();
-        CODEC.write(new Checkpoint(time, nextTickIndex, Bytes.EMPTY), head);
-        head.truncate(head.size() - 1);
-        return new Bytes[] {head.putUnsigned(state.length()).view(), state};
+        Bytes bare = CODEC.encode(new Checkpoint(time, nextTickIndex, Bytes.EMPTY));
+        Bytes full = CODEC.encode(new Checkpoint(time, nextTickIndex, Bytes.EMPTY, lossesKnownAt));
+        // The empty state and the 0 take a byte each.
+        int stateAt = bare.length() - 2;
+        ByteWriter head = new ByteWriter().putRaw(bare.slice(0, stateAt)).putUnsigned(state.length());
+        return new Bytes[] {head.view(), state, full.slice(stateAt + 1, full.length() - stateAt - 1)};
     }
 
     /** Where a shard of this lane starts from nothing. */

@@ -34,6 +34,7 @@ final class CheckpointSaver {
     private boolean askingForLoaded;
     private boolean closed;
     private long checkpointedThrough;
+    private long lossesKnownAt;
     private long storedBytes;
 
     /** {@code onRefused} hears that a checkpoint was dropped, because the shard has just been split and its children need the last one. */
@@ -52,7 +53,15 @@ final class CheckpointSaver {
     /** Hears what the disk had at the start. */
     void onLoaded(@Nullable Checkpoint onDisk) {
         checkpointedThrough = onDisk == null ? 0 : onDisk.time();
+        lossesKnownAt = onDisk == null ? 0 : onDisk.lossesKnownAt();
         noteStored(onDisk == null ? 0 : onDisk.state().length());
+    }
+
+    /** A checkpoint that a loss has made void counts as none. */
+    void onLossNamed() {
+        if (checkpointedThrough > ticks.view().losses().soundThrough(shard, lossesKnownAt)) {
+            checkpointedThrough = 0;
+        }
     }
 
     /** Release 0.1.0 had no floors, and a shard cannot split until the log knows of a checkpoint that the cut has not passed. */
@@ -119,6 +128,10 @@ final class CheckpointSaver {
         if (closed) {
             return;
         }
+        if (!checkpoint.isSoundFor(shard, ticks.view())) {
+            saveNext();
+            return;
+        }
         long bytes = checkpoint.state().length();
         disk.setAside(name(), storedBytes, bytes);
         boolean isBelowFloor = checkpoint.time() <= map.floorOf(shard);
@@ -155,7 +168,8 @@ final class CheckpointSaver {
     }
 
     private void onSaved(Checkpoint checkpoint) {
-        checkpointedThrough = checkpoint.time();
+        onLoaded(checkpoint);
+        onLossNamed();
         awaitingCheckpoint.forEach(Runnable::run);
         awaitingCheckpoint.clear();
         saveNext();

@@ -11,6 +11,7 @@ import dev.millrace.engine.time.Gap;
 import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -141,8 +142,36 @@ final class Inbox {
     void expect(BatchRef batch) {
         long end = shard.lane().epochEnd(batch.acceptedAt());
         if (wants(end)) {
-            epoch(end).expect(batch);
+            Epoch epoch = epoch(end);
+            epoch.expect(batch);
+            if (view.losses().batchesOf(shard).contains(batch.key())) {
+                epoch.writeOff(batch);
+                recount(end, epoch);
+            }
         }
+    }
+
+    /**
+     * Goes on without the batches that the log has named. If it has lost its end, any partial may be of that, so all are asked for again.
+     *
+     * @return false if some records of those batches have been merged already
+     */
+    boolean onLossNamed(boolean ofTheLogsEnd) {
+        LongSet named = view.losses().batchesOf(shard);
+        early.forEach(partial -> charge(-partial.pieceOf(shard.partition()).length()));
+        early.clear();
+        boolean isSound = true;
+        for (Map.Entry<Long, Epoch> entry : epochsByEnd.entrySet()) {
+            Epoch epoch = entry.getValue();
+            if (ofTheLogsEnd) {
+                epoch.dropPartials();
+            }
+            for (BatchRef batch : epoch.expected()) {
+                isSound &= !named.contains(batch.key()) || epoch.writeOff(batch);
+            }
+            recount(entry.getKey(), epoch);
+        }
+        return isSound;
     }
 
     void expectNothingFor(Gap missingLog) {

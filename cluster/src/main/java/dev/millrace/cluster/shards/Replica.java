@@ -5,10 +5,14 @@ import dev.millrace.cluster.delivery.ShardResults;
 import dev.millrace.cluster.reruns.RerunRequests;
 import dev.millrace.cluster.runtime.Transfers;
 import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Fork;
 import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.NamedLosses;
+import dev.millrace.cluster.view.Redundancy;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.BlockBuilder;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.ResultBlock;
@@ -57,6 +61,7 @@ final class Replica {
     private final CheckpointFile file;
     private final CheckpointSaver saver;
     private final Inbox inbox;
+    private final GivingUp givingUp;
     private final Leeway leeway = new Leeway();
     private final ResultGate gate;
     private final @Nullable Fork fork;
@@ -67,6 +72,7 @@ final class Replica {
     private @Nullable ShardRun run;
     private @Nullable Checkpoint own;
     private @Nullable String problem;
+    private @Nullable String advice;
     private @Nullable Situation searchedIn;
     private boolean loaded;
     private boolean searching;
@@ -76,6 +82,7 @@ final class Replica {
     private boolean closed;
     private long searchAtMs = Long.MIN_VALUE;
     private long resultsThrough;
+    private long lossesKnownAt;
 
     /** Set once the fork has finished. */
     private long lastPlace = Long.MAX_VALUE;
@@ -90,6 +97,8 @@ final class Replica {
         view = context.ticks().view();
         fork = view.shardMap().fork(shard);
         copying = context.copies().newClaim();
+        givingUp = new GivingUp(shard, context.ticks(), context.batches());
+        lossesKnownAt = view.losses().latestAt();
         gate = new ResultGate(shard, context);
         saver = new CheckpointSaver(
                 shard, context, results, file, () -> Optional.ofNullable(run).ifPresent(ShardRun::checkpointSoon));
@@ -104,6 +113,7 @@ final class Replica {
     }
 
     void onTick() {
+        followLosses();
         if (isFinished() || (fork != null && view.shardMap().isFinished(shard))) {
             keepResults();
             return;
@@ -146,6 +156,7 @@ final class Replica {
             report(
                     "every copy of some records accepted after " + run.advancedTo() + " is gone",
                     "restore a backup, or run 'millrace accept-loss' to go on without them");
+            givingUp.lookFor(inbox.epochs().values(), () -> searchAtMs = Long.MIN_VALUE);
         }
     }
 
@@ -193,7 +204,10 @@ final class Replica {
 
     @Nullable
     String problem() {
-        return problem;
+        return problem != null || advice == null
+                ? problem
+                : "the results of shard " + shard + " wait, since no node that answers can go on with its windows. "
+                        + advice;
     }
 
     /** Names the alarms that are holding back. Every replica knows, so only the first that is up tells. */
@@ -231,6 +245,26 @@ final class Replica {
         inbox.discard();
         copying.release();
         file.delete();
+    }
+
+    /** Takes back whatever it has made of records that the log now goes on without. */
+    private void followLosses() {
+        NamedLosses losses = view.losses();
+        if (lossesKnownAt == losses.latestAt()) {
+            return;
+        }
+        long soundThrough = losses.soundThrough(shard, lossesKnownAt);
+        boolean ofTheLogsEnd = losses.hasLostEndSince(lossesKnownAt);
+        lossesKnownAt = losses.latestAt();
+        results.onLossNamed();
+        saver.onLossNamed();
+        if (soundThrough == Long.MAX_VALUE) {
+            return;
+        }
+        resultsThrough = Math.min(resultsThrough, Math.max(soundThrough, edge()));
+        if (!inbox.onLossNamed(ofTheLogsEnd) || run == null || run.advancedTo() > soundThrough) {
+            restart();
+        }
     }
 
     private boolean isFinished() {
@@ -278,6 +312,10 @@ final class Replica {
         searching = true;
         file.read(encoded -> {
             own = encoded == null ? null : Checkpoint.CODEC.decode(encoded);
+            if (own != null && !own.isSoundFor(shard, view)) {
+                own = null;
+                file.delete();
+            }
             saver.onLoaded(own);
             loaded = true;
             searching = false;
@@ -333,10 +371,27 @@ final class Replica {
                 .afterFreshTick(
                         () -> {
                             if (!closed && run == null && situation().equals(searched)) {
-                                report("every copy of the windows of shard " + shard + " is gone", "restore a backup");
+                                report(
+                                        "every copy of the windows of shard " + shard + " is gone",
+                                        "restore a backup, or run 'millrace accept-loss' to stop its queries and go on");
+                                restartIfAccepted();
                             }
                         },
                         noTick -> {});
+    }
+
+    private void restartIfAccepted() {
+        if (view.losses().isAcceptedSince(view.cut())) {
+            context.ticks().submit(new Submission.RestartShard(shard, view.cut().time()), outcome -> {});
+        }
+    }
+
+    /** Where it starts from nothing. */
+    private Checkpoint beginning() {
+        Change.ShardRestarted restarted = view.losses().restartOf(shard);
+        return restarted == null
+                ? Checkpoint.beginning(shard.lane(), view)
+                : new Checkpoint(restarted.time(), restarted.tickIndex() + 1, Bytes.EMPTY, restarted.time());
     }
 
     /** Once the fork is established its parent's checkpoints move on, and then none is found. */
@@ -347,17 +402,20 @@ final class Replica {
         CheckpointTransfer.ParentRequest request =
                 new CheckpointTransfer.ParentRequest(born.parent(), view.cut().time(), born.edge());
         context.transfer().searchParent(up, request, outcome -> {
-            if (outcome instanceof Transfers.Search.Found found) {
-                startFrom(Checkpoint.CODEC.decode(found.value()), true);
+            Checkpoint theirs =
+                    outcome instanceof Transfers.Search.Found found ? Checkpoint.CODEC.decode(found.value()) : null;
+            if (theirs != null && theirs.isSoundFor(born.parent(), view) && theirs.isSoundFor(shard, view)) {
+                startFrom(theirs, true);
             } else if (!closed) {
-                searchOthers(((Transfers.Search.NotFound) outcome).allAnswered() && up.size() == replicas.size());
+                searchOthers(allSaidNo(outcome) && up.size() == replicas.size());
             }
         });
     }
 
     private void searchOthers(boolean noneElsewhere) {
         long have = run != null ? run.advancedTo() : own != null ? own.time() : 0;
-        long worthMs = shard.isForked() ? WORTH_A_FORKS_JUMP_MS : WORTH_A_JUMP_MS;
+        boolean wouldGiveUp = givingUp.isPrepared();
+        long worthMs = wouldGiveUp ? 0 : shard.isForked() ? WORTH_A_FORKS_JUMP_MS : WORTH_A_JUMP_MS;
         long laterThan = have >= view.cut().time() && have > 0
                 ? have + worthMs
                 : Math.max(have, view.cut().time() - 1);
@@ -370,21 +428,29 @@ final class Replica {
             if (closed) {
                 return;
             }
+            boolean nobodyHasOne = allSaidNo(outcome) && up.size() == others.size();
+            advice =
+                    allSaidNo(outcome) && (run == null || wouldGiveUp) ? Redundancy.adviceOnSilent(others, view) : null;
+            if (wouldGiveUp) {
+                givingUp.conclude(nobodyHasOne);
+            }
             if (outcome instanceof Transfers.Search.Found found) {
                 jumpWhenReady(Checkpoint.CODEC.decode(found.value()));
             } else if (run == null) {
-                boolean nobodyHasOne =
-                        ((Transfers.Search.NotFound) outcome).allAnswered() && up.size() == others.size();
                 startOnOwn(noneElsewhere && nobodyHasOne);
             }
         });
     }
 
+    private static boolean allSaidNo(Transfers.Search outcome) {
+        return outcome instanceof Transfers.Search.NotFound notFound && notFound.allAnswered();
+    }
+
     /** In the order in which to ask them. */
     private List<Member> otherReplicas(ShardId of) {
         List<Member> others = new ArrayList<>(view.replicaMembers(of.partition()));
-        others.removeIf(member ->
-                member.address().equals(context.environment().address()) || member.standing() == Member.Standing.LOST);
+        others.removeIf(
+                member -> member.address().equals(context.environment().address()) || view.isWrittenOff(member));
         if (others.size() < ClusterView.COPIES || !of.equals(shard)) {
             Collections.rotate(others, shard.partition());
         }
@@ -396,7 +462,7 @@ final class Replica {
         if (!loaded) {
             return;
         }
-        Checkpoint start = own != null ? own : Checkpoint.beginning(shard.lane(), view);
+        Checkpoint start = own != null && own.time() >= view.cut().time() ? own : beginning();
         if (start.time() >= view.cut().time()) {
             whenViewReaches(start, () -> startFrom(start, false));
         } else if (nobodyHasOne) {
@@ -451,13 +517,16 @@ final class Replica {
         if (closed
                 || context.dropped().holds(shard)
                 || start.time() < view.cut().time()
+                || !start.isSoundFor(shard, view)
                 || (run != null && start.time() <= run.advancedTo())) {
             return;
         }
         stopRun();
         own = null;
         RunHost host = new RunHost();
-        long opensAt = start.time() <= edge() ? edge() : start.state().length() == 0 ? start.time() : 0;
+        // What a restarted shard lacks is a gap, so that readers are told of it.
+        boolean opensLate = start.state().length() == 0 && view.losses().restartOf(shard) == null;
+        long opensAt = start.time() <= edge() ? edge() : opensLate ? start.time() : 0;
         if (opensAt > 0) {
             // It opens late, and has no earlier results for anyone to wait for.
             host.results(0, opensAt, ResultBlock.EMPTY, List.of());
@@ -517,7 +586,7 @@ final class Replica {
         }
 
         private void append(long from, long to, ResultBlock block, List<QueryStop> stops) {
-            problem = null;
+            problem = advice = null;
             inbox.onResultsThrough(from == 0 ? 0 : to);
             if (to > resultsThrough) {
                 ResultBlock fresh = from < resultsThrough
@@ -534,7 +603,7 @@ final class Replica {
             if (isCurrent()) {
                 Objects.requireNonNull(run).onCheckpointSize(checkpoint.state().length());
                 gate.afterResults(checkpoint.state().length(), () -> {
-                    saver.save(checkpoint);
+                    saver.save(checkpoint.knowing(view.losses()));
                     onCopyDone();
                 });
             }

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.shards;
 
+import dev.millrace.cluster.log.BatchSource;
 import dev.millrace.cluster.log.TickHistory;
 import dev.millrace.cluster.placement.ShardBudget;
 import dev.millrace.cluster.runtime.Environment;
@@ -22,6 +23,7 @@ record ShardContext(
         Environment environment,
         Ticks ticks,
         TickHistory history,
+        BatchSource batches,
         TableHost tables,
         CheckpointTransfer transfer,
         ByteQuota pulls,

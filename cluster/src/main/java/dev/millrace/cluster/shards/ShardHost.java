@@ -107,6 +107,7 @@ public final class ShardHost implements Ticks.Listener {
                 environment,
                 ticks,
                 log.history(),
+                log.batches(),
                 tables,
                 transfer,
                 pulls,

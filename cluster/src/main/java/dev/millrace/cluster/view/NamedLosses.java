@@ -45,6 +45,17 @@ public final class NamedLosses {
         return through;
     }
 
+    public boolean hasLostEndSince(long knownAt) {
+        return all.stream().anyMatch(loss -> loss.shard() == null && loss.at() > knownAt);
+    }
+
+    /** For another thread. It has no batches. */
+    public NamedLosses copy() {
+        NamedLosses copy = new NamedLosses();
+        copy.all.addAll(all);
+        return copy;
+    }
+
     /** The keys of the batches that the shard goes on without, of those that a replay may still come to. */
     public LongSet batchesOf(ShardId shard) {
         return batchesByShard.getOrDefault(shard, LongSets.EMPTY_SET);

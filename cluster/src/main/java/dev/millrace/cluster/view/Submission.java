@@ -23,7 +23,9 @@ public sealed interface Submission
                 Submission.Outgrown,
                 Submission.SyncedBatch,
                 Submission.RaiseReaches,
-                Submission.Unconfirmed {
+                Submission.Unconfirmed,
+                Submission.GiveUp,
+                Submission.RestartShard {
     /** Changes nothing. Its receipt is a tick that was committed after it was made. */
     record Barrier() implements Submission {}
 
@@ -152,4 +154,13 @@ public sealed interface Submission
                     loads.stream().mapToLong(Load::amount).sum());
         }
     }
+
+    /**
+     * A replica asks for a {@link Change.LossNamed}: the batches are gone, and no other replica has saved anything past them. It is
+     * ignored if that may have changed since the shard had this floor, and the log had named the losses through {@code knownAt}.
+     */
+    record GiveUp(ShardId shard, long after, long[] batchKeys, long floor, long knownAt) implements Submission {}
+
+    /** A replica asks for a {@link Change.ShardRestarted}, since none has a checkpoint as new as the cut with this time. */
+    record RestartShard(ShardId shard, long cutTime) implements Submission {}
 }

@@ -1,0 +1,168 @@
+package dev.millrace.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.Node;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.records.Name;
+import dev.millrace.records.ResultValues;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.simulator.fleet.Host;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a shard goes on without is in the log, so that its replicas agree. */
+class NamedLossTest {
+    private final Scene scene = new Scene(5, "SELECT id FROM s");
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReplicaThatReturnsWithTheLostRecordTakesItBack(boolean restarts) {
+        scene.await(scene.ingest(0, 1, 1));
+        scene.world.runFor(11_000);
+        List<Host> replicas = replicasOfQuery();
+        Host ahead = replicas.get(2);
+        List<Host> others = new ArrayList<>(scene.fleet.hosts());
+        others.remove(ahead);
+        replicas.subList(0, 2).forEach(NamedLossTest::stop);
+        scene.world.runFor(1000);
+        scene.await(scene.ingest(indexOf(ahead), 99, 1));
+        scene.world.runFor(11_000);
+        scene.world.network().isolate(ahead.address());
+        if (restarts) {
+            ahead.machine().kill();
+        }
+        others.forEach(host -> host.machine().kill());
+        others.stream()
+                .filter(host -> !replicas.contains(host))
+                .forEach(host -> host.machine().disk().deleteAll("batches/"));
+        replicas.subList(0, 2).forEach(Host::release);
+        scene.world.runFor(3000);
+        int via = indexOf(others.get(0));
+        scene.await(scene.node(via).setStanding(ahead.address(), Member.Standing.LOST));
+        scene.await(scene.node(via).acceptLoss());
+        ClusterView view = ((Node) scene.node(via)).view();
+        ShardId shard = view.catalog().lives(Name.unquoted("q")).get(0).shard();
+        assertThat(scene.world.runUntil(() -> !view.losses().batchesOf(shard).isEmpty(), 20_000))
+                .isTrue();
+
+        // With one of the others paused, the shard cannot yet do without it.
+        replicas.get(1).machine().pause();
+        scene.world.network().heal();
+        scene.world.runFor(1000);
+        replicas.get(1).machine().resume();
+        scene.world.runFor(5000);
+        scene.await(scene.ingest(via, 98, 1));
+        scene.world.runFor(1000);
+
+        assertThat(replicasOfQuery()).contains(ahead);
+        for (int node = 0; node < 5; node++) {
+            assertThat(linesOf("q", node, 0)).containsExactly("1", "lost", "98");
+        }
+        replicasOfQuery().stream().filter(host -> !host.equals(ahead)).limit(2).forEach(NamedLossTest::stop);
+        scene.world.runFor(1000);
+        assertThat(linesOf("q", indexOf(ahead), 0)).containsExactly("1", "lost", "98");
+    }
+
+    @Test
+    void aShardWhoseEveryCheckpointIsGoneStopsItsQueriesAndGoesOnOnceThatIsAccepted() {
+        scene.await(scene.ingest(0, 1, 1));
+        scene.world.runFor(25_000);
+        List<Host> replicas = replicasOfQuery();
+        // An acceptance from before the last checkpoints excuses nothing.
+        scene.await(scene.node(0).acceptLoss());
+        scene.world.runFor(25_000);
+        for (Host host : replicas) {
+            host.machine().kill();
+            host.machine().disk().deleteAll("checkpoints/");
+        }
+        scene.world.runFor(10_000);
+        assertThat(status().problems())
+                .anyMatch(problem -> problem.contains("every copy of the windows") && problem.contains("accept-loss"));
+        assertThat(status().stoppedQueries()).isEmpty();
+
+        scene.await(scene.node(0).acceptLoss());
+        scene.awaitReady();
+
+        assertThat(status().stoppedQueries()).hasSize(1);
+        long replacedAt =
+                scene.sql(0, "CREATE OR REPLACE QUERY q AS SELECT id FROM s").startsAt();
+        scene.await(scene.ingest(0, 2, 1));
+        scene.world.runFor(25_000);
+        assertThat(linesOf("q", 0, replacedAt)).containsExactly("2");
+        assertThat(linesOf("q", 0, 0)).startsWith("1").doesNotContain("2");
+        assertThat(((Node) scene.node(0)).view().cut().time()).isGreaterThan(replacedAt);
+    }
+
+    @Test
+    void replicasThatWereOnlyGivenUpAreWaitedFor() {
+        Scene seven = new Scene(7, "SELECT id FROM s");
+        seven.world.runFor(25_000);
+        ClusterStatus before = seven.await(seven.node(0).status());
+        List<String> cutOff = before.shards().stream()
+                .map(ClusterStatus.ShardStatus::replicas)
+                .filter(replicas -> !replicas.contains("n0:7000")
+                        && before.nodes().stream()
+                                .anyMatch(node -> replicas.contains(node.address())
+                                        && !node.roles().contains("voter")))
+                .findFirst()
+                .orElseThrow();
+        cutOff.forEach(seven.world.network()::isolate);
+        ClusterView view = ((Node) seven.node(0)).view();
+        assertThat(seven.world.runUntil(() -> view.topology().active().size() == 4, 700_000))
+                .isTrue();
+        seven.await(seven.node(0).acceptLoss());
+        seven.world.runFor(15_000);
+
+        assertThat(seven.await(seven.node(0).status()).problems())
+                .noneMatch(problem -> problem.contains("is gone"))
+                .anyMatch(problem -> problem.contains("Copies may be on"));
+
+        seven.world.network().heal();
+        seven.awaitReady();
+        assertThat(view.shards()).allMatch(shard -> view.losses().restartOf(shard) == null);
+    }
+
+    private List<String> linesOf(String query, int node, long after) {
+        List<String> told = new ArrayList<>();
+        scene.lines.clear();
+        scene.subscribe(node, query, after);
+        scene.world.runFor(700);
+        for (ResultLine line : scene.lines) {
+            if (line instanceof ResultLine.Lost) {
+                told.add("lost");
+            } else if (line instanceof ResultLine.Window window) {
+                told.add(String.valueOf(ResultValues.read(new ByteReader(window.rows()))));
+            }
+        }
+        return told;
+    }
+
+    private List<Host> replicasOfQuery() {
+        ClusterView view = ((Node) scene.node(0)).view();
+        ShardId shard = view.catalog().lives(Name.unquoted("q")).get(0).shard();
+        return scene.fleet.hosts().stream()
+                .filter(host -> view.replicaMembers(shard.partition()).contains(view.member(host.address())))
+                .toList();
+    }
+
+    private int indexOf(Host host) {
+        return scene.fleet.hosts().indexOf(host);
+    }
+
+    private ClusterStatus status() {
+        return scene.await(scene.node(0).status());
+    }
+
+    private static void stop(Host host) {
+        host.hold();
+        host.machine().kill();
+    }
+}
