@@ -11,6 +11,7 @@ import dev.millrace.records.Condition;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.text.RejectedRows;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.testkit.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -48,6 +49,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The connectors as processes, between a real broker and a real cluster. */
 @Timeout(300)
@@ -538,6 +541,49 @@ class KafkaTest {
             assertFails(
                     run("out", "all_hung", "--topic=hung", "--settings=" + impatient), "hanging at offset 0 of hung-0");
         }
+    }
+
+    /** Sets up what is left when a transaction that hung in one of the two topics has been aborted there. */
+    @ParameterizedTest
+    @CsvSource({"in_cursors, would repeat it", "in_results, would skip it"})
+    void aTransactionThatWasAbortedInOneTopicStopsTheExport(String name, String refusal) throws Exception {
+        client.sql("CREATE STREAM %1$s_in (id BIGINT); CREATE QUERY %1$s AS SELECT id FROM %1$s_in".formatted(name));
+        client.producer(name + "_in").append(1L).join();
+        client.sql("DROP QUERY " + name);
+        createTopics(1, name);
+        String[] export = {"out", name, "--topic=" + name, "--from-start"};
+        assertThat(run(export).code()).isZero();
+        assertThat(run(export).code()).isZero();
+
+        try (KafkaProducer<String, String> producer = broker.producer(Map.of("transactional.id", name))) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            long offset =
+                    producer.send(new ProducerRecord<>(name, name, "row")).get().offset();
+            if (name.equals("in_cursors")) {
+                producer.commitTransaction();
+            } else {
+                producer.abortTransaction();
+                send(name + ".millrace-cursors", 0, "ends", "0@" + offset);
+            }
+        }
+        assertFails(run(export), refusal);
+        assertThat(run("out", name, "--topic=" + name, "--forget").code()).isZero();
+        assertThat(run("out", name, "--topic=" + name).code()).isZero();
+    }
+
+    @Test
+    @KnownBug(value = "K26", seconds = 120)
+    void cursorsThatAreDeletedBeforeTheFirstResultStopTheExport() throws Exception {
+        client.sql("CREATE STREAM early (id BIGINT); CREATE QUERY all_early AS SELECT id FROM early");
+        connector("out", "all_early", "--topic=early").awaitOutput("Writing to");
+        stopConnectors();
+        deleteTopic("early.millrace-cursors");
+        client.producer("early").append(1L).join();
+        client.sql("DROP QUERY all_early");
+        assertThat(run("out", "all_early", "--topic=early").code())
+                .as("the exit code of a connector that has skipped a result")
+                .isOne();
     }
 
     /** One stamp in fifty goes to partition 0. */

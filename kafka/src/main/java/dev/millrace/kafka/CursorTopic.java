@@ -16,6 +16,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -33,12 +34,14 @@ import org.jspecify.annotations.Nullable;
  * key                 value
  * "query:" name       the end of the last window that was written, in decimal. None if it has been forgotten
  * "results"           the id of the topic of results. It is written first, so without it cursors have been lost
+ * "ends"              the {@link ResultEnds}
  * "alive"             empty. It shows a copy that stands by that the writer is running
  * </pre>
  */
 final class CursorTopic {
     private static final String QUERY = "query:";
     private static final String RESULTS = "results";
+    private static final String ENDS = "ends";
 
     /** On every entry since there has been a {@link #RESULTS}. Cursors without it are whole although that is missing. */
     private static final String ANCHORED = "anchored";
@@ -58,6 +61,8 @@ final class CursorTopic {
     private final TopicPartition partition;
     private final Uuid resultsId;
     private final Uuid id;
+    private ResultEnds ends = new ResultEnds();
+    private Map<TopicPartition, Long> settled = Map.of();
 
     /** Creates either topic that is missing. */
     CursorTopic(Admin admin, String resultsTopic) {
@@ -101,6 +106,8 @@ final class CursorTopic {
         List<TopicPartition> all =
                 Stream.concat(resultPartitions().stream(), Stream.of(partition)).toList();
         Map<TopicPartition, Long> open = new HashMap<>(Topics.endOffsets(admin, all, IsolationLevel.READ_UNCOMMITTED));
+        settled = new HashMap<>(open);
+        settled.remove(partition);
         for (long waitedMs = 0; ; waitedMs += PAUSE_MS) {
             Map<TopicPartition, Long> stable = Topics.endOffsets(admin, open.keySet(), IsolationLevel.READ_COMMITTED);
             open.entrySet().removeIf(end -> stable.getOrDefault(end.getKey(), -1L) >= end.getValue());
@@ -136,6 +143,8 @@ final class CursorTopic {
                 String key = new String(entry.key(), StandardCharsets.UTF_8);
                 if (key.startsWith(QUERY)) {
                     cursors.compute(key, (name, old) -> entry.value() == null ? null : cursorIn(entry));
+                } else if (key.equals(ENDS) && entry.value() != null) {
+                    ends = ResultEnds.parse(new String(entry.value(), StandardCharsets.UTF_8));
                 } else if (key.equals(RESULTS) && entry.value() != null) {
                     anchor = new String(entry.value(), StandardCharsets.UTF_8);
                 }
@@ -148,6 +157,10 @@ final class CursorTopic {
         }
         if (anchor != null && !anchor.equals(resultsId.toString())) {
             throw lost(resultsTopic + " was deleted and created again, so it lacks the results up to the cursors");
+        }
+        String difference = ends.difference(consumer, settled, cursors.keySet());
+        if (difference != null) {
+            throw lost(difference);
         }
         return cursors;
     }
@@ -175,6 +188,13 @@ final class CursorTopic {
     /** Says that the cursors are whole, and which topic they are for. */
     ProducerRecord<byte[], byte[]> anchor() {
         return record(RESULTS, resultsId.toString());
+    }
+
+    /** Says where the results end, once these rows have been written. */
+    ProducerRecord<byte[], byte[]> endsAfter(List<RecordMetadata> written) {
+        ends.beginAt(settled);
+        written.stream().filter(row -> row.topic().equals(resultsTopic)).forEach(ends::note);
+        return record(ENDS, ends.text());
     }
 
     ProducerRecord<byte[], byte[]> signOfLife() {

@@ -9,10 +9,12 @@ import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -22,6 +24,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 
 /**
  * Writes queries' results to a topic, exactly once for consumers that read only what is committed. Each transaction holds
@@ -68,7 +71,7 @@ public final class QueryExport {
             commit(
                     producer,
                     Stream.concat(
-                            Stream.of(cursors.anchor()),
+                            Stream.of(cursors.anchor(), cursors.endsAfter(List.of())),
                             resumed.stream()
                                     .map(at ->
                                             cursors.entry(at.query(), at.after().getAsLong()))));
@@ -82,7 +85,9 @@ public final class QueryExport {
     public void forget() {
         asWriter((cursors, producer) -> commit(
                 producer,
-                Stream.concat(Stream.of(cursors.anchor()), queries.stream().map(query -> cursors.entry(query, null)))));
+                Stream.concat(
+                        Stream.of(cursors.anchor(), cursors.endsAfter(List.of())),
+                        queries.stream().map(query -> cursors.entry(query, null)))));
     }
 
     private void asWriter(BiConsumer<CursorTopic, KafkaProducer<byte[], byte[]>> work) {
@@ -194,17 +199,29 @@ public final class QueryExport {
     }
 
     private void write(List<WindowMessages> windows, CursorTopic cursors, KafkaProducer<byte[], byte[]> producer) {
-        Map<String, Long> reached = new LinkedHashMap<>();
-        windows.forEach(window -> reached.put(window.query(), window.end()));
-        Stream<ProducerRecord<byte[], byte[]>> places = windows.isEmpty()
-                ? Stream.of(cursors.signOfLife())
-                : reached.entrySet().stream().map(end -> cursors.entry(end.getKey(), end.getValue()));
+        if (windows.isEmpty()) {
+            commit(producer, Stream.of(cursors.signOfLife()));
+            return;
+        }
         String losses = windows.stream().anyMatch(WindowMessages::isLoss) ? cursors.lossTopic() : topic;
-        commit(
+        Map<String, Long> reached = new LinkedHashMap<>();
+        List<Future<RecordMetadata>> lastRows = new ArrayList<>();
+        producer.beginTransaction();
+        for (WindowMessages window : windows) {
+            reached.put(window.query(), window.end());
+            List<Future<RecordMetadata>> rows = recordsOf(window, window.isLoss() ? losses : topic)
+                    .map(producer::send)
+                    .toList();
+            lastRows.addAll(rows.subList(Math.max(0, rows.size() - 1), rows.size()));
+        }
+        producer.flush();
+        ProducerRecord<byte[], byte[]> ends =
+                cursors.endsAfter(lastRows.stream().map(Brokers::await).toList());
+        finish(
                 producer,
                 Stream.concat(
-                        places,
-                        windows.stream().flatMap(window -> recordsOf(window, window.isLoss() ? losses : topic))));
+                        reached.entrySet().stream().map(end -> cursors.entry(end.getKey(), end.getValue())),
+                        Stream.of(ends)));
     }
 
     /** The key keeps a query's rows in one partition, and so in order. */
@@ -213,9 +230,13 @@ public final class QueryExport {
         return window.values().stream().map(value -> new ProducerRecord<>(topic, key, value));
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // If a send fails, so does the commit.
     private static void commit(KafkaProducer<byte[], byte[]> producer, Stream<ProducerRecord<byte[], byte[]>> records) {
         producer.beginTransaction();
+        finish(producer, records);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // If a send fails, so does the commit.
+    private static void finish(KafkaProducer<byte[], byte[]> producer, Stream<ProducerRecord<byte[], byte[]>> records) {
         records.forEachOrdered(record -> producer.send(record));
         producer.commitTransaction();
     }
