@@ -19,4 +19,4 @@ Four causes. The tests are in `ChangedAlarmsTest`.
 
 An alarm whose key comes from a table, and does not name the row, counts the table's rows by key: 32 bytes for each different key, and one pass over the
 table after each start. It gains a `reason` column. Alarms from before 0.3.0 keep their columns and results, so they must be created again to gain this.
-An alarm with `INCREASE` or `TIME_WEIGHTED_AVG` makes its joins in a subquery, and still cannot follow them.
+An alarm with `INCREASE` or `TIME_WEIGHTED_AVG` makes its joins in a subquery and cannot follow them, so a new one with such a key is refused.

@@ -3,13 +3,16 @@ package dev.millrace.cluster.sequencer;
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.Charges;
+import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.Submission;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.records.wire.Codec;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -49,6 +52,11 @@ public final class Instalments {
     }
 
     private final Set<String> streamKeys = new TreeSet<>();
+
+    /** The keys of the queries that it names. They follow from the request, so no snapshot has them. */
+    private final Set<String> queryKeys = new HashSet<>();
+
+    private boolean guardsQueries;
     private final List<StatementResult> results = new ArrayList<>();
     private @Nullable Envelope envelope;
     private long[] readers = {};
@@ -97,18 +105,49 @@ public final class Instalments {
         return envelope != null;
     }
 
-    /** Queries can be dropped and rows written at any time, and so can streams be dropped that the request does not name. */
-    boolean holdUp(Submission submission) {
-        return areUnderWay()
-                && submission instanceof Submission.Definitions request
-                && !request.statements().stream()
-                        .allMatch(statement -> statement instanceof Definition.OfDrop
-                                || statement instanceof Definition.OfPurge
-                                || statement instanceof Definition.OfGuard
-                                || statement instanceof Definition.OfRows
-                                || (statement instanceof Definition.OfStreamDrop drop
-                                        && !streamKeys.contains(
-                                                drop.statement().name().key())));
+    /** Rows can be written at any time, and queries and streams be dropped that the request does not name. */
+    boolean holdUp(Submission submission, ClusterView view) {
+        if (envelope == null || !(submission instanceof Submission.Definitions request)) {
+            return false;
+        }
+        Submission.Definitions underWay = (Submission.Definitions) envelope.submission();
+        if (view.follows(Edition.THIRD)
+                && ((request.number() != null && request.number().equals(underWay.number()))
+                        || request.statements().stream().anyMatch(statement -> couldUpset(statement, underWay)))) {
+            return true;
+        }
+        return !request.statements().stream()
+                .allMatch(statement -> statement instanceof Definition.OfDrop
+                        || statement instanceof Definition.OfPurge
+                        || statement instanceof Definition.OfGuard
+                        || statement instanceof Definition.OfRows
+                        || (statement instanceof Definition.OfStreamDrop drop
+                                && !streamKeys.contains(drop.statement().name().key())));
+    }
+
+    /** A drop turns a CREATE that was to be skipped, or to be a repeat, into one that can be refused. It also takes from a cascade's reply. */
+    private boolean couldUpset(Definition statement, Submission.Definitions underWay) {
+        if (statement instanceof Definition.OfDrop drop) {
+            return queryKeys.contains(drop.statement().name().key());
+        }
+        return statement instanceof Definition.OfStreamDrop drop
+                && ((guardsQueries && drop.statement().cascade())
+                        || underWay.statements().stream()
+                                .anyMatch(own -> own instanceof Definition.OfStreamDrop same
+                                        && same.statement()
+                                                .name()
+                                                .key()
+                                                .equals(drop.statement().name().key())));
+    }
+
+    private void noteQueries(List<Definition> statements) {
+        for (Definition statement : statements) {
+            if (statement instanceof Definition.OfQuery query) {
+                queryKeys.add(query.name().key());
+            }
+            guardsQueries |= statement instanceof Definition.OfGuard guarded
+                    && guarded.guard().ofQuery();
+        }
     }
 
     /** The statements are {@link #allOf} it and have been checked, or none for a cascade. */
@@ -119,6 +158,7 @@ public final class Instalments {
                     .toArray();
         }
         statements.forEach(statement -> streamKeys.add(streamKeyOf(statement)));
+        noteQueries(statements);
     }
 
     /** Applies the next one if it is due, and after the last gives the request's outcome. */
@@ -182,6 +222,8 @@ public final class Instalments {
         applied = 0;
         appliedAt = 0;
         streamKeys.clear();
+        queryKeys.clear();
+        guardsQueries = false;
         results.clear();
         for (Saved underWay : saved) {
             envelope = underWay.envelope();
@@ -190,6 +232,9 @@ public final class Instalments {
             appliedAt = underWay.appliedAt();
             streamKeys.addAll(underWay.streamKeys());
             results.addAll(underWay.results());
+            if (areIn(envelope.submission())) {
+                noteQueries(allOf((Submission.Definitions) envelope.submission()));
+            }
         }
     }
 

@@ -261,7 +261,7 @@ public final class Sequencer implements Root {
         isFirstProposal = false;
         control.decide(raft, lastTime(), time, decisions);
         Map<WaitingEnvelopes.Name, Envelope> due =
-                waiting.take(envelope -> !state.instalments().holdUp(envelope.submission()));
+                waiting.take(envelope -> !state.instalments().holdUp(envelope.submission(), state.view()));
         due.replaceAll((name, envelope) -> tableLoads.judge(envelope, time));
         if (state.instalments().areUnderWay()
                 || due.values().stream()

@@ -132,7 +132,7 @@ public final class SequencerState {
         for (Envelope envelope : proposal.envelopes()) {
             // Their senders go on sending those that must wait.
             boolean isLong = isLong(envelope.submission());
-            boolean waits = instalments.holdUp(envelope.submission())
+            boolean waits = instalments.holdUp(envelope.submission(), view)
                     || (isLong && instalments.areUnderWay())
                     || (inInstalments != null && envelope.submission() instanceof Submission.Definitions);
             if (waits || !origins.claim(envelope)) {

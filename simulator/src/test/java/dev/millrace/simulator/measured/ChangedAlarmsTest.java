@@ -163,6 +163,16 @@ INSERT INTO feeders VALUES (17, 'north'), (18, 'south');"""
         assertThat(raisedCounts(desk)).containsOnly(0);
     }
 
+    @Test
+    void aKeyFromATableThatCouldNeverBeClearedIsRefused() {
+        Desk desk = new Desk(REPLAY + "CREATE TABLE meters (meter BIGINT PRIMARY KEY, name VARCHAR)");
+
+        assertThatThrownBy(
+                        () -> desk.sql(
+                                "CREATE ALARM a ON TUMBLE(s, ts, INTERVAL '1' HOUR) JOIN meters m ON m.meter = kw PER m.name RAISE WHEN INCREASE(kw) > 5"))
+                .hasMessageContaining("select it in a subquery");
+    }
+
     private static List<Integer> raisedCounts(Desk desk) {
         desk.world.runFor(1_500);
         return desk.raised().stream().map(alarm -> alarm.keys().rowCount()).toList();

@@ -78,9 +78,7 @@ final class AlarmPlanner {
         CHANGE_COLUMNS.forEach(names::addReserved);
         Expr filter = from.bindFilter(alarm.where, alarm.start);
         AlarmRule rule = alarm.silence != null ? planSilence() : planConditions();
-        // With a series, the joins are made in a subquery, whose tables the alarm cannot follow.
-        boolean hasJoinedKeys =
-                series() == null && !JoinedKey.of(planOf(filter, rule)).isEmpty();
+        boolean hasJoinedKeys = !JoinedKey.of(planOf(filter, rule)).isEmpty();
         if (hasJoinedKeys || KeyCondition.of(planOf(filter, rule)) != null) {
             reading.addAll(Collections.nCopies(hasJoinedKeys ? 2 : 1, QueryPlan.Alarm.REASON));
             addName(names.unused("reason"), alarm.start);

@@ -8,7 +8,6 @@ import dev.millrace.records.wire.Codec;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Flavour;
-import dev.millrace.sql.plan.KeyCondition;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.ResultSchema;
@@ -122,7 +121,7 @@ final class Layers {
                     series.place,
                     "LAG cannot be used in an alarm on records; select it in a subquery, and put the alarm on that");
         }
-        if (series != null && KeyCondition.of(plan) != null) {
+        if (series != null && plan instanceof QueryPlan.Alarm whole && whole.givesReasons()) {
             throw SqlErrors.bad(
                     series.place,
                     Tokens.keyword(series.place)

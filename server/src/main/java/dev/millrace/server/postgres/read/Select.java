@@ -157,7 +157,9 @@ public final class Select {
         WindowRange asked = WindowRange.of(filter);
         long after = asked.after() == WindowRange.ALL.after() ? results.keptAfter() : results.beginsAfter();
         if (after > results.beginsAfter()) {
-            context.notices().accept("the windows that ended by " + Values.time(after) + " are past their retention");
+            context.notices()
+                    .accept("the windows that ended by " + Values.time(after)
+                            + " were purged, or are past their retention");
         } else if (results.leftOut() != KeptResults.LeftOut.NONE && asked.after() < after) {
             String why = results.leftOut() == KeptResults.LeftOut.OTHER_COLUMNS
                     ? " had other columns"
