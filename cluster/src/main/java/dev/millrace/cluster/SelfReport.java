@@ -100,6 +100,6 @@ final class SelfReport {
                                 parts.derivers.problems())
                         .flatMap(List::stream)
                         .toList(),
-                Accounts.of(environment, parts.delivery.diskHogs()));
+                Accounts.of(environment, parts.delivery.diskHogs(), parts.delivery.diskHogBytes()));
     }
 }

@@ -8,6 +8,11 @@ import dev.millrace.cluster.NodeOptions;
 import dev.millrace.cluster.access.NodeApi;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.Stay;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.text.RecordFormat;
@@ -173,6 +178,48 @@ final class DiskWritersTest {
         assertThat(scene.lines).noneMatch(ResultLine.Stopped.class::isInstance);
         assertThat(scene.results()).hasSize(15).containsOnly(100L);
         assertThatThrownBy(() -> scene.subscribe(0, "low")).rootCause().hasMessageContaining("deleted");
+    }
+
+    @Test
+    void aQueryThatFillsTwoDisksMovesToOthersThatHaveRoom() {
+        start(new Shape(6, 0, 1, 8 * MIB, NodeOptions.DEFAULT_SHARD_BUDGET));
+        startWordy("'10' MINUTE");
+        scene.world.runFor(1000);
+        ClusterView view = ((Node) scene.node(0)).view();
+        QueryInfo wordy = view.catalog().findLives("wordy").get(0);
+        ShardId shard = view.shardMap().at(wordy, Stay.STILL_THERE).get(0).shard();
+        List<String> replicas = view.replicaMembers(shard.partition()).stream()
+                .map(Member::address)
+                .toList();
+        scene.fleet.hosts().stream()
+                .filter(host -> replicas.subList(0, 2).contains(host.address()))
+                .map(host -> host.machine().disk())
+                .forEach(disk -> disk.setCapacityBytes(disk.usedBytes() + 12 * MIB));
+
+        scene.world.runFor(70_000);
+
+        assertThat(status().stoppedQueries()).isEmpty();
+        assertThat(status().shards()).allMatch(each -> each.lagMs() < 2000);
+        assertNoExit();
+    }
+
+    @Test
+    void aBurstThatIsOverStopsNoQuery() {
+        start(SMALL);
+        startWordy("'5' SECOND");
+        scene.world.runFor(20_000);
+        leaveRoom(7 * MIB);
+        scene.world.runFor(20_000);
+        assertThat(status().stoppedQueries()).isEmpty();
+    }
+
+    /** It gives about 400 kB a second while its window lasts. */
+    private void startWordy(String size) {
+        scene.sql(
+                0,
+                "CREATE QUERY wordy AS SELECT id FROM HOP(s, accepted_at, INTERVAL '0.2' SECOND, INTERVAL " + size
+                        + ") GROUP BY window_end, id");
+        scene.await(scene.ingest(0, LongStream.range(0, 8000).map(id -> Long.MAX_VALUE / 2 + id)));
     }
 
     private void start(Shape shape) {

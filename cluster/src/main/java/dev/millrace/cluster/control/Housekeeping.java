@@ -1,5 +1,6 @@
 package dev.millrace.cluster.control;
 
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.sequencer.Decision;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.Change;
@@ -20,8 +21,11 @@ final class Housekeeping {
     /** Long enough for a reboot, since giving up on a node means copying all that it held. */
     private static final long GIVE_UP_AFTER_MS = 5 * 60_000;
 
-    /** Twice the usual gap between checkpoints. */
-    private static final long LONGEST_AWAITED_CHECKPOINT_MS = 20_000;
+    /** While what the cut frees is needed: twice the usual gap between checkpoints. */
+    static final long PRESSED_PATIENCE_MS = 20_000;
+
+    /** Longer than the gap between the checkpoints of the largest state. */
+    static final long PATIENCE_MS = 300_000;
 
     private final ClusterView view;
     private final Reports reports;
@@ -45,11 +49,12 @@ final class Housekeeping {
             archivedThrough = archived;
             decide.accept(new Decision.TicksArchived(archived));
         }
+        long patienceMs = isPressed() ? PRESSED_PATIENCE_MS : PATIENCE_MS;
         // A newborn fork can start again from its parent, which saves nothing past the fork's edge meanwhile.
         long savedThrough = view.shards().stream()
                 .filter(shard ->
                         !view.shardMap().isNewborn(shard) && !view.shardMap().isFinished(shard))
-                .mapToLong(this::savedThrough)
+                .mapToLong(shard -> savedThrough(shard, patienceMs))
                 .reduce(view.shardMap().newbornsNeedLogFrom(), Math::min);
         savedThrough = withTables(savedThrough);
         if (savedThrough > view.cut().time()) {
@@ -96,7 +101,16 @@ final class Housekeeping {
         return reachedBy(voters.size() / 2 + 1, synced);
     }
 
-    private long savedThrough(ShardId shard) {
+    /** The cut frees records on disk, and tables' old versions and dropped queries in memory. */
+    private boolean isPressed() {
+        return healthOf(view.topology().active())
+                .map(NodeReport.Health::accounts)
+                .anyMatch(accounts -> accounts.diskSpareBytes() < 0
+                        || accounts.isOverHalfFull(MemoryUse.TABLES)
+                        || accounts.isOverHalfFull(MemoryUse.CATALOG));
+    }
+
+    private long savedThrough(ShardId shard, long patienceMs) {
         List<Member> replicas = view.replicaMembers(shard.partition());
         List<Member> up = replicas.stream().filter(Member::up).toList();
         return safeThrough(
@@ -104,15 +118,15 @@ final class Housekeeping {
                 reports.of(shard, replicas).stream().mapToLong(NodeReport.ShardProgress::savedThrough),
                 reports.of(shard, up).stream().mapToLong(NodeReport.ShardProgress::savedThrough),
                 view.cut().time(),
-                view.time());
+                view.time() - patienceMs);
     }
 
     /**
      * Like a batch, a shard's state counts as safe on two disks, so one dead replica does not hold the log. But a cut past a working
      * replica's checkpoint would make a good copy useless, so that one is given time to save again.
      */
-    static long safeThrough(int disks, LongStream saved, LongStream savedByThoseUp, long cutTime, long now) {
-        long oldestAwaited = Math.max(Math.max(1, cutTime), now - LONGEST_AWAITED_CHECKPOINT_MS);
+    static long safeThrough(int disks, LongStream saved, LongStream savedByThoseUp, long cutTime, long awaitedFrom) {
+        long oldestAwaited = Math.max(Math.max(1, cutTime), awaitedFrom);
         return savedByThoseUp.filter(time -> time >= oldestAwaited).reduce(reachedBy(disks, saved), Math::min);
     }
 

@@ -2,6 +2,7 @@ package dev.millrace.cluster.control;
 
 import dev.millrace.cluster.placement.Evidence;
 import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.ticks.Accounts;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
@@ -64,9 +65,9 @@ public final class Reports implements Evidence {
     }
 
     @Override
-    public long[] diskHogsOf(Member member) {
+    public Accounts accountsOf(Member member) {
         NodeReport report = of(member);
-        return report == null ? new long[0] : report.health().accounts().diskHogs();
+        return report == null ? Accounts.UNKNOWN : report.health().accounts();
     }
 
     @Override

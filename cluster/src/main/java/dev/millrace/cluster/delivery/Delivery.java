@@ -82,6 +82,11 @@ public final class Delivery {
         return host.writes().hogs();
     }
 
+    /** See {@link RecentWrites#hogBytes}. */
+    public long diskHogBytes() {
+        return host.writes().hogBytes();
+    }
+
     /** The reply fails only with a {@link MillraceException}. */
     public void subscribe(List<Cursor> cursors, Subscriber subscriber, CompletableFuture<Subscription> reply) {
         ticks.afterFreshTick(() -> subscriptions.subscribe(cursors, subscriber, reply), reply::completeExceptionally);

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.placement;
 
+import dev.millrace.cluster.ticks.Accounts;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
@@ -28,8 +29,7 @@ public interface Evidence {
                 .toList();
     }
 
-    /** The queries that the member would stop to save its disk, the costliest first. */
-    default long[] diskHogsOf(Member member) {
-        return new long[0];
+    default Accounts accountsOf(Member member) {
+        return Accounts.UNKNOWN;
     }
 }

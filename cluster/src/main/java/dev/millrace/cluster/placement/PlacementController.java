@@ -44,6 +44,7 @@ public final class PlacementController {
     private final Predicate<Member> evicted;
     private final long workBudget;
     private final Laggards laggards;
+    private final DiskHogs diskHogs;
 
     /** Shards leave a node that is {@code evicted} for being slow. */
     public PlacementController(ClusterView view, Evidence evidence, Predicate<Member> evicted, long workBudget) {
@@ -53,6 +54,7 @@ public final class PlacementController {
         this.workBudget = workBudget;
         map = view.shardMap();
         laggards = new Laggards(view, evidence);
+        diskHogs = new DiskHogs(view, evidence);
     }
 
     /**
@@ -79,11 +81,12 @@ public final class PlacementController {
         map.forks().forEach(fork -> reviewStage(fork, orders));
         Rooms rooms = new Rooms(view, evidence);
         rooms.stops().forEach(orders::giveUp);
-        rooms.stopsForDisks().forEach(orders::giveUp);
+        diskHogs.review(orders);
         if (mayMove) {
             ReplicaMoves moves = new ReplicaMoves(view, evidence, evicted);
             moves.ofFoundingShards().forEach(orders::make);
-            moves.ofForks(rooms).forEach(orders::make);
+            moves.ofForks(member -> rooms.isCrowded(member) || diskHogs.isAvoided(member))
+                    .forEach(orders::make);
         }
     }
 

@@ -50,13 +50,11 @@ final class ReplicaMoves {
         return List.copyOf(steps);
     }
 
-    List<Change.ReplicasChanged> ofForks(Rooms rooms) {
+    List<Change.ReplicasChanged> ofForks(Predicate<Member> lacksRoom) {
         steps.clear();
         List<Fork> working = view.shardMap().workingForks();
         loads.addForks(view, working);
-        view.topology().active().stream()
-                .filter(rooms::isCrowded)
-                .forEach(member -> loads.add(member, NodeLoads.AVOIDED));
+        view.topology().active().stream().filter(lacksRoom).forEach(member -> loads.add(member, NodeLoads.AVOIDED));
         working.stream()
                 .flatMap(this::trailingReplicas)
                 .distinct()

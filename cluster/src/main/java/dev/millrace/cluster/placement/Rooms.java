@@ -11,9 +11,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /** How full each node's room for windows is, and which queries must stop where moving cannot help. */
 final class Rooms {
@@ -73,33 +71,6 @@ final class Rooms {
             }
         }
         return Map.of();
-    }
-
-    /** The reasons, by query id. One full disk does no harm while two others go on. */
-    Map<Long, String> stopsForDisks() {
-        Map<Long, Set<Integer>> disks = new LinkedHashMap<>();
-        for (Member member : view.topology().active()) {
-            for (long queryId : member.up() ? evidence.diskHogsOf(member) : new long[0]) {
-                disks.computeIfAbsent(queryId, id -> new TreeSet<>()).add(member.id());
-            }
-        }
-        String message =
-                "its results are filling the disks; PURGE it to free them, and give it fewer rows, a longer slide or a shorter retention";
-        Map<Long, String> stops = new LinkedHashMap<>();
-        disks.forEach((id, full) -> {
-            QueryInfo query = view.catalog().query(id);
-            if (query != null
-                    && view.catalog().stop(id) == null
-                    && full.size()
-                            >= Math.min(
-                                    2,
-                                    view.topology().active().stream()
-                                            .filter(Member::up)
-                                            .count())) {
-                stops.put(id, message);
-            }
-        });
-        return stops;
     }
 
     private boolean isFull(Member member) {

@@ -3,16 +3,44 @@ package dev.millrace.cluster.results;
 import dev.millrace.engine.BlockBuilder;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.records.wire.Bytes;
+import java.util.AbstractList;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** The newest results, in memory: all of those with {@code from < window_end <= to}. */
 final class RecentResults {
     /** A read runs on the loop, so it stops after looking at about this many windows. */
     private static final int WINDOWS_PER_READ = 32_768;
 
-    private record Entry(long from, long to, ResultBlock block) {}
+    /** @param longRuns by query, where the block has its windows */
+    private record Entry(long from, long to, ResultBlock block, Map<Long, int[]> longRuns) {
+        WindowRun runOf(long queryId) {
+            int[] known = longRuns.get(queryId);
+            int[] indexes = known != null
+                    ? known
+                    : IntStream.range(0, block.windowCount())
+                            .filter(index -> block.queryIds()[index] == queryId)
+                            .toArray();
+            if (indexes.length >= WindowRun.WORTH_KEEPING) {
+                longRuns.put(queryId, indexes);
+            }
+            return new WindowRun(new AbstractList<>() {
+                @Override
+                public StoredWindow get(int index) {
+                    return StoredWindow.of(block, indexes[index]);
+                }
+
+                @Override
+                public int size() {
+                    return indexes.length;
+                }
+            });
+        }
+    }
 
     /** Only blocks with windows, oldest first. */
     private final ArrayDeque<Entry> entries = new ArrayDeque<>();
@@ -42,7 +70,7 @@ final class RecentResults {
     /** The block has all results after {@link #to} and through the new time. */
     void extend(long newTo, ResultBlock block) {
         if (block.windowCount() > 0) {
-            entries.add(new Entry(to, newTo, block));
+            entries.add(new Entry(to, newTo, block, new TreeMap<>()));
             room.hold(BlockBuilder.bytesOf(block));
         }
         to = newTo;
@@ -84,16 +112,13 @@ final class RecentResults {
 
     ReadReply read(ReadRows request) {
         Entry entry = entriesAfter(request.place() - 1).peek();
-        ResultBlock block = entry == null ? ResultBlock.EMPTY : entry.block();
-        for (int window = 0; window < block.windowCount(); window++) {
-            if (block.queryIds()[window] == request.queryId() && request.names(StoredWindow.of(block, window))) {
-                // A copy, since a slow subscriber on this node would otherwise keep the whole block alive.
-                return new ReadReply.Piece(Bytes.of(block.rowsOf(window)
-                        .slice(request.offset(), request.length())
-                        .toArray()));
-            }
-        }
-        return new ReadReply.NotNow();
+        StoredWindow window =
+                entry == null ? null : entry.runOf(request.queryId()).find(request);
+        // A copy, since a slow subscriber on this node would otherwise keep the whole block alive.
+        return window == null
+                ? new ReadReply.NotNow()
+                : new ReadReply.Piece(Bytes.of(
+                        window.body().slice(request.offset(), request.length()).toArray()));
     }
 
     private ArrayDeque<Entry> entriesAfter(long after) {

@@ -9,6 +9,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -27,10 +28,17 @@ public final class RecentWrites {
     /** A query that would come to hold more than one part in so many of the disk is over its share. */
     private static final int PARTS = 10;
 
+    /** Queries are named once they have together added one part in so many of the reserve to a short disk. A burst that is over adds nothing. */
+    private static final int PARTS_OF_RESERVE = 16;
+
     private final DiskAccount disk;
     private final Clock clock;
     private final ClusterView view;
     private final Map<Long, FadingSum> byQuery = new TreeMap<>();
+
+    /** What each has added since the disk became short. */
+    private final Map<Long, Long> whileShort = new TreeMap<>();
+
     private long[] lastHogs = {};
 
     public RecentWrites(Environment environment, ClusterView view) {
@@ -41,6 +49,9 @@ public final class RecentWrites {
 
     void add(Long2LongMap bytesByQuery) {
         long nowMs = clock.steadyMs();
+        if (disk.isShort()) {
+            bytesByQuery.forEach((id, bytes) -> whileShort.merge(id, bytes, Long::sum));
+        }
         bytesByQuery
                 .long2LongEntrySet()
                 .forEach(entry -> byQuery.computeIfAbsent(entry.getLongKey(), id -> new FadingSum(MEMORY_MS))
@@ -50,6 +61,7 @@ public final class RecentWrites {
     /** Call it now and then. */
     public void forgetQuiet() {
         byQuery.values().removeIf(sum -> sum.at(clock.steadyMs()) < LEAST_BYTES / 2.0);
+        whileShort.keySet().retainAll(byQuery.keySet());
     }
 
     /**
@@ -61,6 +73,16 @@ public final class RecentWrites {
         return lastHogs;
     }
 
+    /** The most that one of the {@link #hogs} that were just named would come to store. */
+    public long hogBytes() {
+        return (long) Arrays.stream(lastHogs)
+                .mapToObj(view.catalog()::query)
+                .filter(Objects::nonNull)
+                .mapToDouble(this::bytesInRetention)
+                .max()
+                .orElse(0);
+    }
+
     /** Whether the shard has one of the {@link #hogs} that were last named, and that has yet to be stopped. */
     boolean hasHog(ShardId shard) {
         return !view.shardMap().foldedAfter(shard, lastHogs, view.time()).isEmpty();
@@ -68,14 +90,22 @@ public final class RecentWrites {
 
     private long[] findHogs() {
         if (!disk.isShort()) {
+            whileShort.clear();
             return new long[0];
         }
-        List<QueryInfo> hogs = byQuery.keySet().stream()
+        List<QueryInfo> hogs = whileShort.keySet().stream()
                 .map(view.catalog()::query)
                 .filter(Objects::nonNull)
                 .filter(query -> !query.isDropped() && view.catalog().stop(query.id()) == null && isOverItsShare(query))
                 .sorted(Comparator.comparingDouble(query -> -bytesOf(query)))
                 .toList();
+        if (hogs.stream()
+                                .mapToLong(query -> whileShort.getOrDefault(query.id(), 0L))
+                                .sum()
+                        * PARTS_OF_RESERVE
+                < disk.reserveBytes()) {
+            return new long[0];
+        }
         boolean onlyAlarms =
                 hogs.stream().allMatch(query -> query.registration().isAlarm());
         return hogs.stream()
@@ -88,10 +118,12 @@ public final class RecentWrites {
     }
 
     private boolean isOverItsShare(QueryInfo query) {
-        double bytes = bytesOf(query);
+        return bytesOf(query) * 256 > disk.reserveBytes() && bytesInRetention(query) * PARTS > disk.totalBytes();
+    }
+
+    private double bytesInRetention(QueryInfo query) {
         long ageMs = Math.max(1, view.time() - query.registration().startsAt());
-        return bytes * 256 > disk.reserveBytes()
-                && bytes * query.retentionMs() / Math.min(MEMORY_MS, ageMs) * PARTS > disk.totalBytes();
+        return bytesOf(query) * query.retentionMs() / Math.min(MEMORY_MS, ageMs);
     }
 
     private double bytesOf(QueryInfo query) {

@@ -177,7 +177,7 @@ final class Draft {
                     drop.line(),
                     "no such stream: " + drop.name().written());
         }
-        List<Name> direct = queries.namesOf(tables.readerOf(stream));
+        List<Name> direct = queries.namesOf(tables.streamsOfReaders(stream), tables.readerOf(stream));
         direct.forEach(reader -> queries.drop(reader, drop.line()));
         List<Name> readers = Stream.concat(
                         direct.stream().filter(reader -> !reader.isInternal()),

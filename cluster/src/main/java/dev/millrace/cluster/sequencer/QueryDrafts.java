@@ -27,10 +27,13 @@ import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.ResultSchema;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -65,7 +68,10 @@ final class QueryDrafts {
     private final DerivedDrafts derived;
     private final long time;
     private final Consumer<Step> steps;
-    private final Map<String, Standing> touched = new LinkedHashMap<>();
+    private final Map<String, Standing> touched = new HashMap<>();
+    private final Map<String, Integer> touchOrder = new HashMap<>();
+    private final Map<Integer, Set<String>> touchedByStream = new HashMap<>();
+    private @Nullable Map<Integer, List<QueryInfo>> storedByStream;
     private final Set<String> purged = new HashSet<>();
     private long nextId;
     private int liveCount;
@@ -118,7 +124,7 @@ final class QueryDrafts {
             throw Draft.refusal(
                     ErrorCode.LIMIT_EXCEEDED, create.line(), "past the limit of " + Limits.QUERIES + " queries");
         }
-        touched.put(create.name().key(), new Standing(new Written<>(query, create.text()), null));
+        touch(create.name().key(), new Standing(new Written<>(query, create.text()), null));
         steps.accept(new Step(new Change.QueryCreated(query), create.text()));
         return query;
     }
@@ -149,7 +155,7 @@ final class QueryDrafts {
         }
         QueryInfo dropped = existing.life().definition().endingAt(time);
         liveCount--;
-        touched.put(name.key(), new Standing(new Written<>(dropped, ""), null));
+        touch(name.key(), new Standing(new Written<>(dropped, ""), null));
         end(existing.life());
         end(existing.understudy());
         return dropped;
@@ -199,14 +205,26 @@ final class QueryDrafts {
         return newest.name();
     }
 
-    /** The live queries that read the stream, or whose replacements do. */
-    List<Name> namesOf(Predicate<RegisteredQuery> reads) {
-        Stream<Standing> untouched = catalog.queries().stream()
+    /** The live queries on these streams that pass the test, or whose replacements do. A request may ask for each of thousands of streams. */
+    List<Name> namesOf(Collection<Integer> streamIds, Predicate<RegisteredQuery> reads) {
+        if (storedByStream == null) {
+            storedByStream = catalog.queries().stream()
+                    .collect(Collectors.groupingBy(query -> query.registration().streamId()));
+        }
+        Map<Integer, List<QueryInfo>> stored = storedByStream;
+        Stream<Standing> drafted = streamIds.stream()
+                .flatMap(id -> touchedByStream.getOrDefault(id, Set.of()).stream())
+                .distinct()
+                .sorted(Comparator.comparing(key -> Objects.requireNonNull(touchOrder.get(key))))
+                .map(key -> Objects.requireNonNull(touched.get(key)));
+        Stream<Standing> untouched = streamIds.stream()
+                .flatMap(id -> stored.getOrDefault(id, List.of()).stream())
+                .sorted(Comparator.comparingLong(QueryInfo::id))
                 .filter(query -> reads.test(query.registration()))
                 .map(QueryInfo::name)
                 .filter(name -> !touched.containsKey(name.key()))
                 .flatMap(name -> Stream.ofNullable(find(name)));
-        return Stream.concat(untouched, touched.values().stream())
+        return Stream.concat(untouched, drafted)
                 .filter(standing -> standing.has(reads))
                 .map(standing -> standing.life().definition().name())
                 .distinct()
@@ -250,7 +268,7 @@ final class QueryDrafts {
                     .flatMap(input -> derived.reading(input).stream())
                     .toList();
             Set<Integer> ids = read.stream().map(StreamInfo::id).collect(Collectors.toSet());
-            layer = read.isEmpty() ? List.of() : namesOf(query -> ids.contains(query.streamId()));
+            layer = read.isEmpty() ? List.of() : namesOf(ids, query -> ids.contains(query.streamId()));
             layer.forEach(reader -> drop(reader, line));
             read.forEach(derived::drop);
             layer.stream().filter(reader -> !reader.isInternal()).forEach(gone::add);
@@ -286,7 +304,7 @@ final class QueryDrafts {
         checkUnread(create);
         end(existing.understudy());
         if (isSame(existing.life(), create, stream)) {
-            touched.put(create.name().key(), new Standing(existing.life(), null));
+            touch(create.name().key(), new Standing(existing.life(), null));
             return existing.life().definition();
         }
         QueryInfo heir = define(create, stream, existing).asReplacement();
@@ -294,7 +312,7 @@ final class QueryDrafts {
         if (obstacle != null) {
             throw Draft.refusal(ErrorCode.BAD_SQL, create.line(), obstacle + "; use DROP and CREATE");
         }
-        touched.put(create.name().key(), new Standing(existing.life(), new Written<>(heir, create.text())));
+        touch(create.name().key(), new Standing(existing.life(), new Written<>(heir, create.text())));
         steps.accept(new Step(new Change.QueryCreated(heir), create.text()));
         return heir;
     }
@@ -315,7 +333,7 @@ final class QueryDrafts {
                     "an alarm can be replaced only by one that differs in its conditions and hold times, and reads and gives the"
                             + " same columns; to start afresh, use DROP and CREATE");
         }
-        touched.put(create.name().key(), new Standing(new Written<>(alarm, create.text()), null));
+        touch(create.name().key(), new Standing(new Written<>(alarm, create.text()), null));
         steps.accept(new Step(new Change.RuleReplaced(alarm.id(), time, create.encodedPlan()), create.text()));
         return alarm;
     }
@@ -422,6 +440,17 @@ final class QueryDrafts {
         if (registration != null) {
             QueryInfo query = registration.definition();
             steps.accept(new Step(new Change.QueryDropped(query.id(), query.shard(), time), ""));
+        }
+    }
+
+    private void touch(String key, Standing standing) {
+        touched.put(key, standing);
+        touchOrder.putIfAbsent(key, touchOrder.size());
+        if (standing.isLive()) {
+            Stream.of(standing.life(), standing.newestDefinition())
+                    .forEach(query -> touchedByStream
+                            .computeIfAbsent(query.definition().registration().streamId(), id -> new HashSet<>())
+                            .add(key));
         }
     }
 

@@ -11,6 +11,7 @@ import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -71,6 +72,12 @@ final class TableDrafts {
         return table == null
                 ? query -> query.streamId() == stream.id()
                 : query -> table.isJoinedBy(query, stream.name());
+    }
+
+    /** Those on which a query must be to be a {@linkplain #readerOf reader} of it. */
+    List<Integer> streamsOfReaders(StreamInfo stream) {
+        TableInfo table = find(stream);
+        return table == null ? List.of(stream.id()) : table.joinedBy();
     }
 
     private @Nullable TableInfo find(StreamInfo stream) {

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
  * @param memoryUsed in the order of {@link MemoryUse}, as are the limits
  * @param diskUsed in the order of {@link DiskAccount#FOLDERS}
  * @param diskHogs the queries that it would stop to save its disk, the costliest first
+ * @param diskHogBytes the most that one of them would come to store
  */
 public record Accounts(
         long[] memoryUsed,
@@ -24,9 +25,10 @@ public record Accounts(
         long diskFree,
         long diskReserve,
         StatementRoom diskRoom,
-        long[] diskHogs) {
+        long[] diskHogs,
+        long diskHogBytes) {
     public static final Accounts UNKNOWN =
-            new Accounts(new long[0], new long[0], List.of(), 0, 0, StatementRoom.UNKNOWN, new long[0]);
+            new Accounts(new long[0], new long[0], List.of(), 0, 0, StatementRoom.UNKNOWN, new long[0], 0);
 
     private static final List<MemoryUse> USES = List.of(MemoryUse.values());
 
@@ -42,7 +44,7 @@ public record Accounts(
     /** With less free than the reserve, the node takes no records. */
     public record DiskUsage(long freeBytes, long reserveBytes, List<Folder> uses) {}
 
-    public static Accounts of(Environment environment, long[] diskHogs) {
+    public static Accounts of(Environment environment, long[] diskHogs, long diskHogBytes) {
         Collection<MemoryAccount.Share> shares = environment.memory().shares();
         DiskAccount disk = environment.diskAccount();
         return new Accounts(
@@ -55,7 +57,18 @@ public record Accounts(
                         disk.roomFor(DiskUse.STATEMENTS),
                         disk.roomFor(DiskUse.SAVES),
                         disk.roomFor(DiskUse.SMALL_SAVES)),
-                diskHogs);
+                diskHogs,
+                diskHogBytes);
+    }
+
+    /** What it could store before its disk was short. Negative if that is so already. */
+    public long diskSpareBytes() {
+        return diskFree - 2 * diskReserve;
+    }
+
+    public boolean isOverHalfFull(MemoryUse use) {
+        int index = USES.indexOf(use);
+        return index < memoryUsed.length && memoryUsed[index] > memoryLimits[index] / 2;
     }
 
     public List<Share> memory() {

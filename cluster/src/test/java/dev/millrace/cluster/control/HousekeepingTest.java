@@ -24,12 +24,13 @@ class HousekeepingTest {
     @Test
     void itDoesNotWaitForOneThatIsDown() {
         assertThat(Housekeeping.safeThrough(
-                        2, LongStream.of(96_000, 95_000, 91_000), LongStream.of(96_000, 95_000), CUT, NOW))
+                        2, LongStream.of(96_000, 95_000, 91_000), LongStream.of(96_000, 95_000), CUT, 0))
                 .isEqualTo(95_000);
     }
 
     private static long withThirdAt(long third, long cutTime) {
         long[] saved = {96_000, 95_000, third};
-        return Housekeeping.safeThrough(2, LongStream.of(saved), LongStream.of(saved), cutTime, NOW);
+        return Housekeeping.safeThrough(
+                2, LongStream.of(saved), LongStream.of(saved), cutTime, NOW - Housekeeping.PRESSED_PATIENCE_MS);
     }
 }

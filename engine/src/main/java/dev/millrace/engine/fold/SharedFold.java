@@ -8,6 +8,8 @@ import dev.millrace.records.Invariants;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A filter and a shape, with the queries that read them, newest first. */
@@ -43,6 +45,10 @@ final class SharedFold {
     long ladderKey;
 
     private @Nullable Member newest;
+    private int endless;
+
+    /** How many of the other members end at each time. There may be 100,000, and most folds never have one. */
+    private @Nullable TreeMap<Long, Integer> ends;
 
     SharedFold(FoldIdentity identity, Template template, int slot) {
         this.identity = identity;
@@ -58,17 +64,21 @@ final class SharedFold {
             newest.newer = member;
         }
         newest = member;
+        count(member.endsAt, 1);
         publishNewest();
         return member;
     }
 
     void end(Member member, long endsAt) {
+        count(member.endsAt, -1);
         member.endsAt = endsAt;
+        count(endsAt, 1);
         publishNewest();
     }
 
     /** Returns whether any query is left. */
     boolean leave(Member member) {
+        count(member.endsAt, -1);
         if (member.older != null) {
             member.older.newer = member.newer;
         }
@@ -82,12 +92,7 @@ final class SharedFold {
     }
 
     boolean hasEndedBy(long time) {
-        for (Member member = newest; member != null; member = member.older) {
-            if (time < member.endsAt) {
-                return false;
-            }
-        }
-        return true;
+        return endless == 0 && (ends == null || ends.higherKey(time) == null);
     }
 
     /** Its queries that have not ended by then, oldest first. */
@@ -100,6 +105,15 @@ final class SharedFold {
         }
         Collections.reverse(queries);
         return queries;
+    }
+
+    private void count(long endsAt, int more) {
+        if (endsAt == Long.MAX_VALUE) {
+            endless += more;
+        } else {
+            ends = Objects.requireNonNullElseGet(ends, TreeMap::new);
+            ends.merge(endsAt, more, (before, step) -> before + step == 0 ? null : before + step);
+        }
     }
 
     private void publishNewest() {

@@ -1,0 +1,12 @@
+# K23: the cut passed a good checkpoint
+
+**How it showed.** By reading. The cut waited for a third replica only while its checkpoint was under 20 s old. A large shard saves less often than that, so it often had only two usable copies.
+
+**Fix.** It waits five minutes, which is longer than the gap between the largest checkpoints. While any node's disk is short, or its tables or catalog are over half of their share, it waits 20 s as before.
+
+**Test.** `ForkTest.theCutWaitsForAThirdReplica...`.
+
+**Not changed.** The cut does not wait for a replica that is down. The records of that time are on the two other disks alone, so its checkpoint would not survive their loss either,
+and `status` counts the cluster as short of copies.
+
+**Cost.** One stuck replica can put off expiry by five minutes.
