@@ -11,6 +11,7 @@ So did five requests at once on five nodes, and one request of 200,000 `PURGE`. 
 |---|---|
 | The snapshot was encoded into one array, copied, read whole to be scrubbed, and sent as one message | Codecs write to a sink and read from a source. The file is written, checked and read in pieces. A follower fetches it to its own disk first (`FileFetch`) |
 | A view, a run of ticks, a page of ticks and a proposal could be of any size | A view is fetched in pieces, and the others are bounded in bytes |
+| Raft's library kept 500 covered entries in memory. A script of 27 MB that changed nothing ended a 1 GiB node at its 22nd run | `CoveredEntries` keeps 32 MiB of them |
 | Texts, column names and schemas were in no account | `Charges` counts them. An ordinary query costs what it did |
 | Each node judged only its own requests | The leader records its room in the proposal, and the sequencer judges by that. Old logs have none, so they refuse nothing |
 | Every reply was kept whole for 25 hours | Long ones are kept encoded and once, by their SHA-256. Past a recorded limit the oldest go, and their numbers stay used |
@@ -25,7 +26,7 @@ So did five requests at once on five nodes, and one request of 200,000 `PURGE`. 
 
 ## Tests
 
-`LargeStateTest.aVoterGetsItsSnapshotAndAnotherNodeItsViewInPieces`, `CatalogMemoryTest`, `PiecesTest`, and in `SequencerStateTest` `aNameIsPurgedOnceInARequest` and
+`LargeStateTest.aVoterGetsItsSnapshotAndAnotherNodeItsViewInPieces`, `CatalogMemoryTest`, `PiecesTest`, `CoveredEntriesTest`, and in `SequencerStateTest` `aNameIsPurgedOnceInARequest` and
 `onlyTheRoomThatItsTickRecordsRefusesADefinitionAndNeverADrop`.
 
 ## Cost

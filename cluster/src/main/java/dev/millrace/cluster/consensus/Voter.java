@@ -62,6 +62,7 @@ final class Voter {
     private final Elections elections;
     private final RaftScrubber scrubber;
     private final SnapshotFetcher fetcher;
+    private final CoveredEntries covered = new CoveredEntries();
     private @Nullable Leadership leadership;
     private @Nullable String announcedLeader;
     private long beats;
@@ -267,6 +268,7 @@ final class Voter {
         if (applier.bytesSinceSnapshot() > MOST_BYTES_PER_SNAPSHOT) {
             takeSnapshot();
         }
+        covered.trim(raft().log());
         noticeLeader();
         beats++;
         // The jitter keeps voters that started together from standing together.

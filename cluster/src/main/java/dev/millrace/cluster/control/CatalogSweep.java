@@ -17,6 +17,8 @@ final class CatalogSweep {
     /** While what has been dropped takes less, it stays, so that a repeat of its DROP is answered. */
     private static final long TOLERATED_DROPPED_BYTES = 4 << 20;
 
+    private static final int TOLERATED_DROPPED_STREAMS = 1000;
+
     private final ClusterView view;
 
     /** The cut at which a search last found nothing. */
@@ -40,7 +42,7 @@ final class CatalogSweep {
         if (expired.length > 0) {
             decide.accept(new Decision.Make(new Change.QueriesExpired(expired)));
         }
-        if (view.cut().time() >= unusedAt && view.catalog().droppedBytes() > TOLERATED_DROPPED_BYTES) {
+        if (view.cut().time() >= unusedAt && hasManyDropped()) {
             Set<Integer> stillUnused = view.catalog().unusedStreams();
             int[] due = unused.stream()
                     .filter(stillUnused::remove)
@@ -52,6 +54,12 @@ final class CatalogSweep {
                 decide.accept(new Decision.Make(new Change.StreamsForgotten(due)));
             }
         }
+    }
+
+    private boolean hasManyDropped() {
+        Catalog catalog = view.catalog();
+        return catalog.droppedBytes() > TOLERATED_DROPPED_BYTES
+                || catalog.streams().size() - catalog.liveStreams().size() > TOLERATED_DROPPED_STREAMS;
     }
 
     /** A PURGE covers a name's earlier lives too, and those come first. */

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.view;
 
+import dev.millrace.records.Column;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.records.Texts;
@@ -53,11 +54,12 @@ public final class Charges {
 
     /** For a stream or a table, apart from its text. */
     public static long of(Schema schema) {
-        return STREAM_BYTES
-                + schema.columns().stream()
-                        .mapToLong(column -> COLUMN_BYTES
-                                + NAME_COPIES * Texts.heapBytes(column.name().written()))
-                        .sum();
+        long bytes = STREAM_BYTES;
+        for (Column column : schema.columns()) {
+            bytes += COLUMN_BYTES + NAME_COPIES * Texts.heapBytes(column.name().written());
+        }
+        // An ordinary derived stream is covered by the two queries that it joins.
+        return schema.isDerived() ? Math.max(0, bytes - QUERY_BYTES) : bytes;
     }
 
     /** For what it defines, apart from its text. */
