@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.testkit.KnownBug;
+import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -121,6 +126,34 @@ class BoundedStepsTest {
         assertGivesWhole(new Scene(Shape.ofNodes(3).withHeap(8 << 20), wide + " FROM s"), 4000, 1);
         String ranked = "SELECT MIN(id) AS a, AVG(id * 1.5) AS b, MAX(id) AS c" + SECONDS + " ORDER BY b";
         assertGivesWhole(new Scene(Shape.ofNodes(3).withHeap(8 << 20), ranked), 3000, 1);
+    }
+
+    @Test
+    void aRequestThatClosesMoreWindowsThanAnOrdinaryStepMayGivesThemAll() {
+        assertReplayGivesEveryWindow(120);
+    }
+
+    /** The windows that one move of a watermark closes cannot be given in several steps. */
+    @Test
+    @KnownBug("C5")
+    void soDoesOneThatClosesMoreThanAnyStepMay() {
+        assertReplayGivesEveryWindow(1200);
+    }
+
+    private static void assertReplayGivesEveryWindow(int hours) {
+        Scene scene = new Scene(Shape.ofNodes(1).withHeap(8 << 20), COUNT);
+        scene.sql(
+                0,
+                "CREATE STREAM h (ts TIMESTAMP, WATERMARK FOR ts AS ts); CREATE QUERY p AS SELECT COUNT(*) AS n"
+                        + " FROM HOP(h, ts, INTERVAL '1' MINUTE, INTERVAL '1' HOUR) GROUP BY window_end");
+        scene.subscribe(0, "p");
+        String body = LongStream.rangeClosed(0, hours)
+                .mapToObj(hour -> Long.toString((400_000 + hour) * 3_600_000))
+                .collect(Collectors.joining("\n", "ts\n", "\n"));
+        scene.await(scene.node(0).ingest("h", RecordFormat.CSV, Bytes.of(body.getBytes(StandardCharsets.UTF_8)), null));
+        scene.world.runFor(20_000);
+        assertThat(status(scene).stoppedQueries()).isEmpty();
+        assertThat(scene.windows()).hasSize(60 * hours);
     }
 
     private static void assertGivesWhole(Scene scene, int rows, int windows) {

@@ -16,8 +16,8 @@ class StoppedQueryTest {
             + IntStream.range(1, 20).mapToObj(n -> ", id - " + n + " AS c" + n).collect(Collectors.joining())
             + " FROM s";
 
-    /** One request of so many gives more than a twentieth of the heap, and cannot be split. */
-    private static final int TOO_MANY = 100_000;
+    /** One request of so many gives more than a tenth of the heap, and cannot be split. */
+    private static final int TOO_MANY = 150_000;
 
     @Test
     void aStopShowsEverywhereThroughARestartUntilTheQueryIsReplaced() {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The groups of a windowed fold, with a pane wherever one of the fold's queries starts a window. */
 final class PaneState extends FoldState implements Sliding {
-    private static final long WINDOW_WORK = 300;
+    private static final long WINDOW_WORK = 1500;
     private static final long GROUP_WORK = 20;
 
     private final CellLayout layout;
@@ -138,7 +138,10 @@ final class PaneState extends FoldState implements Sliding {
     private boolean giveWindow(StandingQuery query, Results results) {
         SlidingGroups all = groups();
         work += all.size();
-        results.room.work().effort.spend(WINDOW_WORK + GROUP_WORK * all.size());
+        long reading = WINDOW_WORK + GROUP_WORK * all.size();
+        // The fold's cost has this already, as the groups that were read.
+        effort -= reading;
+        results.room.work().effort.spend(reading);
         results.room.addGroupsRead(query.id, all.size());
         int[] order = Objects.requireNonNull(query.projection).readsInOrder() ? all.sort() : null;
         long seesFrom = query.seesFrom();

@@ -20,7 +20,7 @@ public final class QueryWork {
     private static final int QUERIES_AT_THE_LIMIT = 4;
 
     /** What is left then still suits any query that is not costly. */
-    private static final int MOST_HALVINGS = 10;
+    private static final int MOST_HALVINGS = 8;
 
     final Effort effort = new Effort();
     private final Room room;
