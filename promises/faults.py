@@ -19,14 +19,23 @@ def pause(cluster, victim, random):
 
 def cut_off(cluster, victim, random):
     """The victim runs on, and hears from nobody."""
-    _pause([node for node in cluster.nodes if node.url != victim.url], 6)
+    began, ended = _pause([node for node in cluster.nodes if node.url != victim.url], 6)
+    if len(cluster.nodes) > 1:
+        cluster.outages.append((began, ended))
+
+
+def stall(cluster, victim, random):
+    """Too short for a gap in the ticks that stops timers, but long enough to distort windows."""
+    cluster.outages.append(_pause(cluster.nodes, random.uniform(0.51, 0.9)))
 
 
 def kill_all(cluster, victim, random):
     for node in cluster.nodes:
         node.pause()
+    began = api.now()
     for node in cluster.nodes:
         node.kill()
+    cluster.outages.append((began, api.now()))
     cluster.start()
 
 
@@ -89,11 +98,15 @@ def _require_refused_drain(cluster, victim):
 
 
 def _pause(nodes, seconds):
+    """Gives the span in which all of them were surely paused."""
     for node in nodes:
         node.pause()
+    began = api.now()
     time.sleep(seconds)
+    ended = api.now()
     for node in nodes:
         node.resume()
+    return began, ended
 
 
 def _damage(path, random):
@@ -114,7 +127,7 @@ def _take_back(cluster, node):
 
 FAULTS = {
     fault.__name__.replace("_", "-"): fault
-    for fault in (kill, pause, cut_off, kill_all, empty_disk, old_disk, corrupt, drain, declare_lost)
+    for fault in (kill, pause, cut_off, stall, kill_all, empty_disk, old_disk, corrupt, drain, declare_lost)
 }
 
 
@@ -132,6 +145,9 @@ def cause(cluster, names, seconds, random, recorder):
             recorder.write("fault", name=name, node=victim.url, time=api.now())
             print(f"{api.now()} {name} {victim.address}", flush=True)
             FAULTS[name](cluster, victim, random)
+            while cluster.outages:
+                began, ended = cluster.outages.pop()
+                recorder.write("outage", began=began, ended=ended)
         time.sleep(max(3, deadline - time.monotonic()))
         _require_running(cluster)
     except ClusterError as error:

@@ -26,6 +26,7 @@
 | `pulse` | Whether a node answered at all |
 | `clock` | The time of the newest tick, the Raft term and the problems, from a status call |
 | `fault` | What the checker did to its own cluster |
+| `outage` | When that surely kept the nodes from agreeing on a tick |
 | `failure` | Something that never finished, or a node that exited by itself |
 """
 

@@ -51,6 +51,7 @@ class LocalCluster:
         self.launcher = launcher
         self.folder = folder
         self.nodes = []
+        self.outages = []
         self._options = ["--nodes", size, "--port", port] + (["--secure"] if secure else [])
         self._secure = secure
 

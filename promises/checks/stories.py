@@ -12,7 +12,7 @@ from .timing import NOTICE_MS
 def _by_query(story, reading):
     lines = defaultdict(list)
     for line in reading:
-        if "ends_at" not in line and line.get("window_end", 0) <= story.until:
+        if "ends_at" not in line and "lost" not in line and line.get("window_end", 0) <= story.until:
             lines[line["query"].removeprefix(story.prefix)].append(line)
     return lines
 
@@ -86,7 +86,7 @@ def our_delays_mark_every_layer(evidence):
     for story in evidence.events["story"]:
         missed = [row for row in story.late if row["attempts"][0]["sent"] - row["ts"] <= layers.DELAY_MS - NOTICE_MS]
         moments = [(row["ts"], row["ts"] + 1, row["attempts"]) for row in missed]
-        spoiled = {"arrival": evidence.ticks.stopped, "live": moments, "history": []}
+        spoiled = {"arrival": evidence.ticks.outages, "live": moments, "history": []}
         for line in story.readings[0]:
             if "window_end" in line and line["query"] != story.prefix + "high":
                 start = max(line["window_start"], story.starts_at)

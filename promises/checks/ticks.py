@@ -10,11 +10,15 @@ _STEP_MS = 100
 # A node may vote a little before it answers clients, and its clock may differ from ours.
 _MARGIN_MS = 500
 
+# A leader that cannot commit goes on making ticks for 100 ms, up to 50 ms apart, and its clock may differ from ours.
+_LAST_TICKS_MS = 160
+
 
 class Ticks:
     """`quiet` lists the stretches in which a gap may lie, and `stopped` those that must be inside one.
 
     In one of `elections`, a new leader may have been unable to account for the time, which marks windows too.
+    Every window on `accepted_at` that overlaps one of `outages` must be marked.
     """
 
     def __init__(self, events, logs):
@@ -37,6 +41,9 @@ class Ticks:
             for stretch in self.quiet
             if (end := min(outage[1], stretch[1])) - (start := max(outage[0], stretch[0])) > GAP_MS
         ]
+        self.outages = [(outage.began + _LAST_TICKS_MS, outage.ended) for outage in events["outage"]]
+        # The rows that an outage held up land after it, so its end needs no margin.
+        self.outages += [(start, end + _MARGIN_MS) for start, end in self.stopped]
 
     def next_after(self, time):
         return self._times[bisect_right(self._times, time)] if time < math.inf else time

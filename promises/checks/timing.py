@@ -40,12 +40,35 @@ def outages_hold_the_watermark(evidence):
 def rows_sent_on_time_count_or_are_marked(evidence):
     """Promise 9, for rows that were first sent with the slack that the manual asks for."""
     name = evidence.run.stream.removesuffix("readings") + "measured"
-    unmarked = [line for line in evidence.lines if line.get("query") == name and "rows" in line and "gap" not in line]
+    lines = [line for line in evidence.lines if line.get("query") == name]
+    unmarked = [line for line in lines if "rows" in line and "gap" not in line]
+    told = [(line["window_start"], line["window_end"]) for line in lines if "rows" in line]
+    told += [(line["lost"]["from"], line["lost"]["to"]) for line in lines if "lost" in line]
     for row in evidence.expectations.rows[evidence.run.stream]:
         sent = min(attempt.sent for attempt in evidence.requests[row["request"]].attempts)
         if row["seen"] is not None and -MAX_AHEAD_MS < sent - row["seen"] <= DELAY_MS - NOTICE_MS:
             kept = not row["late"] or not any(w["window_start"] <= row["seen"] < w["window_end"] for w in unmarked)
             yield unless(kept, lambda: f"{row} was sent at {sent}, and is missing from a window with no mark")
+            if row["late"] and any(life.starts_at <= row["seen"] < life.last_end - DELAY_MS for life in evidence.lives[name]):
+                yield unless(overlapping(told, row["seen"], row["seen"] + 1), lambda: f"{row} is late, and in no line")
+
+
+def slow_requests_mark_their_windows(evidence):
+    """Judged from what a producer saw alone: its rows were missing from these windows, or landed in them."""
+    attempts = (ack for request in evidence.acked if request.stream == evidence.run.stream for ack in request.acks)
+    waits = [(ack.sent + NOTICE_MS, ack.body["accepted_at"] + 1) for ack in attempts if not ack.body["duplicate"]]
+    waits = [(start, end) for start, end in waits if start < end]
+    for line, is_markable in _windows(evidence):
+        if is_markable and (causes := overlapping(waits, *_extent(evidence, line))):
+            yield unless("gap" in line, lambda: f"{line['query']} at {line['window_end']} is not marked for {causes}")
+
+
+def losses_have_a_cause(evidence):
+    for line in evidence.lines:
+        if "lost" in line:
+            start, end = line["lost"]["from"], line["lost"]["to"]
+            kept = evidence.is_measured(line["query"]) and evidence.holds.may_not_have_waited(start, end + DELAY_MS)
+            yield unless(kept, lambda: f"{line} has no cause")
 
 
 def _windows(evidence):
@@ -82,6 +105,10 @@ def only_gaps_mark_windows(evidence):
             kept = is_markable and _quiet_stretches(evidence, line)
             if evidence.is_measured(line["query"]):
                 kept = kept or evidence.holds.may_not_have_waited(line["window_start"], line["window_end"] + DELAY_MS)
+            elif is_markable:
+                start, end = _extent(evidence, line)
+                kept = kept or overlapping(evidence.holds.spans, start, end)
+                kept = kept or evidence.holds.may_not_have_waited(start, end)
             elif _has_timers(evidence, line):
                 end = line["window_end"]
                 kept = evidence.holds.covers(end - 1) or evidence.holds.may_not_have_waited(end, end)
@@ -95,7 +122,7 @@ def every_gap_marks_its_windows(evidence):
     for line, stretches in windows:
         start, end = _extent(evidence, line)
         holds_one = any(stretch in proved and start <= stretch[0] and stretch[1] <= end for stretch in stretches)
-        if holds_one or overlapping(evidence.ticks.stopped, start, end):
+        if holds_one or overlapping(evidence.ticks.outages, start, end):
             yield unless("gap" in line, lambda: f"{line['query']} at {end} is not marked, for a gap in {stretches}")
 
 
@@ -119,6 +146,8 @@ CHECKS = [
     holds_keep_their_bound,
     outages_hold_the_watermark,
     rows_sent_on_time_count_or_are_marked,
+    slow_requests_mark_their_windows,
+    losses_have_a_cause,
     only_gaps_mark_windows,
     every_gap_marks_its_windows,
     held_up_rows_mark_timers,

@@ -49,6 +49,8 @@ def _advance(cursors, line):
             cursors[name] = max(after or 0, line["progress"], line.get("after", {}).get(name, 0))
     elif "window_end" in line:
         cursors[line["query"]] = line["window_end"]
+    elif "lost" in line:
+        cursors[line["query"]] = line["lost"]["to"]
 
 
 def results(run, random, names, until):

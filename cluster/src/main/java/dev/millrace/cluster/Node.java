@@ -17,6 +17,7 @@ import dev.millrace.cluster.overview.Overview;
 import dev.millrace.cluster.routing.Ingest;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.sequencer.Sequencer;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.status.Vitals;
@@ -125,13 +126,14 @@ public final class Node implements Backend {
     @Override
     public void watch(@Nullable String stream, CompletableFuture<?> step) {
         Loop loop = environment.loop();
-        loop.executeSoon(() ->
-                parts.log.holdUps().watch(stream, step.whenCompleteAsync((done, failure) -> {}, loop::executeSoon)));
+        loop.executeSoon(() -> parts.log
+                .holdUps()
+                .watchStep(stream, step.whenCompleteAsync((done, failure) -> {}, loop::executeSoon)));
     }
 
     /** As {@link #watch}, for any stream. It is called and completed on the loop, so it waits in no queue. */
     public void watchStandIn(CompletableFuture<?> standIn) {
-        parts.log.holdUps().watch(null, standIn);
+        parts.log.holdUps().watch(null, 0, standIn);
     }
 
     @Override
@@ -241,6 +243,11 @@ public final class Node implements Backend {
     /** Use it on the loop. */
     public ClusterView view() {
         return parts.ticks.view();
+    }
+
+    /** Use it on the loop. */
+    public Messenger messenger() {
+        return parts.messenger;
     }
 
     /** Call it on the loop. */

@@ -5,6 +5,7 @@ import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.simulator.check.Accounted;
 import dev.millrace.simulator.check.Promise;
 import dev.millrace.simulator.check.Repeatable;
+import dev.millrace.simulator.check.SameOnReplicas;
 import dev.millrace.simulator.check.Violation;
 import dev.millrace.simulator.fault.Nemesis;
 import dev.millrace.simulator.fleet.Dice;
@@ -103,6 +104,7 @@ public final class Simulation {
         long lastHeardAt = world.wallMs();
         await("the last ticks are read", () -> workload.behind(lastHeardAt));
         Promise.checkAll(history);
+        SameOnReplicas.check(fleet);
         return summary();
     }
 

@@ -8,6 +8,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class GapTest {
+    /** So long after an outage, the rows that it held up may still be landing. */
+    private static final long RETRIES_MS = 2_500;
+
     private final Scene scene = new Scene(
             3, "SELECT COUNT(*) FROM HOP(s, accepted_at, INTERVAL '1 s', INTERVAL '3 s') GROUP BY window_end");
 
@@ -20,16 +23,16 @@ final class GapTest {
         scene.world.machines().forEach(Machine::resume);
         long resumedAt = scene.world.wallMs();
         scene.world.runFor(1_500);
-        sendFor(8_000);
+        sendFor(10_000);
         scene.subscribe(1);
         scene.world.runFor(1_000);
 
         assertThat(scene.windows())
-                .filteredOn(window -> window.end() > stoppedAt && window.start() < resumedAt)
+                .filteredOn(window -> window.end() > stoppedAt && window.start() < resumedAt + RETRIES_MS)
                 .hasSizeGreaterThan(2)
                 .allMatch(ResultLine.Window::gap);
         assertThat(scene.windows())
-                .filteredOn(window -> window.end() < stoppedAt - 100 || window.start() > resumedAt + 1_500)
+                .filteredOn(window -> window.end() < stoppedAt - 100 || window.start() > resumedAt + RETRIES_MS + 1_500)
                 .hasSizeGreaterThan(6)
                 .noneMatch(ResultLine.Window::gap);
         assertThat(scene.results()).allMatch(count -> count > 0);

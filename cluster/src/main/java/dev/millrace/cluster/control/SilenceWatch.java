@@ -9,11 +9,13 @@ import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Patience;
+import dev.millrace.cluster.view.Stranded;
+import dev.millrace.cluster.view.Stranded.Sender;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,15 @@ final class SilenceWatch {
     private static final long LAST_REPORT_WITHIN_MS = 1000;
 
     private static final long LOOK_GAP_MS = 40;
+
+    /** A leader that cannot commit goes on making ticks for a moment, so a stall is longer than the gap that it leaves. */
+    private static final long STALLED_TICKS_MS = 400;
+
+    /** What the log takes for a stall. */
+    private static final long STALL = Patience.MOST_MS + 1;
+
+    /** After this long away, a member is taken to have no requests in its sockets that anybody still waits for. */
+    private static final long ANY_STREAM_MS = 5 * 60_000;
 
     private final ClusterView view;
     private final Reports reports;
@@ -50,7 +61,8 @@ final class SilenceWatch {
 
     /** For each proposal. The previous tick's time is 0 if there was none. */
     void review(long previousTime, long time, Consumer<Decision> decide) {
-        long overdueMs = previousTime > 0 ? time - previousTime : 0;
+        long tickGapMs = previousTime > 0 ? time - previousTime : 0;
+        long overdueMs = tickGapMs > STALLED_TICKS_MS ? Math.max(tickGapMs, STALL) : tickGapMs;
         if (isNewLeader && previousTime > 0) {
             // Silences now count from zero, which only the most patient streams can afford.
             overdueMs = Math.max(overdueMs, Patience.MOST_MS);
@@ -61,23 +73,29 @@ final class SilenceWatch {
             lookedAt = time;
             reportPeriodMs = view.topology().reportPeriodMs();
             List<Absence> absences = new ArrayList<>();
+            List<Stranded> stranded = new ArrayList<>();
             for (Member member : view.members()) {
                 Absence before = view.absence(member);
                 Absence now = member.isReserve() ? null : absenceOf(member, before);
                 boolean counts = member.standing() != Member.Standing.LOST;
                 if (now != null) {
                     absences.add(now);
-                    // Its windows are marked once, as the wait ends. Clients have had time to go elsewhere.
                     pastBound |= before == null && !now.ended() && counts;
+                    if (counts) {
+                        strandedBy(member, before == null, time).ifPresent(stranded::add);
+                    }
                 } else if (before != null) {
                     // Rows that waited for it all this time are about to land, unless that process has indeed ended.
                     pastBound |= !before.ended() || before.incarnation() == member.incarnation();
                 } else if (counts && !member.isReserve()) {
-                    overdueMs = Math.max(overdueMs, overdueMs(member));
+                    overdueMs = Math.max(overdueMs, Math.max(overdueMs(member), hasStalled(member) ? STALL : 0));
                 }
             }
             if (!absences.equals(view.absences())) {
                 decide.accept(new Decision.Make(new Change.AbsencesChanged(absences)));
+            }
+            if (!stranded.equals(view.stranded())) {
+                decide.accept(new Decision.Make(new Change.StrandedChanged(stranded)));
             }
         }
         if (overdueMs > Patience.LEAST_MS || pastBound) {
@@ -103,20 +121,60 @@ final class SilenceWatch {
 
     /** One that has been seen at no other node may be keeping its rows until this one restarts. */
     private boolean hasNoProducerOfItsOwn(Member silent) {
-        NodeReport last = reports.lastOf(silent);
-        if (last == null || reports.ageMs(silent) > reports.silenceMs(silent.address()) + LAST_REPORT_WITHIN_MS) {
-            return false;
+        NodeReport last = lastWordsOf(silent);
+        return last != null
+                && unseenElsewhere(last.senders()).stream()
+                        .allMatch(sender -> view.catalog().stream(sender.streamId())
+                                        .schema()
+                                        .watermark()
+                                == null);
+    }
+
+    private Optional<Stranded> strandedBy(Member absent, boolean isNew, long time) {
+        Optional<Stranded> known = view.stranded().stream()
+                .filter(each -> each.memberId() == absent.id())
+                .findAny();
+        if (isNew) {
+            NodeReport last = lastWordsOf(absent);
+            boolean isKnown = last != null && refusesConnections.test(absent.address());
+            known = Optional.of(new Stranded(
+                    absent.id(), isKnown ? 0 : time + ANY_STREAM_MS, last == null ? List.of() : last.senders()));
         }
-        IntSet unseen = new IntOpenHashSet(last.timedProducers());
-        for (Member other : view.members()) {
+        return known.map(each -> new Stranded(each.memberId(), each.anyStreamUntil(), unseenElsewhere(each.senders())))
+                .filter(each -> !each.isOverAt(time));
+    }
+
+    private @Nullable NodeReport lastWordsOf(Member silent) {
+        return reports.ageMs(silent) > reports.silenceMs(silent.address()) + LAST_REPORT_WITHIN_MS
+                ? null
+                : reports.lastOf(silent);
+    }
+
+    private List<Sender> unseenElsewhere(List<Sender> senders) {
+        IntSet unseen = new IntOpenHashSet();
+        senders.forEach(sender -> unseen.add(sender.producer()));
+        for (Member other : unseen.isEmpty() ? List.<Member>of() : view.members()) {
             NodeReport report = isSilent(other) ? null : reports.of(other);
             if (report != null) {
-                Arrays.stream(report.timedProducers())
-                        .filter(producer -> producer != NodeReport.UNNAMED_PRODUCER)
+                report.senders().stream()
+                        .mapToInt(Sender::producer)
+                        .filter(producer -> producer != Sender.UNNAMED)
                         .forEach(unseen::remove);
             }
         }
-        return unseen.isEmpty();
+        return senders.stream()
+                .filter(sender -> unseen.contains(sender.producer()) && isLive(sender.streamId()))
+                .toList();
+    }
+
+    private boolean isLive(int streamId) {
+        return streamId < view.catalog().nextStreamId() && view.catalog().isLive(view.catalog().stream(streamId));
+    }
+
+    /** The last leader's silence began before this one was listening. */
+    private boolean hasStalled(Member member) {
+        long silenceMs = lastWordsOf(member) == null ? reports.silenceMs(member.address()) : reports.ageMs(member);
+        return silenceMs - reportPeriodMs > Patience.STALL_MS - Patience.LEAST_MS;
     }
 
     private boolean isSilent(Member member) {

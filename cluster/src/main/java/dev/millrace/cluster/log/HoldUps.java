@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Tells the sequencer when this node holds up rows of a stream, so that they do not become late or raise an alarm unmarked. It goes by
  * each request's outcome, and knows nothing of the rules that refuse one.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // A failure goes to whoever holds the reply.
 public final class HoldUps {
     /** A producer that is less far behind catches up in the time that retries get, or else is merely a straggler. */
     static final long BACKLOG_MS = 2_000;
@@ -28,12 +30,20 @@ public final class HoldUps {
     private static final long CHECK_GAP_MS = 50;
     private static final long TELLING_GAP_MS = 250;
 
+    /** A large body takes its own time to read, which is no stall. */
+    private static final long BYTES_IN_A_MS = 8 << 10;
+
+    /** What a sign is about, and whether it is of a stall. */
+    private record Topic(@Nullable Integer streamId, boolean isStall) {}
+
     private static final class Unanswered {
         final @Nullable Integer streamId;
         final long sinceMs;
         final long patienceMs;
+        final long stallMs;
 
-        Unanswered(@Nullable StreamInfo stream, long sinceMs, long patienceMs) {
+        Unanswered(@Nullable StreamInfo stream, long sinceMs, long patienceMs, long bodyBytes) {
+            stallMs = Patience.STALL_MS + bodyBytes / BYTES_IN_A_MS;
             streamId = stream == null ? null : stream.id();
             this.sinceMs = sinceMs;
             this.patienceMs = patienceMs;
@@ -47,42 +57,59 @@ public final class HoldUps {
     /** Oldest first. */
     private final Set<Unanswered> unanswered = new LinkedHashSet<>();
 
-    /** By stream, how far the sequencer has been asked to wait. Never iterated. */
-    private final Map<@Nullable Integer, Long> toldThroughMs = new HashMap<>();
+    /** How far the sequencer has been asked to wait. Never iterated. */
+    private final Map<Topic, Long> toldThroughMs = new HashMap<>();
 
-    private boolean checking;
+    /** The streams that this node's requests have named only in their bodies, as line protocol's do. */
+    private final Set<Integer> namedInBodies = new TreeSet<>();
+
+    private long checkedAtMs;
+
+    /** When the loop's timers last ran on time. Whatever came since may have waited unseen from then. */
+    private long promptAtMs;
 
     HoldUps(Environment environment, Ticks ticks) {
         loop = environment.loop();
         clock = environment.clock();
         this.ticks = ticks;
+        checkedAtMs = promptAtMs = clock.steadyMs();
+        loop.every(CHECK_GAP_MS, this::check);
     }
 
-    /** Follows a client's request to its reply, which must be completed on the loop. Without a name, it may be for any stream. */
-    @SuppressWarnings("FutureReturnValueIgnored") // A failure goes to whoever holds the reply.
-    public void watch(@Nullable String streamName, CompletableFuture<?> reply) {
+    /** Follows a step that a protocol takes with rows in hand. Without a name, they may be for any stream. */
+    public void watchStep(@Nullable String streamName, CompletableFuture<?> step) {
+        StreamInfo stream = streamName == null ? null : ticks.view().catalog().findStream(streamName);
+        if (stream != null) {
+            step.thenRun(() -> namedInBodies.add(stream.id()));
+        }
+        watch(streamName, 0, step);
+    }
+
+    /** Follows a client's request to its reply, which must be completed on the loop. */
+    public void watch(@Nullable String streamName, long bodyBytes, CompletableFuture<?> reply) {
         StreamInfo stream = streamName == null ? null : ticks.view().catalog().findStream(streamName);
         if (streamName != null && !mayExist(stream)) {
             return;
         }
+        long nowMs = clock.steadyMs();
         Unanswered request = new Unanswered(
                 stream,
-                clock.steadyMs(),
-                streamName == null ? Patience.leastIn(ticks.view().catalog()) : Patience.of(stream));
+                isPromptSince(promptAtMs, nowMs) ? nowMs : promptAtMs,
+                streamName == null ? Patience.leastIn(ticks.view().catalog()) : Patience.of(stream),
+                bodyBytes);
         unanswered.add(request);
-        checkLater();
         reply.whenComplete((done, failure) -> {
             unanswered.remove(request);
             Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
             if (cause instanceof MillraceException refusal && isOurDoing(refusal.code())) {
-                tell(request.streamId, refusal.retryAfterMs());
+                onRefusal(request.streamId, refusal);
             }
         });
     }
 
     /** A request has landed that only a hold kept from being late, so its producer has more to catch up with. */
     void onCatchingUp(int streamId) {
-        tell(streamId, 0);
+        tell(new Topic(streamId, false), 0);
     }
 
     /** A node that has yet to join cannot tell which stream a name means. */
@@ -90,34 +117,45 @@ public final class HoldUps {
         return stream != null || ticks.self() == null;
     }
 
+    private void onRefusal(@Nullable Integer streamId, MillraceException refusal) {
+        if (streamId == null && refusal.code().httpStatus() == 429 && !namedInBodies.isEmpty()) {
+            // One such producer that sends too much must not mark the streams that none writes to.
+            namedInBodies.forEach(each -> tell(new Topic(each, true), refusal.retryAfterMs()));
+        } else {
+            tell(new Topic(streamId, true), refusal.retryAfterMs());
+        }
+    }
+
     private static boolean isOurDoing(ErrorCode code) {
         return code.httpStatus() == 429 || code.httpStatus() == 503;
     }
 
-    private void checkLater() {
-        if (!checking && !unanswered.isEmpty()) {
-            checking = true;
-            loop.schedule(CHECK_GAP_MS, this::check);
-        }
+    private static boolean isPromptSince(long sinceMs, long nowMs) {
+        return nowMs - sinceMs <= 2 * CHECK_GAP_MS;
     }
 
+    /** Stalls that each are too short to notice add up, unless the loop keeps time between them. */
     private void check() {
-        checking = false;
         long nowMs = clock.steadyMs();
+        if (nowMs - promptAtMs > Patience.STALL_MS + CHECK_GAP_MS && ticks.self() != null) {
+            tell(new Topic(null, true), 0);
+        }
+        promptAtMs = isPromptSince(checkedAtMs, nowMs) ? nowMs : promptAtMs;
+        checkedAtMs = nowMs;
         unanswered.stream()
                 .takeWhile(request -> nowMs - request.sinceMs > Patience.LEAST_MS)
-                .filter(request -> nowMs - request.sinceMs > request.patienceMs)
+                .filter(request -> nowMs - request.sinceMs > Math.min(request.patienceMs, request.stallMs))
                 .toList()
-                .forEach(request -> tell(request.streamId, 0));
-        checkLater();
+                .forEach(request -> tell(new Topic(request.streamId, nowMs - request.sinceMs > request.stallMs), 0));
     }
 
-    private void tell(@Nullable Integer streamId, long retryAfterMs) {
+    private void tell(Topic topic, long retryAfterMs) {
         long throughMs = clock.steadyMs() + retryAfterMs;
-        Long told = toldThroughMs.get(streamId);
+        Long told = toldThroughMs.get(topic);
         if (told == null || throughMs >= told + TELLING_GAP_MS) {
-            toldThroughMs.put(streamId, throughMs);
-            ticks.submit(new Submission.HeldUp(streamId, retryAfterMs), outcome -> {});
+            toldThroughMs.put(topic, throughMs);
+            Submission.HeldUp sign = new Submission.HeldUp(topic.streamId, retryAfterMs);
+            ticks.submit(topic.isStall ? new Submission.Stalled(sign) : sign, outcome -> {});
         }
     }
 }

@@ -88,7 +88,7 @@ public final class Entrance {
 
     private Supplier<Advice> route(Ingest request, Leg leg, CompletableFuture<Ack> reply) {
         if (leg.hops() == 0) {
-            holdUps.watch(request.stream(), reply);
+            holdUps.watch(request.stream(), request.body().length(), reply);
         }
         if (leg.reason() == Reason.SPILL) {
             peers.onSpillFrom(leg.sender(), leg.senderDelayMs());

@@ -122,6 +122,17 @@ final class DerivedRule {
                 dropOrphans();
             }
         }
+        if (changes.stream().anyMatch(Change.StreamDerived.class::isInstance)) {
+            passOnDelaysUnderWay();
+        }
+    }
+
+    /** A delay reaches some seconds ahead, so a new stream may begin inside one. */
+    private void passOnDelaysUnderWay() {
+        markInputs(input -> {
+            long until = view.spells(input.registration().streamId()).delayedBefore();
+            return input.measured() == null && until > view.time() ? new Gap(view.time(), until) : null;
+        });
     }
 
     /** Comes before the view forgets the stream. */
@@ -226,6 +237,7 @@ final class DerivedRule {
     /** A window with no rows gives no line that could carry its mark, so the ticks' own causes are passed on too. */
     private void passOnMarks(List<Change> changes, long previousTime) {
         Map<Integer, Long> markedBefore = new TreeMap<>();
+        Map<Integer, Gap> delays = new TreeMap<>();
         for (Change change : changes) {
             Gap stall = change instanceof Change.TimeSkipped skipped
                     ? skipped.gap()
@@ -234,7 +246,13 @@ final class DerivedRule {
                 markInputs(input -> input.measured() == null ? stall : null);
             } else if (change instanceof Change.WindowsMarked marked) {
                 markedBefore.merge(marked.streamId(), marked.startsBefore(), Math::max);
+            } else if (change instanceof Change.RowsDelayed delayed) {
+                delays.put(delayed.streamId(), delayed.span());
             }
+        }
+        if (!delays.isEmpty()) {
+            markInputs(input ->
+                    input.measured() == null ? delays.get(input.registration().streamId()) : null);
         }
         if (!markedBefore.isEmpty()) {
             markInputs(input -> {

@@ -5,16 +5,23 @@ import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Patience;
 import dev.millrace.cluster.view.Spells;
+import dev.millrace.cluster.view.Stranded;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.Lane;
+import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.records.Watermark;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Keeps the cluster's own delays from making rows late. Each sign that rows are held up stops their stream's clock until
- * retries have had time to land. A spell that outlasts the bound lets the clock go, and marks the windows instead.
+ * retries have had time to land. A spell that outlasts the bound lets the clock go, and marks the windows instead. Windows on
+ * {@code accepted_at} have no clock to stop, so a stall marks them at once.
  */
 public final class HoldRule {
     /** A spell that is this old is marked, and a hold that has run this long is not lengthened. */
@@ -35,65 +42,115 @@ public final class HoldRule {
 
     /** Comes before the tick with this time judges any row, while the view still has the time of the one before. */
     void apply(Proposal proposal, long time) {
+        // The stall of an upgrade ends with the tick that begins the new rules.
+        boolean isThird = view.follows(Edition.THIRD)
+                || (view.time() > 0 && proposal.decisions().contains(new Decision.BeginEdition(Edition.THIRD)));
         for (Decision decision : proposal.decisions()) {
             if (decision instanceof Decision.AllHeldUp all) {
-                view.catalog().streams().stream()
+                view.catalog().liveStreams().stream()
                         .filter(stream -> all.pastBound() || all.overdueMs() > Patience.of(stream))
-                        .forEach(stream -> cover(stream, time, 0, all.pastBound()));
+                        .forEach(stream -> cover(stream, time, 0, all.pastBound(), isThird));
+                if (isThird && (all.pastBound() || all.overdueMs() > Patience.MOST_MS)) {
+                    view.catalog().liveStreams().forEach(stream -> markDelay(stream, until(time, 0)));
+                }
             } else if (decision instanceof Decision.OutOfStep off && off.distortsStamps()) {
-                view.catalog().streams().forEach(stream -> markForClock(stream, time));
+                view.catalog().liveStreams().forEach(stream -> markForClock(stream, time, isThird));
             }
         }
         for (Envelope envelope : proposal.envelopes()) {
             if (envelope.submission() instanceof Submission.HeldUp sign) {
-                for (StreamInfo stream : view.catalog().streams()) {
-                    if (sign.streamId() == null || sign.streamId() == stream.id()) {
-                        cover(stream, time, Math.min(sign.retryAfterMs(), LONGEST_ASKED_WAIT_MS), false);
-                    }
+                streamsOf(sign).forEach(stream -> cover(stream, time, sign.retryAfterMs(), false, isThird));
+            } else if (envelope.submission() instanceof Submission.Stalled stalled) {
+                for (StreamInfo stream : streamsOf(stalled.sign())) {
+                    cover(stream, time, stalled.sign().retryAfterMs(), false, isThird);
+                    markDelay(stream, until(time, stalled.sign().retryAfterMs()));
                 }
+            }
+        }
+        // Each mark ends at a whole second, so one tick in each is enough.
+        if (until(time, 0) > until(view.time(), 0)) {
+            view.stranded().forEach(stranded -> markStranded(stranded, time));
+        }
+    }
+
+    private List<StreamInfo> streamsOf(Submission.HeldUp sign) {
+        return view.catalog().liveStreams().stream()
+                .filter(stream -> sign.streamId() == null || sign.streamId() == stream.id())
+                .toList();
+    }
+
+    /** When the retries that a sign at this time calls for have landed. */
+    private static long until(long time, long waitMs) {
+        return Lane.WHOLE_SECONDS.epochEnd(time + Math.min(waitMs, LONGEST_ASKED_WAIT_MS) + GRACE_MS - 1);
+    }
+
+    /** A derived stream's watermark waits for its rows by itself. */
+    private boolean takesRecords(StreamInfo stream) {
+        return view.catalog().isLive(stream) && !stream.schema().isDerived();
+    }
+
+    private void markDelay(StreamInfo stream, long until) {
+        if (takesRecords(stream) && until > view.spells(stream.id()).delayedBefore()) {
+            make.accept(new Change.RowsDelayed(stream.id(), new Gap(view.time(), until)));
+        }
+    }
+
+    /** The wait for the member is over, so nothing is held. */
+    private void markStranded(Stranded stranded, long time) {
+        Set<Integer> streamIds =
+                stranded.senders().stream().map(Stranded.Sender::streamId).collect(Collectors.toSet());
+        for (StreamInfo stream : view.catalog().liveStreams()) {
+            if (takesRecords(stream) && (time <= stranded.anyStreamUntil() || streamIds.contains(stream.id()))) {
+                markDelay(stream, until(time, 0));
+                mark(stream, view.spells(stream.id()).holds().clockAt(view.time()), until(time, 0), true);
             }
         }
     }
 
-    private void cover(StreamInfo stream, long time, long waitMs, boolean pastBound) {
+    /** Unless it is a replay by this clock, marks the stream's timers, and its open windows on measured time. */
+    private void mark(StreamInfo stream, long clock, long until, boolean tellsOfLoss) {
         Watermark rule = stream.schema().watermark();
-        // A derived stream's watermark waits for its rows by itself.
-        if (!view.catalog().isLive(stream) || stream.schema().isDerived()) {
+        if (until > view.spells(stream.id()).markedBefore() && (rule == null || !isReplay(stream.id(), rule, clock))) {
+            make.accept(new Change.WindowsMarked(stream.id(), view.time(), until));
+            if (rule != null && tellsOfLoss) {
+                make.accept(new Change.WindowsLost(stream.id(), view.time(), until));
+            }
+        }
+    }
+
+    private void cover(StreamInfo stream, long time, long waitMs, boolean pastBound, boolean isThird) {
+        if (!takesRecords(stream)) {
             return;
         }
         Spells spells = view.spells(stream.id());
         Holds holds = spells.holds();
         long before = view.time();
         long from = holds.clockAt(before);
-        long until = Lane.WHOLE_SECONDS.epochEnd(time + waitMs + GRACE_MS - 1);
-        if (rule == null) {
+        long until = until(time, waitMs);
+        if (stream.schema().watermark() == null) {
             // It has no clock to stop, so its alarms are marked from the first sign.
-            if (until > spells.markedBefore()) {
-                make.accept(new Change.WindowsMarked(stream.id(), before, until));
-            }
+            mark(stream, from, until, false);
             return;
         }
         boolean holding = holds.lastUntil() > before;
         boolean marking = spells.markedBefore() > before;
         if (until > holds.lastUntil() && (holding ? before - from <= BOUND_MS : !marking)) {
             make.accept(new Change.WatermarkHeld(stream.id(), new Holds.Hold(from, until)));
+        } else if (isThird && time - before > BOUND_MS && time > holds.lastUntil()) {
+            // The windows that end in a long stall then close together, and are told as one loss.
+            make.accept(new Change.WatermarkHeld(stream.id(), new Holds.Hold(from, Lane.WHOLE_SECONDS.epochEnd(time))));
         }
-        if ((pastBound || marking || time - from > BOUND_MS)
-                && until > spells.markedBefore()
-                && !isReplay(stream.id(), rule, from)) {
-            make.accept(new Change.WindowsMarked(stream.id(), before, until));
+        if (pastBound || marking || time - from > BOUND_MS) {
+            mark(stream, from, until, isThird);
         }
     }
 
     /** No hold can help while the log's time is not the senders'. */
-    private void markForClock(StreamInfo stream, long time) {
-        Watermark rule = stream.schema().watermark();
-        if (rule != null
-                && !rule.isDerived()
-                && view.catalog().isLive(stream)
-                && time > view.spells(stream.id()).markedBefore()
-                && !isReplay(stream.id(), rule, view.time())) {
-            make.accept(new Change.WindowsMarked(stream.id(), view.time(), Lane.WHOLE_SECONDS.epochEnd(time)));
+    private void markForClock(StreamInfo stream, long time, boolean isThird) {
+        if (stream.schema().watermark() != null
+                && takesRecords(stream)
+                && time > view.spells(stream.id()).markedBefore()) {
+            mark(stream, view.time(), Lane.WHOLE_SECONDS.epochEnd(time), isThird);
         }
     }
 

@@ -392,6 +392,9 @@ final class ShardRun {
                 windows.gap(skipped.gap());
             } else if (change instanceof Change.TimeBent bent) {
                 windows.markWindows(bent.span());
+            } else if (change instanceof Change.RowsDelayed delayed
+                    && shard.lane().hasWindows()) {
+                windows.markDelay(delayed);
             } else if (change instanceof Change.TailLost lost) {
                 inbox.expectNothingFor(new Gap(lost.since(), tick.time()));
             } else if (change instanceof Change.WatermarkHeld held) {

@@ -162,6 +162,10 @@ final class Windows {
         step(() -> shard.markWindows(span));
     }
 
+    void markDelay(Change.RowsDelayed delayed) {
+        step(() -> shard.markDelay(delayed.streamId(), delayed.span()));
+    }
+
     void markLoss(BatchRef batch) {
         markLoss(batch.batch().streamId(), new Gap(batch.acceptedAt(), batch.acceptedAt() + 1));
     }

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.ticks;
 
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.Stranded;
 import dev.millrace.engine.FoldCost;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.records.wire.Bytes;
@@ -13,7 +14,7 @@ import java.util.List;
  * @param admitted it has seen this start in the view
  * @param wallMs its clock, less the step that it does not yet believe
  * @param historySynced its disk has every kept tick through this index
- * @param timedProducers hashes of the ids of those that have lately sent it rows for a stream with a watermark
+ * @param senders those that have lately sent it rows
  */
 public record NodeReport(
         String address,
@@ -26,11 +27,8 @@ public record NodeReport(
         long historySynced,
 
         int cores,
-        int[] timedProducers,
+        List<Stranded.Sender> senders,
         Health health) {
-
-    /** Stands for any number of producers that cannot be told apart. */
-    public static final int UNNAMED_PRODUCER = 0;
 
     /**
      * How the node's parts are doing.

@@ -66,7 +66,9 @@ public sealed interface Change
                 Change.ShardRestarted,
                 Change.LastWindowsFound,
                 Change.PurgedEnds,
-                Change.StreamsForgotten {
+                Change.StreamsForgotten,
+                Change.RowsDelayed,
+                Change.StrandedChanged {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -200,6 +202,11 @@ public sealed interface Change
 
     record AbsencesChanged(List<Absence> absences) implements Change {}
 
+    record StrandedChanged(List<Stranded> stranded) implements Change {}
+
+    /** In this span the cluster delays some of the stream's rows, or they land. That distorts its windows on {@code accepted_at}. */
+    record RowsDelayed(int streamId, Gap span) implements Change {}
+
     /** By how much the typical shard has stayed later than it may be. Credit shrinks by it. */
     record ShardsLate(long ms) implements Change {}
     /** The registration's stored windows that are placed at or before this time, which is the tick's, are to be deleted. */
@@ -232,7 +239,7 @@ public sealed interface Change
      */
     record HandoverBackdated(long queryId, long heirId, long end, long place) implements Change {}
 
-    /** As {@link WindowsMarked}, for a derived stream whose inputs have lost records. */
+    /** As {@link WindowsMarked}, and it comes with one. Each of those windows gives a result, even with no rows. */
     record WindowsLost(int streamId, long time, long startsBefore) implements Change {}
 
     /** The statement is for the audit record. */

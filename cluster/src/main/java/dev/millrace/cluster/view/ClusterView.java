@@ -52,6 +52,7 @@ public final class ClusterView {
     private List<Integer> returning = List.of();
     private List<Integer> slow = List.of();
     private List<Absence> absences = List.of();
+    private List<Stranded> stranded = List.of();
     private long tickPeriodMs = FIRST_TICK_PERIOD_MS;
     private Change.Cut cut = new Change.Cut(0, 1);
     private long shardsLateMs;
@@ -163,6 +164,10 @@ public final class ClusterView {
     /** The leader's verdict that others should do whatever they can in its place. */
     public boolean isDegraded(Member member) {
         return slow.contains(member.id()) || returning.contains(member.id());
+    }
+
+    public List<Stranded> stranded() {
+        return stranded;
     }
 
     public List<Absence> absences() {
@@ -366,6 +371,10 @@ public final class ClusterView {
             tickPeriodMs = changed.periodMs();
         } else if (change instanceof Change.AbsencesChanged changed) {
             absences = changed.absences();
+        } else if (change instanceof Change.StrandedChanged changed) {
+            stranded = changed.stranded();
+        } else if (change instanceof Change.RowsDelayed delayed) {
+            spells.computeIfAbsent(delayed.streamId(), id -> new Spells()).apply(delayed);
         } else if (change instanceof Change.NewRules changed) {
             if (changed.time() != RuleChange.NOT_YET) {
                 editionStarts.put(changed.edition(), changed.time());
@@ -443,6 +452,7 @@ public final class ClusterView {
         changes.add(new Change.ReturningChanged(returning));
         changes.add(new Change.SlowChanged(slow));
         changes.add(new Change.AbsencesChanged(absences));
+        changes.add(new Change.StrandedChanged(stranded));
         changes.add(new Change.PaceChanged(tickPeriodMs));
         tokens.all().forEach(token -> changes.add(new Change.TokenChanged(token)));
         members.forEach(member -> changes.add(new Change.MemberChanged(member)));

@@ -13,6 +13,12 @@ public final class Patience {
 
     public static final long MOST_MS = 500;
 
+    /**
+     * A node or a request that stands still for half a second distorts windows on {@code accepted_at}. To be known before they close, that
+     * counts as a stall a little sooner.
+     */
+    public static final long STALL_MS = 450;
+
     /** One part for a report to be due, one for it to be overdue, and one for the rows' age. */
     private static final int PARTS_OF_DELAY = 3;
 

@@ -1,8 +1,10 @@
 package dev.millrace.cluster.view;
 
+import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The spells in which the cluster held up one stream's rows: where they stopped its clock, and how far they are marked. */
 public final class Spells {
@@ -14,6 +16,7 @@ public final class Spells {
 
     private final Holds holds = new Holds();
     private final Holds marks = new Holds();
+    private @Nullable Gap lastDelay;
 
     /** To be read only. */
     public Holds holds() {
@@ -30,6 +33,15 @@ public final class Spells {
         return marks.lastUntil();
     }
 
+    /** The end of the last {@link Change.RowsDelayed}, or 0. */
+    public long delayedBefore() {
+        return lastDelay == null ? 0 : lastDelay.to();
+    }
+
+    void apply(Change.RowsDelayed delayed) {
+        lastDelay = delayed.span();
+    }
+
     void apply(Change.WatermarkHeld held, long cutTime) {
         holds.add(held.hold());
         holds.joinOldest(cutTime, KEPT_HOLDS);
@@ -44,6 +56,9 @@ public final class Spells {
         List<Change> changes = new ArrayList<>();
         holds.all().forEach(hold -> changes.add(new Change.WatermarkHeld(streamId, hold)));
         marks.all().forEach(spell -> changes.add(new Change.WindowsMarked(streamId, spell.from(), spell.until())));
+        if (lastDelay != null) {
+            changes.add(new Change.RowsDelayed(streamId, lastDelay));
+        }
         return changes;
     }
 }

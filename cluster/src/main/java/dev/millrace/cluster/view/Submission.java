@@ -25,7 +25,8 @@ public sealed interface Submission
                 Submission.RaiseReaches,
                 Submission.Unconfirmed,
                 Submission.GiveUp,
-                Submission.RestartShard {
+                Submission.RestartShard,
+                Submission.Stalled {
     /** Changes nothing. Its receipt is a tick that was committed after it was made. */
     record Barrier() implements Submission {}
 
@@ -86,6 +87,9 @@ public sealed interface Submission
      * @param retryAfterMs how long their producer was told to wait
      */
     record HeldUp(@Nullable Integer streamId, long retryAfterMs) implements Submission {}
+
+    /** A sign of a refusal, or of a delay that is long enough to distort windows on {@code accepted_at}. */
+    record Stalled(HeldUp sign) implements Submission {}
 
     /** A replica asks to save a checkpoint of this time. The answer is in the view: see {@link Change.FloorRaised}. */
     record RaiseFloor(ShardId shard, long time) implements Submission {}

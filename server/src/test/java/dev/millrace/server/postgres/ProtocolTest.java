@@ -31,6 +31,7 @@ import dev.millrace.server.runtime.Sockets;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.testkit.KnownBug;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -129,6 +130,15 @@ class ProtocolTest {
         client.query("SELECT k FROM q WHERE window_end > 1");
         feeds.take().deliver(new ResultLine.Failed(new MillraceException(ErrorCode.PAST_RETENTION, "deleted")));
         assertThat(client.replies()).isEqualTo("T 72000 ZI");
+    }
+
+    /** This cluster's time is in 1970. */
+    @KnownBug("W13")
+    @Test
+    void nowIsTheClustersTimeWithNoFromToo() throws Exception {
+        assertThat(client.query("SELECT 1 WHERE now() < TIMESTAMP '1971-01-01 00:00:00'")
+                        .replies())
+                .isEqualTo("T D C ZI");
     }
 
     @Test

@@ -39,7 +39,7 @@ final class Marked implements Promise {
         if (life.spec().window() != null) {
             return alarm != null
                     ? result.restsOnGap()
-                    : history.hasGapIn(Math.max(window.start(), life.startsAt()), window.end());
+                    : history.isMarkedIn(life.spec().stream(), Math.max(window.start(), life.startsAt()), window.end());
         }
         for (AlarmOrders.Applied applied : history.alarmOrders.of(life.spec().name(), life.startsAt())) {
             alarm = applied.after() < window.end() ? applied.order().rule() : alarm;

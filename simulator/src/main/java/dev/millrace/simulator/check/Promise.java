@@ -19,6 +19,7 @@ public interface Promise {
                         new Seen(),
                         new Final(),
                         new Marked(),
+                        new NotOurDelay(),
                         new RaisedIsExact(),
                         new LatestIsExact(),
                         new Seamless(),

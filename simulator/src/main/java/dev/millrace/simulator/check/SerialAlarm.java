@@ -131,7 +131,7 @@ final class SerialAlarm {
                 KeyState state = keys.get(reading.rank());
                 if (!isShutOut(reading.rank(), end) && !(gap && couldBeTheGap(reading, state, surplus))) {
                     missed.remove(state);
-                    takeWindow(reading, end, gap, window.slideMs());
+                    takeWindow(reading, end, history.isMarkedIn(life.spec().stream(), start, end), window.slideMs());
                 }
             }
             for (KeyState state : missed) {

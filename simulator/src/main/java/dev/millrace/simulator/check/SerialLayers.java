@@ -2,6 +2,7 @@ package dev.millrace.simulator.check;
 
 import dev.millrace.simulator.history.Layer;
 import dev.millrace.simulator.history.Logged;
+import dev.millrace.simulator.history.StreamSpec;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,7 +14,6 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiPredicate;
 import java.util.function.LongBinaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -173,11 +173,22 @@ final class SerialLayers {
         return (time + step - 1) / step * step;
     }
 
+    interface SpanTest {
+        boolean holds(StreamSpec stream, long from, long to);
+    }
+
+    /** Whether the test holds for this span of any stream under the layer. */
+    static boolean holdsUnder(Layer layer, long from, long to, SpanTest test) {
+        return layer.inputs().isEmpty()
+                ? test.holds(layer.stream(), from, to)
+                : layer.inputs().stream().anyMatch(input -> holdsUnder(input, from, to, test));
+    }
+
     /** Whether the window with this end draws on a window of records that overlaps a span for which the test holds. */
-    static boolean drawsOn(Layer layer, long end, BiPredicate<Long, Long> test) {
+    static boolean drawsOn(Layer layer, long end, SpanTest test) {
         return switch (layer.kind()) {
-            case BASE -> end % layer.slideMs() == 0 && test.test(end - layer.sizeMs(), end);
-            case ALERT -> test.test(end - 1, end);
+            case BASE -> end % layer.slideMs() == 0 && test.holds(layer.stream(), end - layer.sizeMs(), end);
+            case ALERT -> test.holds(layer.stream(), end - 1, end);
             case SESSION -> false;
             case CUMULATE ->
                 end % layer.slideMs() == 0
@@ -189,7 +200,7 @@ final class SerialLayers {
         };
     }
 
-    private static boolean drawsOnAny(Layer input, long after, long through, BiPredicate<Long, Long> test) {
+    private static boolean drawsOnAny(Layer input, long after, long through, SpanTest test) {
         return LongStream.iterate(through - through % grainOf(input), end -> end > after, end -> end - grainOf(input))
                 .anyMatch(end -> drawsOn(input, end, test));
     }

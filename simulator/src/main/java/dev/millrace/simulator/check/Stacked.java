@@ -75,7 +75,7 @@ final class Stacked implements Promise {
                                         ? mayHaveMark(layer, end, history)
                                                 || holdsAny(layer, end, serial.unknownSteps)
                                                 || holdsAny(layer, end, serial.earlySteps)
-                                        : !SerialLayers.drawsOn(layer, end, history::hasGapIn)
+                                        : !SerialLayers.drawsOn(layer, end, history::isMarkedIn)
                                                 && !holdsAny(layer, end, serial.unknownSteps)),
                         () -> layer + " at " + end + (window.gap() ? " has" : " lacks") + " the mark");
             } else if (line instanceof ResultLine.Ended ended && history.droppedReaders.contains(layer.name())) {
@@ -125,8 +125,8 @@ final class Stacked implements Promise {
     private static boolean mayHaveMark(Layer layer, long end, History history) {
         return switch (layer.kind()) {
             case SESSION -> true;
-            case LAG, INCREASE -> history.hasGapIn(0, end);
-            default -> history.hasGapIn(end - SerialLayers.reachOf(layer), end);
+            case LAG, INCREASE -> SerialLayers.holdsUnder(layer, 0, end, history::isMarkedIn);
+            default -> SerialLayers.holdsUnder(layer, end - SerialLayers.reachOf(layer), end, history::isMarkedIn);
         };
     }
 
@@ -143,7 +143,7 @@ final class Stacked implements Promise {
 
     private static boolean isPartial(History.Layered query, long end) {
         return SerialLayers.drawsOn(
-                query.layer(), end, (from, to) -> from < query.treeStartsAt() && to > query.treeStartsAt());
+                query.layer(), end, (stream, from, to) -> from < query.treeStartsAt() && to > query.treeStartsAt());
     }
 
     private static void changesOf(

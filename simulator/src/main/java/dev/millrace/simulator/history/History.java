@@ -8,6 +8,7 @@ import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.records.MillraceException;
 import dev.millrace.simulator.world.World;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -80,6 +81,12 @@ public final class History {
     /** The spells in which, by the ticks, a stream's rows were held up. */
     public final List<Change.WindowsMarked> holdUps = new ArrayList<>();
 
+    /** The spans in which, by the ticks, they were delayed for long enough to mark windows. */
+    public final List<Change.RowsDelayed> delays = new ArrayList<>();
+
+    /** By name, as the ticks tell them. */
+    public final Map<String, Integer> streamIds = new HashMap<>();
+
     public final List<LoneFault> loneFaults = new ArrayList<>();
     public final List<StreamSpec> streams = new ArrayList<>();
     public final List<Request> requests = new ArrayList<>();
@@ -147,6 +154,17 @@ public final class History {
 
     public boolean hasGapIn(long from, long to) {
         return overlaps(marks, from, to);
+    }
+
+    /** Whether the ticks give cause to mark a window of this stream. */
+    public boolean isMarkedIn(StreamSpec stream, long from, long to) {
+        Integer streamId = streamIds.get(stream.name());
+        return hasGapIn(from, to)
+                || delays.stream()
+                        .anyMatch(delay -> streamId != null
+                                && delay.streamId() == streamId
+                                && delay.span().from() < to
+                                && delay.span().to() > from);
     }
 
     public boolean standsStillIn(long from, long to) {

@@ -67,6 +67,11 @@ final class AlarmWatcher {
         for (Change change : tick.changes()) {
             if (change instanceof Change.WindowsMarked holdUp) {
                 history.holdUps.add(holdUp);
+            } else if (change instanceof Change.RowsDelayed delayed) {
+                history.delays.add(delayed);
+            } else if (change instanceof Change.StreamCreated created) {
+                history.streamIds.put(
+                        created.stream().name().written(), created.stream().id());
             }
         }
         lastTickTime = tick.time();

@@ -13,8 +13,11 @@ import dev.millrace.simulator.measured.SerialRun.Sent;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -25,9 +28,15 @@ final class Feed {
     private static final long YEAR_MS = 365L * 86_400_000;
     private static final int MOST_UNANSWERED = 8;
 
+    record Span(long sentAt, long heardAt) {}
+
     final String name;
     final boolean followsData;
     final List<Sent> sent = new ArrayList<>();
+    /** For each of those, when it was first sent and when its reply came. */
+    final Map<Sent, Span> spans = new LinkedHashMap<>();
+
+    private final Map<Long, Long> firstSentAt = new TreeMap<>();
     private final Fleet fleet;
     private final Dice dice;
     private final Set<Long> unanswered = new TreeSet<>();
@@ -58,6 +67,7 @@ final class Feed {
         if (unanswered.isEmpty() || nextNumber - Collections.min(unanswered) < MOST_UNANSWERED) {
             replayedTo += dice.chance(0.01) ? 10 * SerialRun.JUMP_MS : dice.between(0, 600);
             unanswered.add(nextNumber);
+            firstSentAt.put(nextNumber, fleet.world().wallMs());
             send(
                     nextNumber++,
                     Stream.generate(this::reading).limit(dice.between(1, 25)).toList(),
@@ -98,6 +108,9 @@ final class Feed {
             return;
         }
         sent.add(new Sent(rows, ack));
+        spans.put(
+                new Sent(rows, ack),
+                new Span(firstSentAt.getOrDefault(number, 0L), fleet.world().wallMs()));
         if (dice.chance(0.1)) {
             fleet.world().after(dice.between(0, 400), () -> send(number, rows, ack));
         } else {

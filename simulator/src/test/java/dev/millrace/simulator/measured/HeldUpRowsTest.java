@@ -24,6 +24,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,6 +35,11 @@ final class HeldUpRowsTest {
     private static final String RULES = ReportedTimeFaultsTest.countPer("2 s")
             + "CREATE ALARM low ON TUMBLE(s, ts, INTERVAL '2 s') RAISE WHEN SUM(kw) < 15;"
             + "CREATE ALARM quiet ON s PER kw TIMED BY ts RAISE WHEN SILENT FOR 1 SECOND;";
+
+    private static final String BY_ARRIVAL = "CREATE STREAM s (ts TIMESTAMP, kw DOUBLE);"
+            + ReportedTimeFaultsTest.count("q", "HOP(s, accepted_at, INTERVAL '0.1 s', INTERVAL '1 s')")
+            + "CREATE QUERY layered AS SELECT COUNT(*) FROM q GROUP BY window_end;"
+            + "CREATE ALARM low ON HOP(s, accepted_at, INTERVAL '0.1 s', INTERVAL '1 s') RAISE WHEN COUNT(*) < 5;";
 
     /** The meter's node is the first. */
     enum Trouble {
@@ -141,6 +147,122 @@ final class HeldUpRowsTest {
                 .filteredOn(HeldUpRowsTest::beginsWithRaise)
                 .as("raises")
                 .allMatch(ResultLine.Window::gap);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ALL_PAUSED", "ENTRY_PAUSED", "ENTRY_KILLED", "ENTRY_CUT_OFF", "REFUSALS"})
+    void pastTheBoundWhatHasNoLineIsToldAsLost(Trouble trouble) {
+        begin(
+                ReportedTimeFaultsTest.ON_CLOCK + RULES + "CREATE ALARM high ON s RAISE WHEN kw > 1;"
+                        + "CREATE QUERY layered AS SELECT COUNT(*) FROM (SELECT COUNT(*) AS n FROM TUMBLE(s, ts, INTERVAL '2 s') GROUP BY window_end) GROUP BY window_end",
+                Integer.MAX_VALUE);
+        long from = desk.now();
+        // Its rows are still sent to the node that is away.
+        desk.world.after(30_000, () -> send(0, List.of(desk.now()), nextNumber++, () -> {}));
+        suffer(trouble, 45_000);
+        long to = desk.now();
+        desk.world.runFor(20_000);
+
+        for (String name : List.of("q", "layered")) {
+            List<ResultLine> lines = desk.follow(new Cursor(name, 0L));
+            for (long stamp = from; stamp < to; stamp += WINDOW_MS) {
+                long at = stamp;
+                assertThat(lines)
+                        .as("%s at %d", name, at - from)
+                        .anyMatch(line -> line instanceof ResultLine.Lost lost
+                                ? lost.from() <= at && at < lost.to()
+                                : line instanceof ResultLine.Window window
+                                        && window.start() <= at
+                                        && at < window.end()
+                                        && (window.gap()
+                                                || name.equals("layered")
+                                                || Desk.valuesOf(window).get(0) >= WINDOW_MS / READING_GAP_MS));
+            }
+        }
+        assertThat(Desk.only(ResultLine.Lost.class, desk.follow(new Cursor("high", 0L))))
+                .anyMatch(lost -> lost.from() < from + 35_000 && lost.to() >= from + 35_000)
+                .allMatch(lost -> lost.to() < to + 12_000);
+        CompletableFuture<List<ResultLine>> raised =
+                desk.fleet.hosts().get(1).node().raised(List.of("high"));
+        desk.world.runFor(500);
+        assertThat(((ResultLine.Raised) raised.join().get(0)).keys().gap()).isTrue();
+    }
+
+    @Test
+    void aLongShutdownIsOneLoss() {
+        desk = new Desk(ReportedTimeFaultsTest.ON_CLOCK + ReportedTimeFaultsTest.countPer("10 ms")
+                + "CREATE ALARM high ON s RAISE WHEN kw > 1");
+        suffer(Trouble.ALL_RESTARTED, ReportedTimeFaultsTest.DAY);
+        desk.world.runFor(15_000);
+
+        for (String name : List.of("q", "high")) {
+            assertThat(Desk.only(ResultLine.Lost.class, desk.follow(new Cursor(name, 0L))))
+                    .hasSizeLessThan(1_000)
+                    .anyMatch(lost -> lost.to() - lost.from() >= ReportedTimeFaultsTest.DAY);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "ALL_PAUSED, 500",
+        "OTHERS_PAUSED, 550",
+        "ENTRY_PAUSED, 500",
+        "ENTRY_PAUSED, 5000",
+        "ENTRY_KILLED, 40000",
+        "ENTRY_CUT_OFF, 5000",
+        "SLOW_DISKS, 3000",
+        "REFUSALS, 5000"
+    })
+    void aDelayMarksWindowsAndAlarmsByArrival(Trouble trouble, long forMs) {
+        begin(BY_ARRIVAL, Integer.MAX_VALUE);
+        long from = desk.now();
+        suffer(trouble, forMs);
+        long to = desk.now();
+        desk.world.runFor(15_000);
+
+        for (String name : List.of("q", "layered")) {
+            assertThat(windows(name))
+                    .filteredOn(window -> window.end() >= from + 500 && window.start() < to + 200)
+                    .isNotEmpty()
+                    .allMatch(ResultLine.Window::gap);
+            assertThat(windows(name))
+                    .filteredOn(window -> window.end() < from || window.start() > to + 12_000)
+                    .isNotEmpty()
+                    .noneMatch(ResultLine.Window::gap);
+        }
+        assertThat(windows("low")).filteredOn(line -> line.end() >= from + 500).allMatch(ResultLine.Window::gap);
+    }
+
+    @Test
+    void refusalsBlindNoAlarmByArrivalAndMarkNoOtherStream() {
+        begin(
+                BY_ARRIVAL
+                        + "CREATE STREAM other (kw INT); CREATE ALARM beside ON TUMBLE(other, accepted_at, INTERVAL '1 s') RAISE WHEN COUNT(*) < 1 FOR 8 SECONDS",
+                Integer.MAX_VALUE);
+        fillDisks();
+        desk.world.runFor(10_000);
+
+        assertThat(windows("low")).singleElement().matches(ResultLine.Window::gap);
+        assertThat(windows("beside")).singleElement().matches(raise -> !raise.gap());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {300, 650})
+    void shortPausesAddUp(long pauseMs) {
+        begin(ReportedTimeFaultsTest.ON_CLOCK.replace("'2' SECOND", "'1.5' SECOND") + RULES, Integer.MAX_VALUE);
+        Machine entry = desk.fleet.hosts().get(0).machine();
+        // Each of a request's steps on the disk then waits through another pause.
+        entry.disk().setLatencyMicros(4_000, 100);
+        for (int round = 0; round < 8; round++) {
+            entry.pause();
+            send(0, List.of(desk.now() - 400), nextNumber++, () -> {});
+            desk.world.runFor(pauseMs);
+            entry.resume();
+            desk.world.runFor(1);
+        }
+        desk.world.runFor(8_000);
+
+        assertThat(lateRows).isZero();
     }
 
     @Test

@@ -28,7 +28,7 @@ final class SerialRun {
     record Result(long start, long end, boolean partial, List<Long> values) {}
 
     private final boolean followsData;
-    private final List<Sent> log;
+    final List<Sent> log;
     private final NavigableMap<Long, Long> holds;
 
     /** The newest believed stamp after each tick that took rows in, by their {@code accepted_at}. */
@@ -122,7 +122,7 @@ final class SerialRun {
         return values;
     }
 
-    private boolean isLate(Reading row, long acceptedAt) {
+    boolean isLate(Reading row, long acceptedAt) {
         return row.ts == null || row.ts < watermarkAt(acceptedAt) || row.ts > acceptedAt + AHEAD_MS;
     }
 

@@ -1,0 +1,21 @@
+package dev.millrace.cluster.view;
+
+import java.util.List;
+
+/**
+ * The rows that may still be waiting for a member that watermarks no longer wait for.
+ *
+ * @param anyStreamUntil until this time they may be any stream's, since requests can wait in its sockets unseen
+ * @param senders those that used it, and have been seen at no other node
+ */
+public record Stranded(int memberId, long anyStreamUntil, List<Sender> senders) {
+    /** A producer goes by the hash of its id. */
+    public record Sender(int streamId, int producer) {
+        /** Stands for any number of producers that cannot be told apart. */
+        public static final int UNNAMED = 0;
+    }
+
+    public boolean isOverAt(long time) {
+        return time > anyStreamUntil && senders.isEmpty();
+    }
+}
