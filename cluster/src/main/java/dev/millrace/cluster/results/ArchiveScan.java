@@ -2,7 +2,6 @@ package dev.millrace.cluster.results;
 
 import dev.millrace.cluster.results.Manifest.Segment;
 import dev.millrace.cluster.results.SegmentFile.DamagedException;
-import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -18,7 +17,7 @@ final class ArchiveScan implements AutoCloseable {
     /** Keeps a read of rare results from holding up the shard's other disk work. */
     private static final int CHUNKS_PER_READ = 64;
 
-    private record OpenChunk(SegmentFile file, Chunk chunk) {}
+    private record OpenChunk(long segmentId, SegmentFile file, Chunk chunk) {}
 
     private final ReadResults request;
     private final long start;
@@ -54,25 +53,21 @@ final class ArchiveScan implements AutoCloseable {
     }
 
     /** For a scan of the window's place alone. */
-    ReadReply find(ReadRows wanted) throws DamagedException {
+    KeptRuns.@Nullable Found find(ReadRows wanted, KeptRuns kept) throws DamagedException {
         for (OpenChunk next = nextChunk(); next != null; next = nextChunk()) {
             for (Chunk.Page page : next.chunk().pages(next.file())) {
                 if (page.firstQueryId() > wanted.queryId() || page.lastQueryId() < wanted.queryId()) {
                     continue;
                 }
-                for (StoredWindow window : next.chunk().read(next.file(), page, id -> id == wanted.queryId())) {
-                    if (wanted.names(window)) {
-                        return new ReadReply.Piece(
-                                window.isStub()
-                                        ? next.file().read(window.blocks(), wanted.offset(), wanted.length())
-                                        : Bytes.of(window.body()
-                                                .slice(wanted.offset(), wanted.length())
-                                                .toArray()));
-                    }
+                WindowRun run = new WindowRun(next.chunk().read(next.file(), page, id -> id == wanted.queryId()));
+                StoredWindow window = run.find(wanted);
+                if (window != null) {
+                    kept.offer(next.segmentId(), run);
+                    return new KeptRuns.Found(next.segmentId(), window);
                 }
             }
         }
-        return new ReadReply.NotNow();
+        return null;
     }
 
     @Override
@@ -93,7 +88,7 @@ final class ArchiveScan implements AutoCloseable {
             files.add(file);
             for (Chunk chunk : file.read(Chunk.Index.class, segment.chunks()).chunks()) {
                 if (matters(chunk.from(), chunk.to())) {
-                    chunks.add(new OpenChunk(file, chunk));
+                    chunks.add(new OpenChunk(segment.id(), file, chunk));
                 }
             }
         }

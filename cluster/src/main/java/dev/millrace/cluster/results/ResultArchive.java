@@ -6,6 +6,7 @@ import dev.millrace.cluster.results.SegmentFile.DamagedException;
 import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.runtime.DiskAccount;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.storage.SealedFile;
 import dev.millrace.cluster.view.RunningTime;
 import dev.millrace.engine.QueryStop;
@@ -51,6 +52,10 @@ final class ResultArchive {
     private final DiskAccount account;
     private final String folder;
     private final SealedFile manifestFile;
+
+    /** Forgotten at each commit, and so before any segment goes. */
+    private final KeptRuns keptRuns;
+
     private final List<Segment> segments = new ArrayList<>();
     private final ArchiveScrub scrub = new ArchiveScrub(this::open);
 
@@ -69,6 +74,7 @@ final class ResultArchive {
     ResultArchive(Environment environment, String name) {
         disk = environment.disk();
         account = environment.diskAccount();
+        keptRuns = new KeptRuns(environment.memory().share(MemoryUse.RESULTS));
         folder = ROOT + "/" + name;
         manifestFile = new SealedFile(disk, folder + "/" + MANIFEST, FORMAT);
     }
@@ -186,6 +192,7 @@ final class ResultArchive {
         if (held.end() <= through) {
             return;
         }
+        keptRuns.clear();
         held = held.minus(through, Long.MAX_VALUE);
         for (Segment segment : List.copyOf(segments)) {
             try {
@@ -273,6 +280,7 @@ final class ResultArchive {
     }
 
     void commit(List<QueryStop> allStops, long nowKnownAt) {
+        keptRuns.clear();
         stops = allStops;
         knownAt = Math.max(knownAt, nowKnownAt);
         manifestFile.write(
@@ -306,7 +314,9 @@ final class ResultArchive {
         ReadResults place =
                 new ReadResults(request.shard(), new long[] {request.queryId()}, new long[] {request.place() - 1}, 0);
         try (ArchiveScan scan = new ArchiveScan(place, request.place(), segments, this::open)) {
-            return scan.find(request);
+            KeptRuns.Found found = keptRuns.find(request);
+            found = found != null ? found : scan.find(request, keptRuns);
+            return found == null ? new ReadReply.NotNow() : new ReadReply.Piece(rowsOf(found, request));
         } catch (DamagedException e) {
             dropDamaged(e.segmentId());
             return new ReadReply.NotNow();
@@ -335,11 +345,24 @@ final class ResultArchive {
 
     /** The manifest goes first, so that a crash leaves nothing that claims to be whole. */
     void deleteAll() {
+        keptRuns.clear();
         if (!disk.list(folder).isEmpty()) {
             manifestFile.delete();
             disk.list(folder).forEach(name -> disk.delete(folder + "/" + name));
             disk.deleteFolder(folder);
             account.measureFree();
+        }
+    }
+
+    private Bytes rowsOf(KeptRuns.Found found, ReadRows wanted) throws DamagedException {
+        if (!found.window().isStub()) {
+            return Bytes.of(found.window()
+                    .body()
+                    .slice(wanted.offset(), wanted.length())
+                    .toArray());
+        }
+        try (SegmentFile file = open(found.segmentId())) {
+            return file.read(found.window().blocks(), wanted.offset(), wanted.length());
         }
     }
 
@@ -455,6 +478,7 @@ final class ResultArchive {
                 segment.from(),
                 segment.to());
         segments.remove(segment);
+        keptRuns.clear();
         held = held.minus(segment.from(), segment.to());
         hasStrayFiles = true;
     }

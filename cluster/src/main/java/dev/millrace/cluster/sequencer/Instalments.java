@@ -22,7 +22,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A request that creates too many queries for one tick, or drops as many by a {@link Cascade}, since every stage would stand still while it learnt them. It is checked whole,
+ * A request that creates too many queries for one tick, or drops as many by a {@link Cascade} or a {@link DropList}, since every stage would stand still while it learnt them. It is checked whole,
  * and then applied an instalment at a time. Whatever could make the rest fail waits meanwhile, so it is still applied all or none.
  */
 public final class Instalments {
@@ -62,8 +62,9 @@ public final class Instalments {
     private long[] readers = {};
     private int applied;
     private long appliedAt;
+    private boolean areDrops;
 
-    /** The statements as they are to be submitted. A request that drops, replaces or writes anything stays whole. */
+    /** The statements as they are to be submitted. A request that drops, replaces or writes anything is not cut up here. */
     public static List<Definition> of(List<Definition> statements) {
         long allBytes = statements.stream().mapToLong(Instalments::bytesOf).sum();
         if (allBytes <= INSTALMENT_BYTES
@@ -105,6 +106,10 @@ public final class Instalments {
         return envelope != null;
     }
 
+    boolean areDrops() {
+        return areDrops;
+    }
+
     /** Rows can be written at any time, and queries and streams be dropped that the request does not name. */
     boolean holdUp(Submission submission, ClusterView view) {
         if (envelope == null || !(submission instanceof Submission.Definitions request)) {
@@ -130,7 +135,8 @@ public final class Instalments {
         if (statement instanceof Definition.OfDrop drop) {
             return queryKeys.contains(drop.statement().name().key());
         }
-        return statement instanceof Definition.OfStreamDrop drop
+        return !areDrops
+                && statement instanceof Definition.OfStreamDrop drop
                 && ((guardsQueries && drop.statement().cascade())
                         || underWay.statements().stream()
                                 .anyMatch(own -> own instanceof Definition.OfStreamDrop same
@@ -153,7 +159,8 @@ public final class Instalments {
     /** The statements are {@link #allOf} it and have been checked, or none for a cascade. */
     void begin(Envelope request, List<Definition> statements, Catalog catalog) {
         envelope = request;
-        if (!areIn(request.submission())) {
+        areDrops = DropList.isLong(request.submission());
+        if (!areIn(request.submission()) && !areDrops) {
             readers = Cascade.readersOf((Submission.Definitions) request.submission(), catalog)
                     .toArray();
         }
@@ -173,15 +180,19 @@ public final class Instalments {
         appliedAt = time;
         Submission.Definitions request = (Submission.Definitions) envelope.submission();
         Function<List<Definition>, Outcome> define = statements -> apply.apply(request, statements);
-        Outcome outcome = areIn(request) ? createSome(request, define) : dropSome(request, catalog, define);
+        Outcome outcome = areDrops || areIn(request) ? applySome(request, define) : dropSome(request, catalog, define);
         if (outcome != null) {
             done.accept(envelope, outcome);
             restore(List.of());
         }
     }
 
-    private @Nullable Outcome createSome(Submission.Definitions request, Function<List<Definition>, Outcome> define) {
-        Outcome outcome = define.apply(open(request.statements().get(applied++)));
+    private @Nullable Outcome applySome(Submission.Definitions request, Function<List<Definition>, Outcome> define) {
+        List<Definition> statements = areDrops
+                ? DropList.instalmentAt(applied, request.statements())
+                : open(request.statements().get(applied));
+        applied += areDrops ? statements.size() : 1;
+        Outcome outcome = define.apply(statements);
         if (!(outcome instanceof Outcome.Defined defined)) {
             return outcome;
         }
@@ -218,6 +229,7 @@ public final class Instalments {
 
     void restore(List<Saved> saved) {
         envelope = null;
+        areDrops = false;
         readers = new long[0];
         applied = 0;
         appliedAt = 0;
@@ -227,6 +239,7 @@ public final class Instalments {
         results.clear();
         for (Saved underWay : saved) {
             envelope = underWay.envelope();
+            areDrops = DropList.isLong(envelope.submission());
             readers = underWay.readers();
             applied = underWay.applied();
             appliedAt = underWay.appliedAt();

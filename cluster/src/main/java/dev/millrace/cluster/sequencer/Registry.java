@@ -10,6 +10,7 @@ import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.QueryStop;
@@ -94,6 +95,23 @@ final class Registry {
             Draft draft = new Draft(view, this, time);
             statements.forEach(draft::add);
             CatalogRoom.require(draft.steps(), view.catalog(), this, roomBytes);
+            return null;
+        } catch (MillraceException refusal) {
+            return new Outcome.Refused(refusal.code(), refusal.getMessage());
+        }
+    }
+
+    /** Null if {@link #define} would apply a {@link DropList} for its caller. */
+    Outcome.@Nullable Refused checkDrops(Submission.Definitions request, long time) {
+        try {
+            Draft draft = new Draft(view, this, time);
+            request.statements().forEach(draft::add);
+            Owners trial = new Owners();
+            trial.restore(owners.snapshot());
+            trial.admit(
+                    request.caller(),
+                    draft.steps().stream().map(Draft.Step::change).toList(),
+                    view);
             return null;
         } catch (MillraceException refusal) {
             return new Outcome.Refused(refusal.code(), refusal.getMessage());

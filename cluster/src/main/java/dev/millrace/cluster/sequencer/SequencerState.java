@@ -233,6 +233,7 @@ public final class SequencerState {
     /** A DROP in the log of release 0.1.0 must be replayed whole. */
     private boolean isLong(Submission submission) {
         return Instalments.areIn(submission)
+                || (view.follows(Edition.THIRD) && DropList.isLong(submission))
                 || (view.follows(Edition.SECOND) && Cascade.isLong(submission, view.catalog()));
     }
 
@@ -350,7 +351,9 @@ public final class SequencerState {
             return earlier;
         }
         List<Definition> statements = Instalments.areIn(request) ? Instalments.allOf(request) : List.of();
-        Outcome.Refused refused = registry.check(statements, view.time(), roomBytes);
+        Outcome.Refused refused = DropList.isLong(request)
+                ? registry.checkDrops(request, view.time())
+                : registry.check(statements, view.time(), roomBytes);
         if (refused != null) {
             return remembered(request, refused);
         }
@@ -426,6 +429,11 @@ public final class SequencerState {
             }
         } else if (decision instanceof Decision.Room room) {
             producers.longReplies().trimTo(room.repliesBytes());
+        } else if (decision instanceof Decision.Make made && made.change() instanceof Change.QueriesExpired) {
+            // The rest of a list of drops would be refused for a name that had expired since it was checked.
+            if (!instalments.areDrops()) {
+                make(made.change());
+            }
         } else if (decision instanceof Decision.TicksArchived archived) {
             keeper.archivedThrough(archived.index());
         } else if (!(decision instanceof Decision.OutOfStep
