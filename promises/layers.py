@@ -9,6 +9,8 @@ from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import Callable
 
+from .counters import Counter
+
 DELAY_MS = 2000
 # The clause that gives a stream each clock.
 CLOCKS = {
@@ -157,15 +159,13 @@ def _swings(known):
 
 def _energy(known):
     def increase(rows):
-        """The register wobbles as it rises, so each fall is a dip."""
-        steps = [max(0, row["reg"] - row["peak"]) for row in rows if row["previous"]]
-        return sum(steps) if steps else None
+        steps = [row["step"] for row in rows if row["previous"]]
+        return sum(steps) if steps and None not in steps else None
 
-    def with_peaks(rows):
-        peaks = {}
+    def with_steps(rows):
+        counters = {}
         for row in rows:
-            yield row | {"peak": peaks.get(row["meter"])}
-            peaks[row["meter"]] = max(row["reg"], peaks.get(row["meter"], 0))
+            yield row | {"step": counters.setdefault(row["meter"], Counter(row["reg"])).step_to(row["reg"])}
 
     def weighted(rows, end):
         points = [(end - 2000, rows[0]["previous"]["reg"])] if rows[0]["previous"] else []
@@ -177,7 +177,7 @@ def _energy(known):
             {"meter": meter, "used": increase(group), "mean": weighted(group, end)}
             for (meter,), group in _groups(rows, ["meter"])
         ]
-        for end, rows in _windows(with_peaks(_with_previous(known.rows, "meter")), 2000).items()
+        for end, rows in _windows(with_steps(_with_previous(known.rows, "meter")), 2000).items()
     }
 
 

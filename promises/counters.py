@@ -1,0 +1,58 @@
+"""The steps of a counter of whole numbers from 0 up, by the table in docs/aggregates.md."""
+
+from dataclasses import dataclass, field
+
+
+@dataclass
+class _Fall:
+    top: int
+    lowest: int
+    total_before: int
+
+
+@dataclass
+class Counter:
+    peak: int
+    largest: int = 0
+    total: int = 0
+    falls: list = field(default_factory=list)
+
+    def step_to(self, reading):
+        """None if it cannot be known."""
+        if reading >= self.peak:
+            step = self._rise(reading)
+        else:
+            step = 0 if _is_dip(self.peak, reading) else self._fall(reading)
+        self.total += step or 0
+        return step
+
+    def _rise(self, reading):
+        rise, self.peak = reading - self.peak, reading
+        for index, fall in enumerate(self.falls):
+            if 2 * rise > fall.top - fall.lowest and _is_dip(fall.top, reading):
+                del self.falls[index:]
+                return self._end_dropout(fall, reading, rise)
+        self.largest = max(self.largest, rise)
+        self.falls = [fall for fall in self.falls if 2 * reading < fall.top + fall.lowest]
+        return rise
+
+    def _end_dropout(self, fall, reading, jump):
+        if jump <= 2 * self.largest and 2 * fall.lowest < fall.top:
+            return None
+        self.peak = max(reading, fall.top)
+        counted = self.total - fall.total_before
+        beyond = reading - fall.top - counted
+        return None if beyond < 0 < counted else max(0, beyond)
+
+    def _fall(self, reading):
+        top, self.peak = self.peak, reading
+        if len(self.falls) == 4:
+            del self.falls[1]
+        for fall in self.falls:
+            fall.lowest = min(fall.lowest, reading)
+        self.falls.append(_Fall(top, reading, self.total))
+        return reading if 2 * reading < top and (100 * reading <= top or reading <= 2 * self.largest) else None
+
+
+def _is_dip(peak, reading):
+    return 10 * (peak - reading) <= peak
