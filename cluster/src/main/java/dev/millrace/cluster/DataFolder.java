@@ -1,5 +1,10 @@
 package dev.millrace.cluster;
 
+import dev.millrace.records.MillraceException;
+import dev.millrace.cluster.consensus.RaftConsensus;
+import dev.millrace.cluster.sequencer.Sequencer;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.wire.MalformedBytesException;
 import dev.millrace.cluster.results.ResultStore;
 import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.runtime.DiskAccount;
@@ -35,9 +40,13 @@ public final class DataFolder {
      * Call it before anything else is read or written.
      *
      * @throws NewerFormatException if a later release has used the folder
+     * @throws MillraceException if a build that was no release has
      */
     public static void prepare(Disk disk) {
         FolderFormat.check(disk);
+        if (FolderFormat.isEarlier(disk)) {
+            checkLog(disk);
+        }
         FOLDERS_WITH_DRAFTS.forEach(folder -> SealedFile.deleteDrafts(disk, folder));
         if (disk.freeBytes() < BALLAST_BYTES) {
             disk.delete(BALLAST);
@@ -46,6 +55,18 @@ public final class DataFolder {
         FolderFormat.claim(disk);
         if (disk.freeBytes() >= ROOMY_BYTES) {
             makeBallast(disk);
+        }
+    }
+
+    /** Builds between 0.1.0 and 0.2.0 marked their folders as 0.2.0 does, but stored a decision otherwise. */
+    private static void checkLog(Disk disk) {
+        try {
+            RaftConsensus.forEachStoredCommand(disk, Sequencer::checkReadable);
+        } catch (MalformedBytesException unknown) {
+            throw new MillraceException(
+                    ErrorCode.BAD_REQUEST,
+                    "its log is in the format of no release. Nothing was changed, so the build that wrote it can still"
+                            + " export its definitions and records");
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.millrace.server;
 
+import dev.millrace.records.MillraceException;
 import dev.millrace.cluster.DataFolder;
 import dev.millrace.cluster.Node;
 import dev.millrace.cluster.access.OpenGate;
@@ -129,7 +130,7 @@ public final class RunningNode implements AutoCloseable {
     private static void checkFormat(FileDisk disk, NodeConfig config) {
         try {
             DataFolder.prepare(disk);
-        } catch (NewerFormatException | UncheckedIOException e) {
+        } catch (NewerFormatException | MillraceException | UncheckedIOException e) {
             throw new StartFailure("cannot use the data folder " + config.dataDir() + ": " + e.getMessage());
         }
     }

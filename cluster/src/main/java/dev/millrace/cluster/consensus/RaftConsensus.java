@@ -1,5 +1,7 @@
 package dev.millrace.cluster.consensus;
 
+import java.util.function.Consumer;
+import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.WorkQueue;
@@ -90,6 +92,11 @@ public final class RaftConsensus implements Consensus {
                             + " If that cluster is gone, restore a backup or start with an empty data folder");
         }
         seekCluster();
+    }
+
+    /** Goes through the commands on a disk that no node is running on. */
+    public static void forEachStoredCommand(Disk disk, Consumer<Bytes> visitor) {
+        RaftFiles.forEachCommand(disk, visitor);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.consensus;
 
+import java.util.function.Consumer;
 import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.runtime.DiskAccount;
 import dev.millrace.cluster.storage.MirroredFile;
@@ -93,6 +94,20 @@ final class RaftFiles {
 
     static boolean exist(Disk disk) {
         return !disk.list(LOG_FOLDER).isEmpty();
+    }
+
+    /** Even those that later entries replaced. */
+    static void forEachCommand(Disk disk, Consumer<Bytes> visitor) {
+        if (exist(disk)) {
+            new MirroredLog(disk, LOG_FOLDER, VERSION, (content, segment) -> {
+                        for (Write write : WRITES.decode(content).writes()) {
+                            if (write instanceof Put put && put.entry().operation() instanceof Operation.Command command) {
+                                visitor.accept(command.bytes());
+                            }
+                        }
+                    })
+                    .close();
+        }
     }
 
     static SealedFile spool(Disk disk) {

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.sequencer;
 
+import dev.millrace.records.wire.MalformedBytesException;
 import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.consensus.ReplicatedState;
 import dev.millrace.cluster.runtime.Environment;
@@ -77,6 +78,11 @@ public final class Sequencer implements Root {
         textsAndReplies = environment.memory().share(MemoryUse.CATALOG).newHolding();
         tableLoads = new TableLoads(
                 state.view(), environment.memory().share(MemoryUse.TABLES), () -> tableBytes.getAsLong());
+    }
+
+    /** Throws {@link MalformedBytesException} unless this release can read the command. */
+    public static void checkReadable(Bytes command) {
+        Proposal.CODEC.decode(command);
     }
 
     /** Joins the Raft group. The link and Raft each need the sequencer before it can have them. */

@@ -21,6 +21,16 @@ public final class FolderFormat {
         markOn(disk).read();
     }
 
+    /** Whether an earlier release used it last, or none. Only reads. */
+    public static boolean isEarlier(Disk disk) {
+        try {
+            new SealedFile(disk, "format", VERSION - 1).read();
+            return true;
+        } catch (NewerFormatException ours) {
+            return false;
+        }
+    }
+
     /** Checks the folder, and marks it as this release's. */
     public static void claim(Disk disk) {
         check(disk);
