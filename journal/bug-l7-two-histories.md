@@ -18,8 +18,9 @@ The survivor was in that state because the tree had brought it ticks that its Ra
   so a voter whose sequencer slips, as in [L2](bug-l2-sequencer-state-outside-snapshot.md), stops before it has served or saved the tick.
 - A voter takes no tick from the tree that its Raft log lacks. The last voter left therefore has nothing to take back. If Raft has not reached it for
   0.8 s while the tree goes on, it follows the tree, since one broken link must not take a node out.
-- The log names a lost end with its span. A node whose disk or view has a tick inside it stops at once, even after a jump of its view.
-  `Lineage` also checks each jump, and nothing is saved until it has had its answer.
+- The log names a lost end with its span. A node whose view has a tick inside it stops at once, even after a jump. At its next start it sets aside
+  the ticks, table files, checkpoints and results of that span, and keeps the rest. Such ticks from another node are passed over too.
+- A loss that nobody named still stops the node for good. `Lineage` now checks each jump as well, and nothing is saved until it has had its answer.
 - Incarnations jump at a lost end. A start that was admitted there left batches on disks, under ids that would have been given out again.
 
 Receipts are not in the checksum: a later release may word a refusal otherwise, and must still replay this log.
@@ -29,6 +30,8 @@ Receipts are not in the checksum: a later release may word a refusal otherwise, 
 At first a voter took ticks only from its own sequencer. The leader's word of a commit comes later than its tick, so five tests of delays and reruns
 failed: a tick that the leader had pushed just before it paused was unknown to all during the election.
 
+At first a node with the lost end on its disk had to be emptied. In the test that lost two shards, of which it was the last replica.
+
 ## The tests
 
 `LostEndTest` has the survivor, the node that followed the lost end, and a voter whose state is made to slip.
@@ -36,4 +39,5 @@ failed: a tick that the leader had pushed just before it paused was unknown to a
 ## The cost
 
 Every node encodes each tick once more, and a proposal is about 14 bytes longer. A voter with a slow disk hears of ticks as late as Raft feeds it.
-A voter that loses only its link to the leader stands still for 0.8 s. While it then follows the tree, it is not fit to be the last survivor.
+A voter that loses only its link to the leader stands still for 0.8 s. If it is the last survivor while it follows the tree, the checkpoints of
+that time are void, and their shards [start empty](bug-l10-no-way-on-after-a-lost-shard.md).

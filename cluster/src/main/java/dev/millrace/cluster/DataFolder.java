@@ -1,19 +1,19 @@
 package dev.millrace.cluster;
 
-import dev.millrace.records.MillraceException;
 import dev.millrace.cluster.consensus.RaftConsensus;
-import dev.millrace.cluster.sequencer.Sequencer;
-import dev.millrace.records.ErrorCode;
-import dev.millrace.records.wire.MalformedBytesException;
 import dev.millrace.cluster.results.ResultStore;
 import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.runtime.DiskAccount;
 import dev.millrace.cluster.runtime.DiskUse;
+import dev.millrace.cluster.sequencer.Sequencer;
 import dev.millrace.cluster.storage.FolderFormat;
 import dev.millrace.cluster.storage.SealedFile;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.records.wire.MalformedBytesException;
 import java.util.List;
 import java.util.SplittableRandom;
 

@@ -1,6 +1,5 @@
 package dev.millrace.server;
 
-import dev.millrace.records.MillraceException;
 import dev.millrace.cluster.DataFolder;
 import dev.millrace.cluster.Node;
 import dev.millrace.cluster.access.OpenGate;
@@ -9,6 +8,7 @@ import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.FairScheduler;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.storage.NewerFormatException;
+import dev.millrace.records.MillraceException;
 import dev.millrace.server.http.HttpLimits;
 import dev.millrace.server.http.HttpServer;
 import dev.millrace.server.http.UnreadRequests;

@@ -7,6 +7,7 @@ import dev.millrace.cluster.Node;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.Ack;
 import dev.millrace.records.Name;
 import dev.millrace.records.ResultValues;
@@ -69,6 +70,7 @@ class LostEndTest {
     @ParameterizedTest
     @ValueSource(longs = {300, 10_000})
     void aNodeThatFollowedTheLostEndStopsBeforeItMisleadsAnyone(long lostMs) {
+        scene.sql(0, "CREATE TABLE t (id BIGINT PRIMARY KEY, v BIGINT); INSERT INTO t VALUES (7, 1)");
         Host witness = scene.fleet.addHost();
         scene.awaitReady();
         List<Host> voters = voters();
@@ -77,7 +79,8 @@ class LostEndTest {
         survivor.hold();
         survivor.machine().kill();
         scene.world.runFor(1000);
-        scene.sql(3, "CREATE QUERY lost AS SELECT id * 1000 AS id FROM s");
+        scene.sql(3, "CREATE QUERY lost AS SELECT id * 1000 AS id FROM s; UPDATE t SET v = 1000 WHERE id = 7");
+        scene.await(scene.ingest(3, 5, 1));
         scene.world.runFor(lostMs);
         voters.subList(1, 3).forEach(LostEndTest::loseDisk);
         survivor.release();
@@ -87,14 +90,55 @@ class LostEndTest {
                 .hasMessageContaining(witness.address())
                 .hasMessageContaining("the voters have lost its end");
 
-        loseDisk(witness);
+        witness.machine().kill();
         witness.release();
         acceptLossThrough(0);
-        scene.sql(0, "CREATE QUERY fresh AS SELECT id FROM s");
+        scene.sql(0, "CREATE QUERY fresh AS SELECT s.id * t.v AS x FROM s JOIN t ON s.id = t.id");
         scene.await(scene.ingest(3, 7, 1));
         scene.subscribe(3, "fresh");
         scene.world.runFor(1000);
         assertThat(scene.results()).containsExactly(7L);
+        // Its disk now has both logs, and must still be told apart after another start.
+        witness.machine().kill();
+        scene.world.runFor(1000);
+        scene.awaitReady();
+        StreamInfo stream = scene.await(scene.node(3).stream("s"));
+        assertThat(scene.await(scene.node(3).read(stream, 0)).batches()).hasSize(1);
+        assertThat(scene.rows(3, "SHOW QUERIES")).extracting(row -> row.get(0)).doesNotContain("lost");
+    }
+
+    @Test
+    void aSurvivorThatHadOnlyTheTreeGoesOnAfterARestart() {
+        scene.world.runFor(11_000);
+        String leader = status().leader();
+        int kept = scene.machine(0).address().equals(leader) ? 1 : 0;
+        scene.await(scene.ingest(kept, 1, 1));
+        scene.world.runFor(200);
+        scene.world
+                .network()
+                .partition(List.of(leader), List.of(scene.machine(kept).address()));
+        scene.world.runFor(2000);
+        scene.await(scene.ingest(2, 2, 1));
+        scene.world.runFor(2000);
+        Host survivor = scene.fleet.hosts().get(kept);
+        assertThat(((Node) scene.node(kept)).view().nextOffset(0)).isEqualTo(2);
+        scene.fleet.hosts().stream().filter(host -> !host.equals(survivor)).forEach(LostEndTest::loseDisk);
+        survivor.machine().kill();
+        scene.world.network().heal();
+
+        acceptLossThrough(kept);
+
+        scene.sql(kept, "CREATE QUERY fresh AS SELECT id FROM s");
+        assertThat(scene.await(scene.ingest(kept, 3, 1)).firstOffset()).isOne();
+        scene.subscribe(kept, "fresh");
+        scene.world.runFor(1000);
+        assertThat(scene.results()).containsExactly(3L);
+        // Its checkpoint was of the lost end, so the older query says that it has lost its windows.
+        scene.lines.clear();
+        scene.subscribe(kept);
+        scene.world.runFor(1000);
+        assertThat(scene.results()).containsExactly(1L);
+        assertThat(scene.lines).anyMatch(ResultLine.Failed.class::isInstance);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.consensus;
 
-import java.util.function.Consumer;
 import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.runtime.DiskAccount;
 import dev.millrace.cluster.storage.MirroredFile;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,7 +101,8 @@ final class RaftFiles {
         if (exist(disk)) {
             new MirroredLog(disk, LOG_FOLDER, VERSION, (content, segment) -> {
                         for (Write write : WRITES.decode(content).writes()) {
-                            if (write instanceof Put put && put.entry().operation() instanceof Operation.Command command) {
+                            if (write instanceof Put put
+                                    && put.entry().operation() instanceof Operation.Command command) {
                                 visitor.accept(command.bytes());
                             }
                         }

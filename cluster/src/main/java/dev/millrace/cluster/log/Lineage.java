@@ -9,9 +9,12 @@ import java.util.function.Consumer;
 
 /**
  * Compares the newest tick that this node had, on its disk at the start or before its view jumped, with the cluster's tick of that index.
- * They differ only if the voters lost committed ticks and made others. The node then stops.
+ * They differ only if the voters lost committed ticks and made others. The node then stops, unless the log names that loss, so that all
+ * that came of it can be told from the rest.
  */
 final class Lineage {
+    record Newest(long index, long time) {}
+
     private final ClusterView view;
     private final BiConsumer<Long, Consumer<List<Tick>>> readElsewhere;
 
@@ -21,9 +24,9 @@ final class Lineage {
     private boolean asking;
     private boolean askedInVain;
 
-    Lineage(long index, long time, ClusterView view, BiConsumer<Long, Consumer<List<Tick>>> readElsewhere) {
-        this.index = index;
-        this.time = time;
+    Lineage(Newest stored, ClusterView view, BiConsumer<Long, Consumer<List<Tick>>> readElsewhere) {
+        index = stored.index();
+        time = stored.time();
         this.view = view;
         this.readElsewhere = readElsewhere;
     }
@@ -56,6 +59,9 @@ final class Lineage {
         asking = true;
         readElsewhere.accept(index, theirs -> {
             asking = false;
+            if (settled) {
+                return;
+            }
             settled = !theirs.isEmpty();
             askedInVain = theirs.isEmpty();
             require(theirs.isEmpty() || theirs.get(0).time() == time);
@@ -66,8 +72,9 @@ final class Lineage {
     /** Times rise with indexes, so a tick before this node's newest can tell too. */
     private void compareWithView() {
         if (!settled) {
-            require(!view.losses().hasNoTickAt(time) && (view.tickIndex() > index || view.time() <= time));
-            settled = view.tickIndex() == index;
+            boolean isNamed = view.losses().hasNoTickAt(time);
+            require(isNamed || view.tickIndex() > index || view.time() <= time);
+            settled = isNamed || view.tickIndex() == index;
         }
     }
 

@@ -77,7 +77,10 @@ final class Placement {
                 .distinct()
                 .limit(ClusterView.COPIES)
                 .count();
-        return out.putLong(racks).view().checksum();
+        out.putLong(racks);
+        // Other ticks now have the indexes of a lost end, which may have been audited.
+        long lostEnds = view.losses().lostEnds();
+        return (lostEnds == 0 ? out : out.putLong(lostEnds)).view().checksum();
     }
 
     static boolean isInNewRack(Member member, Collection<Member> others) {

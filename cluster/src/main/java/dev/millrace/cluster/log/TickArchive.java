@@ -1,6 +1,7 @@
 package dev.millrace.cluster.log;
 
 import dev.millrace.cluster.runtime.Disk;
+import dev.millrace.cluster.view.NamedLosses;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.records.wire.Bytes;
@@ -21,6 +22,7 @@ final class TickArchive {
     private static final Codec<TickPage> PAGES = Codec.of(TickPage.class);
 
     private final LabelledLog archive;
+    private NamedLosses losses = new NamedLosses();
     private long contiguousThrough;
 
     TickArchive(Disk disk) {
@@ -41,9 +43,21 @@ final class TickArchive {
         archive.commit();
     }
 
-    /** Its first span is of the ticks here, and its time is the newest one's. It has no spans if there are none. */
-    Label summary() {
-        return archive.summary();
+    /** The index and time of the tick here that was made last, or zeros. An earlier one of a lost end may have a higher index. */
+    Lineage.Newest newest() {
+        long time = archive.summary().latestTime();
+        long[] index = {0};
+        archive.search(label -> label.latestTime() >= time, entry -> {
+            index[0] = entry.label().firstSpan().last();
+            return false;
+        });
+        return new Lineage.Newest(index[0], index[0] == 0 ? 0 : time);
+    }
+
+    /** From now on, the ticks of the log's lost ends count as absent. A page that ends in one must be stored again. */
+    void disown(NamedLosses named) {
+        losses = named;
+        contiguousThrough = 0;
     }
 
     /** The end of the unbroken run of ticks that starts at the first kept one. */
@@ -53,7 +67,9 @@ final class TickArchive {
         do {
             before = contiguousThrough;
             archive.search(label -> hasTick(label, contiguousThrough + 1), entry -> {
-                contiguousThrough = entry.label().firstSpan().last();
+                if (!losses.hasNoTickAt(entry.label().latestTime())) {
+                    contiguousThrough = entry.label().firstSpan().last();
+                }
                 return true;
             });
         } while (contiguousThrough > before);
@@ -65,7 +81,7 @@ final class TickArchive {
         archive.search(label -> hasTick(label, page.nextIndex()), entry -> {
             Bytes content = archive.read(entry);
             if (content != null) {
-                PAGES.decode(content).ticks().forEach(page::offer);
+                losses.without(PAGES.decode(content).ticks()).forEach(page::offer);
             }
             return !page.isFull();
         });

@@ -7,6 +7,7 @@ import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.NamedLosses;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.records.wire.Bytes;
@@ -44,6 +45,7 @@ final class TickStore implements TickHistory {
     private final Lineage lineage;
 
     private long syncedThrough;
+    private long lossesKnownAt;
     private final long[] lastSyncsMs = new long[3];
     private boolean saving;
 
@@ -58,12 +60,7 @@ final class TickStore implements TickHistory {
         this.io = environment.newIoQueue();
         this.inTurn = new AskInTurn(messenger, view);
         this.scrubber = new Scrubber(environment.clock(), io, archive::scrub);
-        Label stored = archive.summary();
-        this.lineage = new Lineage(
-                stored.spans().isEmpty() ? 0 : stored.firstSpan().last(),
-                stored.latestTime(),
-                view,
-                this::readElsewhere);
+        this.lineage = new Lineage(archive.newest(), view, this::readElsewhere);
         messenger.answer(
                 FetchTicks.class, FetchedTicks.class, (from, request, reply) -> serve(request.fromIndex(), reply));
     }
@@ -107,6 +104,7 @@ final class TickStore implements TickHistory {
 
     /** Saves early if large ticks are leaving memory so fast that this node would have to ask the voters for them. */
     void onTick() {
+        followLosses();
         lineage.onTick();
         if (failuresInARow == 0 && !saving && ticks.recent(Math.max(1, syncedThrough - MARGIN_TICKS)) == null) {
             save();
@@ -114,7 +112,22 @@ final class TickStore implements TickHistory {
     }
 
     void onViewReplaced() {
+        followLosses();
         lineage.onViewReplaced(this::save);
+    }
+
+    private void followLosses() {
+        if (lossesKnownAt != view.losses().latestAt()) {
+            lossesKnownAt = view.losses().latestAt();
+            NamedLosses losses = view.losses().copy();
+            long firstKeptTick = view.cut().firstKeptTick();
+            io.submit(
+                    () -> {
+                        archive.disown(losses);
+                        return archive.contiguousThrough(firstKeptTick);
+                    },
+                    through -> syncedThrough = through);
+        }
     }
 
     void doChores() {
@@ -221,13 +234,21 @@ final class TickStore implements TickHistory {
         return peers;
     }
 
+    /** The other node may not yet know that the log has lost its end. */
+    private List<Tick> soundStartOf(List<Tick> page) {
+        return page.stream()
+                .takeWhile(tick -> !view.losses().hasNoTickAt(tick.time()))
+                .toList();
+    }
+
     private void readElsewhere(long fromIndex, Consumer<List<Tick>> then) {
         Predicate<FetchedTicks> isEmpty = fetched -> fetched.page().length() == 0;
         inTurn.ask(
                 peersToAsk(),
                 new AskInTurn.Question<>(
                         new FetchTicks(fromIndex), FetchedTicks.class, FETCH_TIMEOUT_MS, isEmpty.negate(), isEmpty),
-                fetched -> io.submit(() -> PAGES.decode(fetched.page()).ticks(), then),
+                fetched -> io.submit(
+                        () -> PAGES.decode(fetched.page()).ticks(), theirs -> then.accept(soundStartOf(theirs))),
                 allDenied -> then.accept(List.of()));
     }
 }

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.sequencer;
 
-import dev.millrace.records.wire.MalformedBytesException;
 import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.consensus.ReplicatedState;
 import dev.millrace.cluster.runtime.Environment;
@@ -19,6 +18,7 @@ import dev.millrace.cluster.view.Topology;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.records.wire.MalformedBytesException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -57,6 +57,7 @@ final class TableReplica {
     private final TableSaver saver;
     private final WorkQueue writer;
     private final long rowBytes;
+    private final Position beginning;
     private volatile Table table;
     private Position through;
     private boolean busy = true;
@@ -78,7 +79,7 @@ final class TableReplica {
         view = node.ticks().view();
         stream = view.catalog().stream(info.id());
         table = Table.empty(stream.schema());
-        through = new Position(info.createdByTick() - 1, stream.createdAt() - 1);
+        through = beginning = new Position(info.createdByTick() - 1, stream.createdAt() - 1);
         saver = new TableSaver(node.environment(), info.id(), through.time());
         writer = node.environment().newCpuQueue();
         movedAtMs = nowMs();
@@ -95,7 +96,7 @@ final class TableReplica {
     /** Null unless it has every change through the tick, and still has the instant. */
     @Nullable
     Table asOf(long tickIndex, long time) {
-        return through.tickIndex() >= tickIndex && table.horizon() <= time ? table : null;
+        return through.tickIndex() >= tickIndex && table.horizon() <= time && !isOfALostEnd() ? table : null;
     }
 
     /** Whether this earlier value's memory is still the replica's own. Safe from any thread. */
@@ -158,6 +159,11 @@ final class TableReplica {
         if (busy || stopped) {
             return;
         }
+        if (isOfALostEnd()) {
+            table = Table.empty(stream.schema());
+            moveTo(beginning);
+            saver.disown(beginning.time());
+        }
         boolean lacksTicks = through.tickIndex() + 1 < view.cut().firstKeptTick();
         if (through.time() < view.cut().time() && (!peersLackIt || lacksTicks)) {
             askPeers();
@@ -165,6 +171,11 @@ final class TableReplica {
             readTicks();
         }
         saver.saveIfDue(table, through, view.cut().time(), isDropped());
+    }
+
+    /** Whether it was saved with changes that the log has since gone on without. */
+    private boolean isOfALostEnd() {
+        return !through.equals(beginning) && view.losses().hasNoTickAt(through.time());
     }
 
     private void askPeers() {

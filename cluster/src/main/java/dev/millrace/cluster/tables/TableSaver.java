@@ -96,6 +96,12 @@ final class TableSaver {
         noteShrunk();
     }
 
+    /** What is on disk counts for nothing, and is to be written over. */
+    void disown(long emptyThrough) {
+        savedThrough = emptyThrough;
+        noteChange();
+    }
+
     /** Call when it has only forgotten old versions. */
     void noteShrunk() {
         rewriteAtMs = Long.MIN_VALUE;

@@ -7,13 +7,13 @@ import dev.millrace.records.MillraceException;
 public final class OtherHistory {
     private OtherHistory() {}
 
-    /** Its disk may be clean, which its next start finds out. */
+    /** Its next start sets aside whatever the log names as lost. */
     public static MillraceException ofView(long time) {
         return new MillraceException(
                 ErrorCode.DATA_LOST,
                 "this node has followed the log up to " + time
                         + ", but the voters have lost its end and gone on without it."
-                        + " Start it again, with an empty folder if it then asks for one.");
+                        + " Start it again.");
     }
 
     public static MillraceException ofDisk(long time) {

@@ -66,6 +66,17 @@ public final class NamedLosses {
         return all.stream().anyMatch(loss -> loss.shard() == null && loss.after() < time && time < loss.at());
     }
 
+    /** Leaves out those of a lost end. */
+    public List<Tick> without(List<Tick> ticks) {
+        return all.isEmpty()
+                ? ticks
+                : ticks.stream().filter(tick -> !hasNoTickAt(tick.time())).toList();
+    }
+
+    public long lostEnds() {
+        return all.stream().filter(loss -> loss.shard() == null).count();
+    }
+
     List<Change> toChanges() {
         List<Change> changes = new ArrayList<>(all);
         changes.addAll(restarts.values());

@@ -1,18 +1,20 @@
 package dev.millrace.cluster.consensus;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.millrace.cluster.DataFolder;
-import dev.millrace.records.wire.Bytes;
-import java.util.List;
-import dev.millrace.simulator.world.Machine;
-import dev.millrace.records.wire.Codec;
+import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.storage.FolderFormat;
 import dev.millrace.cluster.storage.MirroredLog;
-import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.storage.SealedFile;
-import org.junit.jupiter.api.Test;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.records.wire.Codec;
+import dev.millrace.simulator.world.Machine;
 import dev.millrace.simulator.world.World;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
 class UnreleasedFormatTest {
     private final Machine machine = new World(1).machine("n0");
     private final Disk disk = machine.start().disk();
