@@ -22,6 +22,7 @@ So did five requests at once on five nodes, and one request of 200,000 `PURGE`. 
 
 - Dropping the names from a remembered reply, since a repeat has them too. A repeat may no longer compile, and then has none.
 - Cutting large frames in the messenger. The budget for frames drops what finds no room, so pieces must be asked for.
+- Cutting the covered entries out of the library's log afterwards. Its next snapshot moved the log's head back over the holes, and a node exited on a missing entry. It is now told beforehand how many to keep.
 - The test of pieces found the pages of ticks, which no report had named.
 
 ## Tests

@@ -105,6 +105,25 @@ class LargeStateTest {
         scene.awaitReady();
     }
 
+    /** Snapshots then follow each other within fewer entries than Raft's library would keep. */
+    @Test
+    void aFollowerCatchesUpAfterManyLongRequests() {
+        Scene scene = new Scene(3, "SELECT id FROM s");
+        String script = ("CREATE QUERY big AS SELECT id /* " + "x".repeat(60_000) + " */ FROM s;").repeat(200);
+        String leader = scene.await(scene.node(0).status()).leader();
+        int follower = scene.machine(0).address().equals(leader) ? 1 : 0;
+        scene.world.network().isolate(scene.machine(follower).address());
+        scene.world.runFor(1000);
+        for (int run = 0; run < 9; run++) {
+            scene.sql(2, script);
+        }
+
+        scene.world.network().heal();
+        scene.awaitReady();
+
+        assertThat(scene.rows(follower, "SHOW QUERIES")).hasSize(2);
+    }
+
     private static void replaceDisk(Scene scene, int node) {
         scene.machine(node).kill();
         scene.machine(node).disk().wipe();

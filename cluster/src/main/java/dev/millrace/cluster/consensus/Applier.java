@@ -1,5 +1,6 @@
 package dev.millrace.cluster.consensus;
 
+import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
 import io.microraft.statemachine.StateMachine;
 import java.util.ArrayDeque;
@@ -23,7 +24,7 @@ final class Applier implements StateMachine {
     private final LoopExecutor executor;
     private final RaftStorage storage;
     private final VoteGate gate;
-    private final Supplier<RaftState> raft;
+    private final Supplier<RaftNodeImpl> node;
     private final Deque<Runnable> waiting = new ArrayDeque<>();
     private List<Long> electors = List.of();
     private long appliedIndex;
@@ -34,12 +35,12 @@ final class Applier implements StateMachine {
             LoopExecutor executor,
             RaftStorage storage,
             VoteGate gate,
-            Supplier<RaftState> raft) {
+            Supplier<RaftNodeImpl> node) {
         this.state = state;
         this.executor = executor;
         this.storage = storage;
         this.gate = gate;
-        this.raft = raft;
+        this.node = node;
     }
 
     long appliedIndex() {
@@ -83,8 +84,10 @@ final class Applier implements StateMachine {
 
     private void saveSnapshot(long index) {
         bytesSinceSnapshot = 0;
-        int term = raft.get().log().getLogEntry(index).getTerm();
-        Snapshot header = new Snapshot(index, term, RaftModels.roster(raft.get().committedGroupMembers()));
+        CoveredEntries.limit(node.get(), index);
+        RaftState raft = node.get().state();
+        int term = raft.log().getLogEntry(index).getTerm();
+        Snapshot header = new Snapshot(index, term, RaftModels.roster(raft.committedGroupMembers()));
         inOrder(() -> storage.saveSnapshot(new LoadedSnapshot(header, state.snapshot())));
     }
 

@@ -1,44 +1,39 @@
 package dev.millrace.cluster.consensus;
 
+import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.log.RaftLog;
-import java.lang.reflect.Method;
+import java.lang.reflect.Field;
 
 /**
- * The library keeps hundreds of the entries that a snapshot covers, for followers that are a little behind, however large they are. This
- * drops the older ones, as the library would have done if it counted bytes. It has no public way to ask for that.
+ * The library keeps hundreds of the entries that a snapshot covers, for followers that are a little behind. It does so however large they
+ * are, and whether or not it still has them. This tells it how many to keep, for which it has no public way.
  */
 final class CoveredEntries {
     private static final long MOST_BYTES = 32 << 20;
 
-    private final Method truncateThrough;
-    private long trimmedForIndex;
+    private CoveredEntries() {}
 
-    CoveredEntries() {
+    /** Call it while the library takes the snapshot of this index. */
+    static void limit(RaftNodeImpl node, long index) {
+        int most =
+                RaftLog.getMaxLogEntryCountToKeepAfterSnapshot(node.getConfig().getCommitCountToTakeSnapshot());
         try {
-            truncateThrough = RaftLog.class.getDeclaredMethod("truncateLogEntriesUntil", long.class);
-        } catch (NoSuchMethodException changed) {
-            throw new LinkageError("the Raft library has changed", changed);
+            Field kept = RaftNodeImpl.class.getDeclaredField("maxLogEntryCountToKeepAfterSnapshot");
+            kept.setAccessible(true);
+            kept.setInt(node, countToKeep(node.state().log(), index, most));
+        } catch (ReflectiveOperationException changed) {
+            throw new LinkageError("MicroRaft's node has changed", changed);
         }
-        truncateThrough.setAccessible(true);
     }
 
-    /** Call it between the library's tasks. It does nothing until there is a new snapshot. */
-    void trim(RaftLog log) {
-        if (log.snapshotIndex() == trimmedForIndex) {
-            return;
-        }
-        trimmedForIndex = log.snapshotIndex();
-        long bytes = 0;
-        for (long index = trimmedForIndex; index > 0 && log.containsLogEntry(index); index--) {
-            bytes += RaftModels.entry(log.getLogEntry(index)).approximateBytes();
+    static int countToKeep(RaftLog log, long index, int most) {
+        int count = 0;
+        for (long bytes = 0; count < most && count < index && log.containsLogEntry(index - count); count++) {
+            bytes += RaftModels.entry(log.getLogEntry(index - count)).approximateBytes();
             if (bytes > MOST_BYTES) {
-                try {
-                    truncateThrough.invoke(log, index);
-                } catch (ReflectiveOperationException failed) {
-                    throw new IllegalStateException(failed);
-                }
-                return;
+                break;
             }
         }
+        return count;
     }
 }

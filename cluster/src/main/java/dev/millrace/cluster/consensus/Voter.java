@@ -62,7 +62,6 @@ final class Voter {
     private final Elections elections;
     private final RaftScrubber scrubber;
     private final SnapshotFetcher fetcher;
-    private final CoveredEntries covered = new CoveredEntries();
     private @Nullable Leadership leadership;
     private @Nullable String announcedLeader;
     private long beats;
@@ -80,7 +79,7 @@ final class Voter {
         clock = new PatientClock(environment.clock());
         executor = new LoopExecutor(environment.loop(), this::status);
         storage = new RaftStorage(environment, host.diskQueue(), files, stored.complete(), gate::onAppended);
-        applier = new Applier(host.state(), executor, storage, gate, this::raft);
+        applier = new Applier(host.state(), executor, storage, gate, this::node);
         outbox = new RaftOutbox(host, executor, cluster.clusterId(), gate, storage, this::raft);
         node = (RaftNodeImpl) RaftNode.newBuilder()
                 .setGroupId(RaftModels.GROUP)
@@ -268,7 +267,6 @@ final class Voter {
         if (applier.bytesSinceSnapshot() > MOST_BYTES_PER_SNAPSHOT) {
             takeSnapshot();
         }
-        covered.trim(raft().log());
         noticeLeader();
         beats++;
         // The jitter keeps voters that started together from standing together.
@@ -350,6 +348,10 @@ final class Voter {
 
     private void markComplete() {
         storage.markComplete();
+    }
+
+    private RaftNodeImpl node() {
+        return node;
     }
 
     private RaftState raft() {

@@ -6,9 +6,6 @@ import dev.millrace.records.wire.Bytes;
 import io.microraft.impl.log.RaftLog;
 import io.microraft.model.RaftModelFactory;
 import io.microraft.model.impl.DefaultRaftModelFactory;
-import io.microraft.model.log.RaftGroupMembersView;
-import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class CoveredEntriesTest {
@@ -25,22 +22,11 @@ class CoveredEntriesTest {
                     .setOperation(large)
                     .build());
         }
-        RaftGroupMembersView nobody = MODELS.createRaftGroupMembersViewBuilder()
-                .setMembers(List.of())
-                .setVotingMembers(List.of())
-                .build();
-        log.setSnapshot(
-                MODELS.createSnapshotEntryBuilder()
-                        .setIndex(20)
-                        .setTerm(1)
-                        .setSnapshotChunks(List.of())
-                        .setGroupMembersView(nobody)
-                        .build(),
-                1);
 
-        new CoveredEntries().trim(log);
-
-        assertThat(LongStream.rangeClosed(1, 22).filter(log::containsLogEntry))
-                .containsExactly(18L, 19L, 20L, 21L, 22L);
+        assertThat(CoveredEntries.countToKeep(log, 20, 500)).isEqualTo(3);
+        assertThat(CoveredEntries.countToKeep(log, 20, 2)).isEqualTo(2);
+        assertThat(CoveredEntries.countToKeep(log, 2, 500))
+                .as("all that there are")
+                .isEqualTo(2);
     }
 }
