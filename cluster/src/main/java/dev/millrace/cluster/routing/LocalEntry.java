@@ -13,6 +13,9 @@ import java.util.function.Consumer;
 
 /** Takes a request on this node: it waits for credit, goes into the log, and is folded. */
 public final class LocalEntry {
+    /** Reading a request, answering it and handing it on, as measured. For a small one that is more than its rows take. */
+    private static final double REQUEST_CPU_MS = 0.035;
+
     private final Admission admission;
     private final TableHost tables;
     private final Log log;
@@ -68,7 +71,7 @@ public final class LocalEntry {
                                     () -> pass.finish(
                                             log.copyDelayMs(),
                                             folds.delayMs(),
-                                            bodyBytes * log.parseCpuMsPerByte()
+                                            REQUEST_CPU_MS + bodyBytes * log.parseCpuMsPerByte()
                                                     + ack.accepted() * folds.cpuMsPerRow()));
                         } else {
                             pass.abandon();
