@@ -71,7 +71,8 @@ public final class LocalEntry {
                                     () -> pass.finish(
                                             log.copyDelayMs(),
                                             folds.delayMs(),
-                                            REQUEST_CPU_MS + bodyBytes * log.parseCpuMsPerByte()
+                                            REQUEST_CPU_MS
+                                                    + bodyBytes * log.parseCpuMsPerByte()
                                                     + ack.accepted() * folds.cpuMsPerRow()));
                         } else {
                             pass.abandon();

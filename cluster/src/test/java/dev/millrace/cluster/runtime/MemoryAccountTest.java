@@ -8,14 +8,14 @@ class MemoryAccountTest {
     private final MemoryAccount account = new MemoryAccount(1_000_000);
 
     @Test
-    void allSharesFilledTogetherLeaveAFifthOfTheHeap() {
+    void allSharesFilledTogetherLeaveASixthOfTheHeap() {
         account.shares().forEach(share -> share.take(share.limitBytes()));
 
         assertThat(account.shares()).noneMatch(MemoryAccount.Share::isFull);
         assertThat(account.shares().stream()
                         .mapToLong(MemoryAccount.Share::usedBytes)
                         .sum())
-                .isEqualTo(800_000);
+                .isEqualTo(830_000);
     }
 
     @Test
