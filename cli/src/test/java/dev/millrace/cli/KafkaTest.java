@@ -699,7 +699,15 @@ class KafkaTest {
         while (!condition.getAsBoolean()) {
             connectors.forEach(ChildJvm::assertAlive);
             broker.process.assertAlive();
-            pause(10);
+            try {
+                Thread.sleep(10);
+            } catch (InterruptedException e) {
+                throw new AssertionError(
+                        "out of time. The connectors said "
+                                + connectors.stream().map(ChildJvm::output).toList() + ", and the status is "
+                                + client.statusJson(),
+                        e);
+            }
         }
     }
 
