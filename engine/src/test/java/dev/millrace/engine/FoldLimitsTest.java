@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** A fold that would pass its limits is given up early, and names the queries to blame. */
 class FoldLimitsTest {
@@ -200,6 +201,22 @@ class FoldLimitsTest {
         return windows.get(query).stream()
                 .flatMap(window -> window.rows().stream())
                 .toList();
+    }
+
+    /** In the square of their number it takes minutes. */
+    @Test
+    @Timeout(20)
+    void theQueriesOfOneFoldEndInLinearTime() {
+        RegisteredQuery first = stream.query(0, 0, 1, "SELECT k FROM s");
+        int count = 300_000;
+        for (long id = 0; id < count; id++) {
+            graph.add(new RegisteredQuery(id, 0, first.lane(), first.partition(), 0, first.encodedPlan()));
+        }
+        for (long id = count - 1L; id >= 0; id--) {
+            graph.end(id, NOW);
+        }
+        graph.forgetEndedBy(NOW);
+        assertThat(fold(Lane.ALERTS, meters(10)).bytes()).isZero();
     }
 
     private long add(String select) {

@@ -4,6 +4,7 @@ import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.ShardMap;
@@ -44,6 +45,9 @@ final class Budget {
     /** Finishing may take twice this, which must still fit in a frame. */
     private static final long MOST_BYTES = 120 << 20;
 
+    /** Longer than the three holders may take over their turns at a rerun. */
+    private static final long HOPELESS_AFTER_MS = 240_000;
+
     private static final int PIECES_FOR_FOUNDING_SHARDS = 4;
     private static final int PIECES_FOR_A_FORK = 2;
 
@@ -63,6 +67,12 @@ final class Budget {
 
     private Leeway least;
     private int unanswered;
+
+    /** The first epoch that overflows with all the room there is: its end, since when, and when it last did. */
+    private long hopelessEnd = Long.MAX_VALUE;
+
+    private long hopelessSinceMs;
+    private long hopelessAtMs;
 
     private Budget(
             Ticks ticks, Clock clock, MemoryAccount memory, boolean forked, int queryCount, BooleanSupplier cancelled) {
@@ -153,6 +163,9 @@ final class Budget {
         } else if (requests.stream().allMatch(request -> request.epochEnd() <= map.fitsThrough(request.shard()))) {
             // Some replica has closed this epoch, so it can be done.
             grant(Leeway.UNAVOIDABLE, outgrew, orders);
+            if (forked && orders.limits().bytes() >= MOST_BYTES) {
+                requests.forEach(this::stopIfHopeless);
+            }
         } else if (forked
                 && orders.scope().slices().size() == 1
                 && !canSlice(culprits.get(0), outgrew)
@@ -170,6 +183,27 @@ final class Budget {
                 && !outgrew.keyBounds().isEmpty()
                 && map.spareSlices(query, true) > 0
                 && Engine.splitsByKey(query.registration().wholePlan());
+    }
+
+    /** A replica that has the epoch's outcome would have handed it on by then, unless it is down. */
+    private void stopIfHopeless(Submission.Outgrown request) {
+        boolean allAreUp = ticks.view().replicaMembers(request.shard().partition()).stream()
+                .allMatch(Member::up);
+        if (request.epochEnd() < hopelessEnd || clock.steadyMs() - hopelessAtMs > HOPELESS_AFTER_MS || !allAreUp) {
+            hopelessEnd = request.epochEnd();
+            hopelessSinceMs = clock.steadyMs();
+        }
+        if (request.epochEnd() == hopelessEnd) {
+            hopelessAtMs = clock.steadyMs();
+            if (hopelessAtMs - hopelessSinceMs >= HOPELESS_AFTER_MS) {
+                ticks.submit(
+                        new Submission.Unfoldable(
+                                request.shard(),
+                                hopelessEnd,
+                                request.loads().get(0).queryIds()),
+                        outcome -> {});
+            }
+        }
     }
 
     private boolean canShed(Submission.Outgrown request) {

@@ -60,6 +60,16 @@ public final class SplitRule {
         new SplitRule(view, request).apply(make, stop);
     }
 
+    /** The only stops that may be dated before windows that were given. Nobody has those, and the shard's other queries wait. */
+    public static List<QueryStop> stopsFor(Submission.Unfoldable request, ClusterView view) {
+        long epochStart = request.shard().lane().epochStart(request.epochEnd() - 1);
+        String message =
+                "its later windows were lost with a replica, and one batch is too much for any node to work them out again";
+        return view.shardMap().foldedAfter(request.shard(), request.queryIds(), epochStart).stream()
+                .map(query -> new QueryStop(query.id(), epochStart + 1, message))
+                .toList();
+    }
+
     private void apply(Consumer<Change> make, Consumer<QueryStop> stop) {
         Fork fork = map.fork(parent);
         List<Part> leaving = map.hasCheckpoints(parent) ? leaving() : List.of();

@@ -26,7 +26,8 @@ public sealed interface Submission
                 Submission.Unconfirmed,
                 Submission.GiveUp,
                 Submission.RestartShard,
-                Submission.Stalled {
+                Submission.Stalled,
+                Submission.Unfoldable {
     /** Changes nothing. Its receipt is a tick that was committed after it was made. */
     record Barrier() implements Submission {}
 
@@ -146,6 +147,9 @@ public sealed interface Submission
             return new Outgrown(shard, epochEnd, budget, mayStay, true, loads, keyBounds);
         }
     }
+
+    /** One batch is too much for these queries on any node, though a replica that is now lost had closed its epoch. They are stopped there. */
+    record Unfoldable(ShardId shard, long epochEnd, long[] queryIds) implements Submission {}
 
     /** What a fold's queries would take together, in the unit of the budget. */
     record Load(long[] queryIds, long amount) {

@@ -8,9 +8,11 @@ import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.Overflow;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -20,13 +22,17 @@ class BudgetTest {
 
     private final ClusterView view = new ClusterView();
     private final MemoryAccount memory = new MemoryAccount(1L << 30);
+    private final List<Submission> submitted = new ArrayList<>();
+    private long nowMs;
     private final Ticks ticks = (Ticks) Proxy.newProxyInstance(
             Ticks.class.getClassLoader(), new Class<?>[] {Ticks.class}, (proxy, method, arguments) -> {
-                assertThat(method.getName()).as("nothing is submitted").isEqualTo("view");
+                if (method.getName().equals("submit")) {
+                    submitted.add((Submission) arguments[0]);
+                }
                 return view;
             });
     private final Clock clock = (Clock) Proxy.newProxyInstance(
-            Clock.class.getClassLoader(), new Class<?>[] {Clock.class}, (proxy, method, arguments) -> 0L);
+            Clock.class.getClassLoader(), new Class<?>[] {Clock.class}, (proxy, method, arguments) -> nowMs);
     private final Budget budget = Budget.ofFoundingShards(ticks, clock, memory);
 
     @Test
@@ -41,6 +47,29 @@ class BudgetTest {
         assertLeewayWidensFor(List.of(new Overflow.Load(Lane.WHOLE_SECONDS, 3, new long[] {7}, 1 << 30)));
     }
 
+    @Test
+    void oneThatOverflowsEvenThenHasItsCostliestQueryStoppedOnceNoReplicaHasComeToHelp() {
+        ShardId shard = new ShardId(Lane.WHOLE_SECONDS, 3);
+        view.apply(new Change.FloorRaised(shard, 20_000));
+        Budget apart = Budget.ofForks(ticks, clock, memory, 2, () -> false);
+        Scope scope = Scope.of(List.of(shard), view.shardMap());
+        List<Overflow.Load> loads = List.of(new Overflow.Load(Lane.WHOLE_SECONDS, 0, new long[] {7}, 1 << 30));
+
+        for (; submitted.isEmpty() && nowMs < 600_000; nowMs += 10_000) {
+            apart.onOutgrown(
+                    new FoldTask.Outgrew(
+                            new Overflow(Overflow.Cause.BYTES, 1, loads, List.of()), ACCEPTED_AT, 1, List.of()),
+                    apart.ordersFor(null, scope, ACCEPTED_AT + 1));
+        }
+
+        assertThat(nowMs).isGreaterThan(240_000);
+        assertThat(submitted).singleElement().isInstanceOfSatisfying(Submission.Unfoldable.class, request -> {
+            assertThat(request.shard()).isEqualTo(shard);
+            assertThat(request.epochEnd()).isEqualTo(11_000);
+            assertThat(request.queryIds()).containsExactly(7);
+        });
+    }
+
     private void assertLeewayWidensFor(List<Overflow.Load> loads) {
         overflow(loads);
         assertThat(ordersAt(ACCEPTED_AT).limits().bytes()).isEqualTo(memory.indivisiblePieceBytes());
@@ -48,6 +77,7 @@ class BudgetTest {
 
         overflow(loads);
         assertThat(budget.isUnavoidable(ACCEPTED_AT)).isTrue();
+        assertThat(submitted).isEmpty();
         for (long other : List.of(ACCEPTED_AT - 1000, ACCEPTED_AT + 1000)) {
             assertThat(budget.isUnavoidable(other)).isFalse();
             assertThat(ordersAt(other).limits().bytes()).isLessThan(memory.indivisiblePieceBytes());

@@ -4,17 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.Node;
+import dev.millrace.cluster.NodeOptions;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.StatementResult;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.simulator.fleet.Shape;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
-/** Requests of thousands of drops. */
-final class LongRequestsTest {
+/** Single requests that drop thousands of things, or close thousands of windows. */
+final class BulkWorkTest {
     private static final int QUERIES = 2500;
 
     private final Scene scene = new Scene(3, "SELECT id FROM s");
@@ -47,6 +53,39 @@ final class LongRequestsTest {
                 .hasMessageContaining("no such query");
 
         assertThat(((Node) scene.node(0)).view().catalog().liveQueryCount()).isEqualTo(QUERIES + 1);
+    }
+
+    /** With a walk of the queries for each stream it takes a minute. */
+    @Test
+    @Timeout(30)
+    void manyStreamsAreDroppedBesideManyQueries() {
+        Scene alone = new Scene(new Shape(1, 0, 1, 4L << 30, NodeOptions.DEFAULT_SHARD_BUDGET), "SELECT id FROM s");
+        alone.sql(0, repeat("CREATE STREAM r%d (k INT)", 9000));
+        alone.sql(0, repeat("CREATE QUERY p%d AS SELECT id FROM s", 50_000));
+
+        alone.sql(0, repeat("DROP STREAM r%d", 9000));
+
+        assertThat(((Node) alone.node(0)).view().catalog().liveStreams()).hasSize(1);
+    }
+
+    @Test
+    void theWindowsOfOneReplayAreReadWithoutGoingToTheDiskForEach() {
+        int windows = 4000;
+        scene.sql(
+                0,
+                "CREATE STREAM h (ts TIMESTAMP, WATERMARK FOR ts AS ts - INTERVAL '1' SECOND);"
+                        + "CREATE QUERY w AS SELECT COUNT(*) AS n, REPEAT('x', 600) AS note FROM TUMBLE(h, ts, INTERVAL '1' SECOND) GROUP BY window_end");
+        String csv = IntStream.range(0, windows + 1)
+                .mapToObj(n -> 1_700_000_000_000L + n * 1000L + "\n")
+                .collect(Collectors.joining("", "ts\n", ""));
+        scene.await(scene.node(0).ingest("h", RecordFormat.CSV, Bytes.of(csv.getBytes(StandardCharsets.UTF_8)), null));
+        scene.world.runFor(25_000);
+        scene.fleet.hosts().forEach(host -> host.machine().disk().setLatencyMicros(500, 1000));
+
+        scene.subscribe(0, "w");
+        scene.world.runFor(3000);
+
+        assertThat(scene.windows().count()).isEqualTo(windows - 1);
     }
 
     private static String repeat(String statement, int count) {
