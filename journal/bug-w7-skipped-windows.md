@@ -16,6 +16,12 @@ The tests are in `SkippedWindowsTest`.
 - An error line for each reader that is dropped with a window on its way. A reader of an alert always has one.
 - Cutting the old life in delivery. A page can be ahead of the subscriber's view, so the shard leaves the windows out.
 
+## Checks that had been loosened
+
+The promise checker again allows no window to be given up by a slow `DROP`. `MeasuredSimulationTest` allows no stop for disks, and none at all with 16 MB or more of
+planned memory. Allowing none anywhere failed 2 of about 400 seeds, with 0.4 and 1.7 MB: a fork was over 8 s late when its query was dropped, and the contract lets that work be
+abandoned. `GivenUp` checks such a stop against the ticks, and wants every window before it.
+
 ## Cost
 
 A `DROP` of a reader may take 0.2 s longer, and 16 s if its results are not getting through.

@@ -53,6 +53,7 @@ final class Stacked implements Promise {
         }
         long passed = 0;
         long lastEnd = 0;
+        long owedThrough = owedThrough(query);
         for (ResultLine line : query.heard().sessions.stream()
                 .flatMap(session -> session.lines.stream())
                 .map(Session.Heard::line)
@@ -84,7 +85,11 @@ final class Stacked implements Promise {
                 checkNoneIn(due, Math.max(lastEnd, wholeAfter), endsAt, layer);
                 return;
             } else if (line instanceof ResultLine.Progress progress) {
-                checkNoneIn(due, Math.max(passed, wholeAfter), Objects.requireNonNull(progress.logTime()), layer);
+                checkNoneIn(
+                        due,
+                        Math.max(passed, wholeAfter),
+                        Math.min(owedThrough, Objects.requireNonNull(progress.logTime())),
+                        layer);
                 checkNoneIn(due, Math.max(passed, wholeAfter), progress.time(), layer);
                 passed = Math.max(passed, progress.time());
             } else if (line instanceof ResultLine.Stopped stopped) {
@@ -94,6 +99,18 @@ final class Stacked implements Promise {
                 require(line instanceof ResultLine.Failed, () -> layer.name() + " gave " + line);
             }
         }
+    }
+
+    /** A subscription's first line comes before the line that tells of an end, and its log's time may be past that. */
+    private static long owedThrough(History.Layered query) {
+        return query.heard().sessions.stream()
+                .flatMap(session -> session.lines.stream())
+                .map(Session.Heard::line)
+                .flatMap(line -> line instanceof ResultLine.Ended ended
+                        ? Stream.of(ended.query().endsAt())
+                        : line instanceof ResultLine.Stopped ? Stream.of(0L) : Stream.empty())
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
     }
 
     private static boolean mayStop(Layer layer, ResultLine.Stopped stopped, long passed, History history) {

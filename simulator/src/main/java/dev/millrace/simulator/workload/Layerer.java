@@ -25,6 +25,7 @@ final class Layerer {
     private final Set<String> read = new HashSet<>();
 
     private final Set<String> spoilt = new HashSet<>();
+    private int added;
     private int layers;
 
     Layerer(Fleet fleet, History history, Definer definer, List<StreamSpec> streams) {
@@ -40,9 +41,11 @@ final class Layerer {
                 .filter(each -> Layer.Kind.READABLE.contains(each.layer().kind())
                         && each.layer().named().stream().map(Layerer::nameOf).noneMatch(spoilt::contains))
                 .toList();
-        if (history.layered.size() >= 6 || !history.stops.isEmpty()) {
+        if (added >= 6 || !history.stops.isEmpty()) {
             return;
-        } else if (!readable.isEmpty() && dice.chance(0.4)) {
+        }
+        added++;
+        if (!readable.isEmpty() && dice.chance(0.4)) {
             History.Layered under = dice.oneOf(readable);
             read.add(nameOf(under.layer()));
             Layer reader =
@@ -73,7 +76,9 @@ final class Layerer {
         History.Layered top = dice.oneOf(unread);
         String name = nameOf(top.layer());
         Layer lowest = top.layer().named().get(0);
-        if (Layer.Kind.READABLE.contains(top.layer().kind()) && dice.chance(0.6)) {
+        // After an ALTER STREAM the text of a subquery means another input, and so could not replace it.
+        boolean hasSubqueries = top.layer().inputs().stream().anyMatch(input -> input.name() == null);
+        if (Layer.Kind.READABLE.contains(top.layer().kind()) && !hasSubqueries && dice.chance(0.8)) {
             spoilt.add(name);
             definer.define(name, top.layer().replace(), reply -> {});
         } else if (top.startsAt() == top.treeStartsAt() && !lowest.equals(top.layer()) && dice.chance(0.5)) {

@@ -44,6 +44,7 @@ final class MeasuredSimulationTest {
     private World world;
     private Fleet fleet;
     private Dice dice;
+    private GivenUp givenUp;
     private long nextNumber;
     private boolean defining;
     private boolean stopped;
@@ -82,6 +83,7 @@ final class MeasuredSimulationTest {
         fleet = new Fleet(world, shape.apply(dice), line -> {});
         Operator operator = new Operator(fleet);
         HoldLog holds = new HoldLog(fleet);
+        givenUp = new GivenUp(fleet);
         List<Feed> feeds = List.of(new Feed(fleet, "live", false), new Feed(fleet, "replay", true));
         define(feeds.get(0).sql() + feeds.get(1).sql(), result -> {});
         await(() -> !defining);
@@ -112,6 +114,7 @@ final class MeasuredSimulationTest {
         await(() -> holds.hasReached(end));
         long closed = Math.max(end, holds.of(0).values().stream().reduce(0L, Math::max));
         await(() -> watchers.stream().allMatch(watcher -> watcher.logTime >= closed) && holds.hasReached(closed));
+        watchers.forEach(watcher -> assertThat(watcher.stopped).allMatch(givenUp::includes));
         feeds.forEach(feed -> check(feed, holds.of(feeds.indexOf(feed)), closed));
     }
 
@@ -134,7 +137,7 @@ final class MeasuredSimulationTest {
         lives.forEach((name, queries) -> {
             if (feedsByQuery.get(name).equals(feed)) {
                 List<Result> all = queries.stream()
-                        .flatMap(query -> serial.results(query, now).stream())
+                        .flatMap(query -> serial.results(givenUp.owed(name, query), now).stream())
                         .toList();
                 watchers.stream()
                         .filter(watcher -> watcher.results.containsKey(name))

@@ -6,6 +6,7 @@ import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
+import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.simulator.fleet.Fleet;
 import dev.millrace.simulator.measured.SerialRun.Result;
 import dev.millrace.simulator.workload.WholeWindows;
@@ -25,6 +26,7 @@ final class Watcher {
     final Map<String, Long> began = new TreeMap<>();
 
     final Map<String, List<Result>> results = new TreeMap<>();
+    final List<QueryInfo> stopped = new ArrayList<>();
 
     private final Map<String, Long> cursors = new TreeMap<>();
     private @Nullable Subscription subscription;
@@ -76,8 +78,9 @@ final class Watcher {
     }
 
     private void take(ResultLine line) {
-        assertThat(line).isNotInstanceOf(ResultLine.Stopped.class);
-        if (line instanceof ResultLine.Window window) {
+        if (line instanceof ResultLine.Stopped stop) {
+            stopped.add(stop.query());
+        } else if (line instanceof ResultLine.Window window) {
             String name = window.query().name().written();
             assertThat(window.end()).isGreaterThan(cursors.get(name));
             cursors.put(name, window.end());
