@@ -7,6 +7,8 @@
 | Dropping 100,000 thresholds on one sum: 14 s | Each end walked the fold's members | The fold counts its members by their ends | `FoldLimitsTest.theQueriesOfOneFold...` |
 | 4,000 of a replay's 40,000 windows could be read in 45 s | Each window's rows were found by reading all that closed with it | A search, in a run that is kept until the next save | `BulkWorkTest.theWindowsOfOneReplay...` |
 
+**A first try** drafted the whole list to check it, which still held the loop for a second. Now only the statements that could be refused are drafted.
+
 **A way not taken.** Dropping ahead and then applying the request itself, as a cascade does, would answer each `IF EXISTS` with "does not exist".
 
 **Cost.** The queries of one long list get different `ends_at`. `CREATE` and orders to alarms wait while it is under way.

@@ -55,6 +55,19 @@ final class BulkWorkTest {
         assertThat(((Node) scene.node(0)).view().catalog().liveQueryCount()).isEqualTo(QUERIES + 1);
     }
 
+    @Test
+    void norDoesOneThatEndsInAQueryWhichAnotherReads() {
+        scene.sql(0, repeat("CREATE QUERY p%d AS SELECT id FROM s WHERE id = 1", QUERIES));
+        scene.sql(0, "CREATE QUERY top AS SELECT id FROM q");
+        String drops = repeat("DROP QUERY p%d", QUERIES) + "; DROP QUERY q";
+
+        assertThatThrownBy(() -> scene.sql(0, drops)).hasMessageContaining("is read by");
+        assertThat(((Node) scene.node(0)).view().catalog().liveQueryCount()).isEqualTo(QUERIES + 2);
+
+        scene.sql(0, "DROP QUERY top;" + drops);
+        assertThat(((Node) scene.node(0)).view().catalog().liveQueryCount()).isZero();
+    }
+
     /** With a walk of the queries for each stream it takes a minute. */
     @Test
     @Timeout(30)

@@ -1,10 +1,16 @@
 package dev.millrace.cluster.sequencer;
 
+import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.Role;
 import dev.millrace.cluster.view.Submission;
+import dev.millrace.records.Name;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** A request that only drops and purges queries, and names too many for one tick. It goes in {@link Instalments}. */
 final class DropList {
@@ -12,7 +18,7 @@ final class DropList {
 
     private DropList() {}
 
-    /** A name that is purged twice would have each of its lives purged in every instalment. */
+    /** A name that is purged twice would have each of its lives purged in every instalment. Only an administrator may purge what an earlier one dropped. */
     static boolean isLong(Submission submission) {
         if (!(submission instanceof Submission.Definitions request)
                 || request.statements().size() < LEAST_STATEMENTS) {
@@ -25,15 +31,51 @@ final class DropList {
                         || (statement instanceof Definition.OfGuard guarded
                                 && guarded.guard().ofQuery())
                         || (statement instanceof Definition.OfPurge purge
+                                && request.caller().has(Role.ADMIN)
                                 && purged.add(purge.statement().name().key())));
+    }
+
+    /** Those that could be refused, or decide whether another is. To draft them all would hold up the loop as long as to apply them. */
+    static List<Definition> doubtful(Submission.Definitions request, ClusterView view, Predicate<Name> isAllowed) {
+        List<Definition> statements = request.statements();
+        List<Definition> doubtful = new ArrayList<>();
+        for (int from = 0, to; from < statements.size(); from = to) {
+            to = endOf(from, statements);
+            boolean isAlone = to - from == (statements.get(from) instanceof Definition.OfGuard ? 2 : 1);
+            if (!isAlone || !isSure(statements.get(to - 1), view, isAllowed)) {
+                doubtful.addAll(statements.subList(from, to));
+            }
+        }
+        return doubtful;
     }
 
     /** The statements of the instalment that begins here. A guard stays with its statement. */
     static List<Definition> instalmentAt(int from, List<Definition> statements) {
         int to = from;
         for (int counted = 0; to < statements.size() && counted < Cascade.QUERIES; counted++) {
-            to += statements.get(to) instanceof Definition.OfGuard guard ? 1 + guard.definitions() : 1;
+            to = endOf(to, statements);
         }
         return statements.subList(from, to);
+    }
+
+    private static int endOf(int from, List<Definition> statements) {
+        return from + (statements.get(from) instanceof Definition.OfGuard guard ? 1 + guard.definitions() : 1);
+    }
+
+    /** It names a query that neither reads another nor is read. */
+    private static boolean isSure(Definition statement, ClusterView view, Predicate<Name> isAllowed) {
+        Name name = statement instanceof Definition.OfDrop drop
+                ? drop.statement().name()
+                : statement instanceof Definition.OfPurge purge
+                        ? purge.statement().name()
+                        : ((Definition.OfDropWithReaders) statement).statement().name();
+        List<QueryInfo> lives = view.catalog().lives(name);
+        QueryInfo newest = lives.isEmpty() ? null : lives.get(lives.size() - 1);
+        return newest != null
+                && !newest.name().isInternal()
+                && view.derived().get(newest.registration().streamId()) == null
+                && view.catalog().understudy(name) == null
+                && view.derived().reading(name).isEmpty()
+                && isAllowed.test(name);
     }
 }

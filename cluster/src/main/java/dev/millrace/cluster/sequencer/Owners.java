@@ -115,9 +115,14 @@ public final class Owners {
         return catalog.lives(query).stream().anyMatch(life -> !life.isDropped());
     }
 
+    /** Whether the caller may change the live query. */
+    boolean allow(Caller caller, Name query) {
+        return caller.has(Role.ADMIN) || caller.user().equals(usersByQueryKey.get(query.key()));
+    }
+
     private void requireOwner(Caller caller, Name query) {
-        String owner = usersByQueryKey.get(query.key());
-        if (!caller.has(Role.ADMIN) && !caller.user().equals(owner)) {
+        if (!allow(caller, query)) {
+            String owner = usersByQueryKey.get(query.key());
             String who = owner == null ? "an administrator" : "its owner, " + owner + ", or an administrator";
             throw new MillraceException(
                     ErrorCode.FORBIDDEN, "query " + query.written() + " can be changed only by " + who);

@@ -105,7 +105,8 @@ final class Registry {
     Outcome.@Nullable Refused checkDrops(Submission.Definitions request, long time) {
         try {
             Draft draft = new Draft(view, this, time);
-            request.statements().forEach(draft::add);
+            DropList.doubtful(request, view, name -> owners.allow(request.caller(), name))
+                    .forEach(draft::add);
             Owners trial = new Owners();
             trial.restore(owners.snapshot());
             trial.admit(
