@@ -9,6 +9,8 @@ Four causes. The tests are in `ChangedAlarmsTest`.
 | With `PER m.feeder`, `m.name` or `m.meter`, a key stayed raised after its last row left the filter | A key was tested only if it named the record's side of the join | `JoinedKey` and `JoinedRows`: a key goes when no row of the table gives it and passes the filter |
 | `CLEAR ALARM` on windows did nothing until the next window ended, and never after a replay | A clear is a row, and rows come only at a window's end | The key leaves what is raised at once. Subscribers get its row with the next window |
 
+An independent review found that the next window could then swallow a raise: it was read first, and the clear came after. The clear now comes first.
+
 ## Considered and dropped
 
 - Refusing `PER m.feeder`, or giving a notice. It is the usual way to watch a feeder.

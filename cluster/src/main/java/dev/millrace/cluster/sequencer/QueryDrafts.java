@@ -320,11 +320,18 @@ final class QueryDrafts {
     /** No understudy could rebuild an alarm's keys, so it keeps its registration. */
     private QueryInfo replaceRule(QueryInfo alarm, Definition.OfQuery create, StreamInfo stream) {
         RegisteredQuery registered = alarm.registration();
+        if (view.follows(Edition.THIRD)
+                && registered.streamId() == stream.id()
+                && namesOtherColumns(registered, stream.schema())) {
+            throw Draft.refusal(
+                    ErrorCode.BAD_SQL,
+                    create.line(),
+                    "an alarm that reads accepted_at cannot be replaced once its stream has gained a column; use DROP and CREATE");
+        }
         if (!(registered.wholePlan() instanceof QueryPlan.Alarm before
                 && registered.withPlan(create.encodedPlan()).wholePlan() instanceof QueryPlan.Alarm after
                 && before.hasSameRowsAs(after)
                 && registered.streamId() == stream.id()
-                && !(view.follows(Edition.THIRD) && namesOtherColumns(registered, stream.schema()))
                 && alarm.columnNames().equals(create.columnNames())
                 && alarm.retentionMs() == create.retentionMs())) {
             throw Draft.refusal(

@@ -89,7 +89,7 @@ public final class Handling {
         recount();
     }
 
-    /** Without the keys that wait to be cleared by hand. The next result clears them whatever it reads. */
+    /** Without the keys that wait to be cleared by hand. The next result clears them before it reads anything. */
     public RaisedNow lessCleared(RaisedNow raised) {
         if (!clearsAny) {
             return raised;

@@ -169,12 +169,15 @@ final class WindowAlarm extends ConditionAlarm {
         return filter == null || filter.isUnchanged(filteredAt, log.closeTimes().of(last)) ? last : end;
     }
 
-    /** The key is kept, as one that this window has cleared, so that an empty window can raise it again. */
+    /** The key is kept, so that an empty window can raise it again. Under the old rules, this window could not. */
     @Override
     public void clearByHand(Bytes key, long end) {
         Key cleared = new Key(key.toArray());
         leave(cleared, end, Changes.BY_HAND);
-        keep(cleared).heardAt = end;
+        KeyState state = keep(cleared);
+        if (!log.rules().appliesToClose(Edition.THIRD, end)) {
+            state.heardAt = end;
+        }
     }
 
     @Override

@@ -277,6 +277,13 @@ final class Alarms {
         if ((alarm.readsPartialWindows || !query.isPartial())
                 && results.room.addReadings(List.of(alarm), rows.length())) {
             try {
+                // The order came before this window closed, so the window may raise the key again.
+                if (alarm.handling != null
+                        && alarm.handling.clearsAny()
+                        && results.rules.appliesToClose(Edition.THIRD, query.nextEnd)) {
+                    alarm.handling.clear(alarm.keys, query.nextEnd);
+                    closeSoon(alarm);
+                }
                 for (ByteReader in = new ByteReader(rows); in.remaining() > 0; feed(alarm)) {
                     alarm.readings.begin(query.nextEnd);
                     while (in.remaining() > 0 && !alarm.readings.isFull()) {

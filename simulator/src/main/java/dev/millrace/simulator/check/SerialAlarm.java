@@ -122,6 +122,7 @@ final class SerialAlarm {
                 Math.max(readings.isEmpty() ? 0 : readings.lastKey(), lastChangeFromOutside() + window.slideMs()));
         for (long end = readings.isEmpty() ? last + 1 : readings.firstKey(); end <= last; end += window.slideMs()) {
             takeOrders(end);
+            clearByHand(end);
             long start = end - window.sizeMs();
             boolean gap = history.hasGapIn(start, end);
             boolean surplus = history.standsStillIn(start, start);
@@ -138,7 +139,6 @@ final class SerialAlarm {
                 state.timing &= gap;
                 state.sawGap |= gap;
             }
-            clearByHand(end);
             dropShutOut(end, end);
             endResult(end);
         }

@@ -91,6 +91,22 @@ final class ChangedAlarmsTest {
         assertThat(keysTold(desk, "cleared")).containsExactly(1L);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"MAX(kw) > 0", "COUNT(*) < 1"})
+    void theWindowThatClosesAfterAClearCanRaiseTheKeyAgain(String condition) {
+        Desk desk = new Desk(
+                REPLAY + "CREATE ALARM a ON TUMBLE(s, ts, INTERVAL '1' SECOND) PER kw RAISE WHEN " + condition);
+        desk.send(T);
+        long stamp = condition.startsWith("MAX") ? T + 5_000 : T;
+        desk.send(null, "{\"ts\":%d,\"kw\":1}\n{\"ts\":%d,\"kw\":0}".formatted(stamp, T + 5_000));
+        assertThat(desk.raised("a").get(0).keys().rowCount()).isEqualTo(1);
+        desk.sql("CLEAR ALARM a");
+        assertThat(desk.raised("a").get(0).keys().rowCount()).isZero();
+        desk.send(null, "{\"ts\":%d,\"kw\":0}".formatted(T + 6_000));
+
+        assertThat(desk.raised("a").get(0).keys().rowCount()).isEqualTo(1);
+    }
+
     @Test
     void aReplacementCannotTakeANewColumnForAcceptedAt() {
         String slow = "ALARM slow ON s PER kw RAISE WHEN %s - ts > %d REPORT ts";
