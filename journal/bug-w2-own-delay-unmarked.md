@@ -21,6 +21,8 @@
 - Joining empty windows into one `lost` line a second does not work. A window with rows splits the line, and its first half would then belong at a place that has been delivered. Only windows that close at one moment are
   joined. A long stall is therefore always held, so that a weekend's shutdown is one line.
 - A delay reaches 3 s ahead, and a reader that was created inside one had no mark. Seeds 2, 9 and 13 found that.
+- A killed node that had been given up on took connections for 2 s as it started again, and rows that waited there were late and unmarked. The outside checker found that. An open port now begins a new wait.
+- Just after all nodes were paused, the leader's time seemed ahead of the voters' old readings. That had always marked measured windows, and would now have told of losses. A lead marks nothing while the watermark is held.
 
 ## What is left
 
@@ -56,6 +58,16 @@ The outside checker's judge took every alarm to be on `accepted_at`, where a `lo
          s.v.facts["rows sent on time that were late"] = late
          for name in ("a_silent", "a_quiet", "a_r_silent", "a_r_quiet"):
              for e, line in s.results[name].items():
+```
+
+It also asked for the holds over a connection that had been idle since its start, got no answer, and so found no cause for any `lost` line:
+
+```diff
+--- a/check.py
++++ b/check.py
+@@ -76 +76 @@
+-        for x in "rg": c.note("holds", stream=x, reply=(lambda a: json.loads(a[1]) if a[0] == 200 else {})(http.ask(0, "GET", f"/v1/streams/{x}/holds")))
++        for x in "rg": c.note("holds", stream=x, reply=(lambda a: json.loads(a[1]) if a[0] == 200 else {})(Http(o["port"], c.n).ask(0, "GET", f"/v1/streams/{x}/holds")))
 ```
 
 ## Cost

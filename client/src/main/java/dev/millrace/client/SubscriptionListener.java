@@ -17,14 +17,14 @@ public interface SubscriptionListener {
     }
 
     /**
-     * Records were lost that could have given results between these times, where there are none. It comes in order with the
+     * Records that were lost, or that the cluster made late, could have given results between these times, where there are none. It comes in order with the
      * query's windows, and {@code to} is a cursor as their ends are. Unless this is overridden, it logs a warning.
      */
     default void onLoss(String query, long from, long to) {
         System.getLogger(SubscriptionListener.class.getName())
                 .log(
                         System.Logger.Level.WARNING,
-                        "Records were lost, so results of " + query + " from " + from + " to " + to
+                        "Records were lost or made late, so results of " + query + " from " + from + " to " + to
                                 + " may be missing");
     }
 

@@ -29,7 +29,8 @@ final class Outbox implements SubscriptionListener, AutoCloseable {
 
     @Override
     public void onLoss(String query, long from, long to) {
-        log.accept("Records were lost, so results of " + query + " from " + from + " to " + to + " may be missing");
+        log.accept("Records were lost or made late, so results of " + query + " from " + from + " to " + to
+                + " may be missing");
         put(WindowMessages.ofLoss(query, from, to));
     }
 

@@ -14,7 +14,9 @@ import dev.millrace.cluster.view.Stranded.Sender;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -45,6 +47,9 @@ final class SilenceWatch {
     private final ClusterView view;
     private final Reports reports;
     private final Predicate<String> refusesConnections;
+    /** By id, when each absent member that has refused connections was last seen to. */
+    private final Map<Integer, Long> refusedAt = new HashMap<>();
+
     private long lookedAt;
     private long reportPeriodMs;
     private boolean isNewLeader;
@@ -57,6 +62,7 @@ final class SilenceWatch {
 
     void onLeaderChanged() {
         isNewLeader = true;
+        refusedAt.clear();
     }
 
     /** For each proposal. The previous tick's time is 0 if there was none. */
@@ -81,10 +87,14 @@ final class SilenceWatch {
                 if (now != null) {
                     absences.add(now);
                     pastBound |= before == null && !now.ended() && counts;
+                    long openMs = openAgainMs(member, time);
+                    overdueMs = Math.max(overdueMs, openMs > 0 ? STALL : 0);
                     if (counts) {
-                        strandedBy(member, before == null, time).ifPresent(stranded::add);
+                        strandedBy(member, before == null || openMs > HoldRule.BOUND_MS, time)
+                                .ifPresent(stranded::add);
                     }
                 } else if (before != null) {
+                    refusedAt.remove(member.id());
                     // Rows that waited for it all this time are about to land, unless that process has indeed ended.
                     pastBound |= !before.ended() || before.incarnation() == member.incarnation();
                 } else if (counts && !member.isReserve()) {
@@ -101,6 +111,18 @@ final class SilenceWatch {
         if (overdueMs > Patience.LEAST_MS || pastBound) {
             decide.accept(new Decision.AllHeldUp(overdueMs, pastBound));
         }
+    }
+
+    /** A node that starts again takes connections seconds before it reports or reads them. It is waited for anew, up to the bound. */
+    private long openAgainMs(Member absent, long time) {
+        if (refusesConnections.test(absent.address())) {
+            refusedAt.put(absent.id(), time);
+        }
+        long openMs = time - refusedAt.getOrDefault(absent.id(), time);
+        if (openMs > HoldRule.BOUND_MS) {
+            refusedAt.remove(absent.id());
+        }
+        return openMs;
     }
 
     /** Null if it is heard from, or still waited for. */

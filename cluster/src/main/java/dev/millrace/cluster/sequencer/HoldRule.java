@@ -53,7 +53,9 @@ public final class HoldRule {
                 if (isThird && (all.pastBound() || all.overdueMs() > Patience.MOST_MS)) {
                     view.catalog().liveStreams().forEach(stream -> markDelay(stream, until(time, 0)));
                 }
-            } else if (decision instanceof Decision.OutOfStep off && off.distortsStamps()) {
+            } else if (decision instanceof Decision.OutOfStep off
+                    && off.distortsStamps()
+                    && (!isThird || jumps(off, time))) {
                 view.catalog().liveStreams().forEach(stream -> markForClock(stream, time, isThird));
             }
         }
@@ -67,10 +69,23 @@ public final class HoldRule {
                 }
             }
         }
+        if (isThird
+                && proposal.decisions().stream()
+                        .anyMatch(each -> each instanceof Decision.OutOfStep off && off.distortsStamps())) {
+            // A lead closes no window early while the watermark is held. The voters' clocks may only seem to lag, as
+            // just after a pause.
+            view.catalog().liveStreams().stream()
+                    .filter(stream -> view.spells(stream.id()).holds().lastUntil() <= time)
+                    .forEach(stream -> markForClock(stream, time, true));
+        }
         // Each mark ends at a whole second, so one tick in each is enough.
         if (until(time, 0) > until(view.time(), 0)) {
             view.stranded().forEach(stranded -> markStranded(stranded, time));
         }
+    }
+
+    private boolean jumps(Decision.OutOfStep off, long time) {
+        return time - view.time() - off.ranMs() > SteadiedClock.STEP_MS;
     }
 
     private List<StreamInfo> streamsOf(Submission.HeldUp sign) {

@@ -305,6 +305,24 @@ final class HeldUpRowsTest {
     }
 
     @Test
+    void aNodeThatIsSlowToStartAgainIsWaitedForAnew() {
+        desk = new Desk(ReportedTimeFaultsTest.ON_CLOCK + RULES);
+        Host entry = desk.fleet.hosts().get(0);
+        Runnable start = stop(List.of(entry), Machine::kill);
+        desk.world.runFor(35_000);
+        start.run();
+        assertThat(desk.world.runUntil(() -> entry.node() != null, 5_000)).isTrue();
+        entry.machine().pause();
+        send(0, List.of(desk.now()), nextNumber++, () -> {});
+        desk.world.runFor(5_000);
+        entry.machine().resume();
+        desk.world.runFor(8_000);
+
+        assertThat(lateRows).isZero();
+        assertThat(windows("q")).hasSize(1);
+    }
+
+    @Test
     void aNewLeaderDoesNotWaitAgainForANodeThatTheLastOneGaveUpOn() {
         desk = new Desk(ReportedTimeFaultsTest.ON_CLOCK + RULES);
         desk.fleet.addHost();

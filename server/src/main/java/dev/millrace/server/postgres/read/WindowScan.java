@@ -150,7 +150,7 @@ final class WindowScan implements Source, Subscriber {
         if (inRange && counts(lost.query()) && !toldOfLoss) {
             toldOfLoss = true;
             context.notices()
-                    .accept("records were lost, so results of "
+                    .accept("records were lost or made late, so results of "
                             + kept.query().name().written() + " may be missing, first between "
                             + Values.time(lost.from()) + " and " + Values.time(lost.to()));
         }
