@@ -10,6 +10,9 @@
 | `SELECT $1, $1, ...` did | A PostgreSQL row was gathered whole | Its length is worked out first, and it is sent in pieces |
 | A stalled cursor kept the `sessions` share from others for 5 minutes | | It is closed when another session needs the memory |
 
+An independent review then ran a node out of memory with 64 suspended portals a session, over rows of 9 MB. The limit was for each portal, and a row stopped counting once it was whole.
+Now it is for the session, and a row counts while the portal has it.
+
 **Why not a plain deadline.** It would end a paging `psql` that costs nobody anything. So a reader is ended only while the share is full. A trickle does not save it, as it must keep up with 128 kB a second.
 
 **Why not only refuse.** Stalled readers would then keep good ones out. Refusing is for when those that fill the share are reading.

@@ -11,6 +11,8 @@
 **Wrong turns.** Turning off `autoRead` is not enough: Netty's decoder asks for another read whenever one gave no message, and epoll reads everything once the client has closed its side.
 Handing TLS's work to another thread was dropped, since `SslHandler` gathers input without limit while it waits.
 
+An independent review found stack traces in the log: TLS asked to read a socket whose client had closed while its bytes waited for their turn. Such a request is now dropped.
+
 **Tests.** `ReadersTest`, `TurnstileTest`, and `AccessTest.aStrangerHoldsNoWatermarkButAProducerWhoseTokenCouldNotBeCheckedDoes`.
 
 **Cost.** Pipelined requests other than records no longer run side by side.

@@ -18,6 +18,14 @@ public sealed interface ResultLine
                 ResultLine.Ended,
                 ResultLine.Stopped,
                 ResultLine.Failed {
+    /** Of a window's rows, in this line. */
+    default long rowBytes() {
+        if (this instanceof Window window) {
+            return window.rows().length();
+        }
+        return this instanceof MoreRows more ? more.rows().length() : 0;
+    }
+
     /**
      * The rows are in the encoding of {@link ResultValues}.
      *

@@ -1,5 +1,6 @@
 package dev.millrace.server.http;
 
+import dev.millrace.server.runtime.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -75,7 +76,7 @@ final class RequestDecoder extends HttpRequestDecoder {
     /** Netty would ask for more bytes, as these gave no message. */
     @Override
     public void channelReadComplete(ChannelHandlerContext own) throws Exception {
-        if (holding) {
+        if (holding || !Sockets.mayRead(own.channel())) {
             own.fireChannelReadComplete();
         } else {
             super.channelReadComplete(own);

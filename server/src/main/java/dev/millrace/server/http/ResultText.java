@@ -69,10 +69,8 @@ final class ResultText {
             // Rows that have been handled are copied, to join them with that.
             int handling = raised.keys().handling().length();
             return (handling == 0 ? 1L : 2L) * (raised.keys().rows().length() + handling);
-        } else if (line instanceof ResultLine.Window window) {
-            return window.rows().length();
         }
-        return line instanceof ResultLine.MoreRows more ? more.rows().length() : 0;
+        return line.rowBytes();
     }
 
     /** The sources must be written in the order in which they were made. */

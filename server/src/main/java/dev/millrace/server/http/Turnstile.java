@@ -2,8 +2,8 @@ package dev.millrace.server.http;
 
 import dev.millrace.server.runtime.Sockets;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * with all other strangers. So whatever they send, handshakes included, the thread soon gets back to those who have tokens.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for a close.
-final class Turnstile extends ChannelInboundHandlerAdapter {
+final class Turnstile extends ChannelDuplexHandler {
     /** Once a client has closed its side, Netty reads all that the kernel holds. */
     private static final int MOST_WAITING_BYTES = 256 << 10;
 
@@ -70,6 +70,14 @@ final class Turnstile extends ChannelInboundHandlerAdapter {
             waiting.add(event);
         } else {
             context.fireUserEventTriggered(event);
+        }
+    }
+
+    /** A decoder that lacks bytes asks for more, though the client may have closed its side while these waited. */
+    @Override
+    public void read(ChannelHandlerContext context) {
+        if (Sockets.mayRead(context.channel())) {
+            context.read();
         }
     }
 

@@ -111,6 +111,10 @@ public final class ReplyBudget {
         private volatile long waitingSinceMs = NOT_WAITING;
         private volatile long owedMs;
         private long bytes;
+
+        /** Those of its bytes that are not of tables. */
+        private long reservedBytes;
+
         private boolean closed;
 
         private Reader(Runnable end) {
@@ -221,6 +225,7 @@ public final class ReplyBudget {
             if (newBytes != bytes) {
                 synchronized (ReplyBudget.this) {
                     boolean grewLarge = newBytes - bytes > SMALL_BYTES;
+                    reader.reservedBytes += newBytes - bytes;
                     set(newBytes);
                     if (grewLarge && memory.isFull()) {
                         relieve();
@@ -232,12 +237,16 @@ public final class ReplyBudget {
         /** For work that can still be given up, such as making a long row. Throws a {@link MillraceException} if it must be. */
         public void reserve(long newBytes) {
             if (newBytes > bytes) {
-                if (newBytes > largestBytes) {
-                    throw new MillraceException(
-                            ErrorCode.LIMIT_EXCEEDED,
-                            "a row needs over " + largestBytes + " bytes, the most that this node has for a reply");
+                synchronized (ReplyBudget.this) {
+                    long total = reader.reservedBytes + newBytes - bytes;
+                    if (total > largestBytes) {
+                        throw new MillraceException(
+                                ErrorCode.LIMIT_EXCEEDED,
+                                "long rows need over " + largestBytes
+                                        + " bytes, the most that this node has for one client");
+                    }
+                    reader.checkRoomFor(total);
                 }
-                reader.checkRoomFor(newBytes);
             }
             resize(newBytes);
         }

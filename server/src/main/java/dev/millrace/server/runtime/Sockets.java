@@ -124,10 +124,13 @@ public final class Sockets {
         return EPOLL ? dialer.option(EpollChannelOption.TCP_USER_TIMEOUT, patienceMs) : dialer;
     }
 
-    /** Once the far side has closed, epoll no longer knows the socket, and would fail. */
+    /** Once the far side has closed, epoll no longer knows the socket, and any request to read it fails. */
+    public static boolean mayRead(Channel channel) {
+        return !(channel instanceof DuplexChannel duplex && duplex.isInputShutdown());
+    }
+
     public static void setReading(Channel channel, boolean isReading) {
-        if (channel.config().isAutoRead() != isReading
-                && !(channel instanceof DuplexChannel duplex && duplex.isInputShutdown())) {
+        if (channel.config().isAutoRead() != isReading && mayRead(channel)) {
             channel.config().setAutoRead(isReading);
         }
     }

@@ -58,6 +58,17 @@ class ReplyBudgetTest {
         assertThat(account.share(MemoryUse.REPLIES).usedBytes()).isEqualTo(75 * MB);
     }
 
+    @Test
+    void oneReadersCursorsShareOneLimit() {
+        ReplyBudget.Reader session = reader("session", 0);
+        session.newPart().reserve(30 * MB);
+        ReplyBudget.Part second = session.newPart();
+        second.reserve(30 * MB);
+        assertThatThrownBy(() -> session.newPart().reserve(30 * MB)).hasMessageContaining("for one client");
+        second.resize(0);
+        session.newPart().reserve(30 * MB);
+    }
+
     private ReplyBudget.Reader reader(String name, long bytes) {
         ReplyBudget.Reader reader = budget.newReader(() -> ended.add(name));
         reader.newPart().resize(bytes);

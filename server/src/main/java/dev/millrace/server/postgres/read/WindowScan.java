@@ -5,6 +5,7 @@ import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
+import dev.millrace.cluster.runtime.GatheredReply;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ResultValues;
@@ -22,6 +23,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 final class WindowScan implements Source, Subscriber {
     private static final long POLL_MS = 5;
     private static final long PATIENCE_S = 10;
+
+    /** A row is held as bytes, and then as text too. */
+    private static final int COPIES = 3;
 
     private record Delivered(Iterator<ResultLine> lines, Runnable sent) {}
 
@@ -54,8 +59,17 @@ final class WindowScan implements Source, Subscriber {
     /** Of the row whose pieces are being gathered. */
     private long gatheredBytes;
 
+    /** Of the long rows that are in the caller's batch, or about to be. */
+    private long givenBytes;
+
+    /** What has been delivered and not yet read. It is in the subscription's account until that fails. */
+    private final AtomicLong unreadBytes = new AtomicLong();
+
+    private final ReplyBudget.Part leftOver;
+
     private long waitedNanos;
     private boolean toldOfLoss;
+    private volatile boolean closed;
 
     WindowScan(Context context, KeptResults kept, WindowRange range) {
         this.context = context;
@@ -63,21 +77,31 @@ final class WindowScan implements Source, Subscriber {
         this.range = range;
         reached = range.after();
         longRow = context.reader().newPart();
+        leftOver = context.reader().newPart();
     }
 
     @Override
     public void deliver(List<ResultLine> lines, Runnable sent) {
-        deliveries.add(new Delivered(lines.iterator(), sent));
+        long bytes = lines.stream().mapToLong(ResultLine::rowBytes).sum();
+        long unread = unreadBytes.addAndGet(bytes);
+        deliveries.add(new Delivered(lines.iterator(), () -> {
+            unreadBytes.addAndGet(-bytes);
+            sent.run();
+        }));
+        if (!lines.isEmpty() && lines.get(lines.size() - 1) instanceof ResultLine.Failed && !closed) {
+            leftOver.resize(COPIES * unread);
+        }
     }
 
     @Override
     public int fill(ColumnBatch batch) {
+        givenBytes = values.remaining() > 0 ? givenBytes : 0;
         int count = 0;
         while (count < batch.capacity()) {
             if (window != null && values.remaining() > 0) {
                 readRow(window, batch, count++);
             } else if (reached >= range.through() && pieces == null) {
-                close();
+                unsubscribe();
                 break;
             } else if (delivered.lines().hasNext()) {
                 take(delivered.lines().next());
@@ -93,7 +117,13 @@ final class WindowScan implements Source, Subscriber {
 
     @Override
     public void close() {
+        closed = true;
         longRow.resize(0);
+        leftOver.resize(0);
+        unsubscribe();
+    }
+
+    private void unsubscribe() {
         if (subscription != null) {
             var unused = subscription.thenAccept(Subscription::cancel);
         }
@@ -136,10 +166,12 @@ final class WindowScan implements Source, Subscriber {
 
     private void takeRows(Bytes piece) {
         if (pieces != null) {
-            // A row that spans deliveries is in no other account. It is held as bytes, and then as text too.
-            longRow.reserve(3 * gatheredBytes);
+            // A row that spans deliveries is in no other account.
+            boolean isLong = gatheredBytes > GatheredReply.SMALL_BYTES;
+            longRow.reserve(COPIES * (givenBytes + gatheredBytes + (isLong ? piece.length() : 0)));
             values = new ByteReader(pieces.add(piece));
             gatheredBytes += piece.length() - values.remaining();
+            givenBytes += isLong ? values.remaining() : 0;
             pieces = pieces.isComplete() ? null : pieces;
         }
     }
