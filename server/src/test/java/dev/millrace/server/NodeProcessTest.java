@@ -66,16 +66,20 @@ class NodeProcessTest {
         return scratch.resolve("data");
     }
 
-    private Exit runNode(Address address) throws IOException, InterruptedException {
+    static List<String> commandFor(Path dataDir, Address address, String heapFlag) {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx128m",
+                heapFlag,
                 "-cp",
                 System.getProperty("java.class.path"),
                 Main.class.getName()));
-        command.addAll(new NodeConfig(dataDir(), address, List.of(), null, Routers.DEFAULT, null, false).toArguments());
+        command.addAll(new NodeConfig(dataDir, address, List.of(), null, Routers.DEFAULT, null, false).toArguments());
+        return command;
+    }
+
+    private Exit runNode(Address address) throws IOException, InterruptedException {
         Path log = scratch.resolve("log");
-        Process process = new ProcessBuilder(command)
+        Process process = new ProcessBuilder(commandFor(dataDir(), address, "-Xmx128m"))
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile())
                 .start();

@@ -1,0 +1,127 @@
+package dev.millrace.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.server.runtime.Address;
+import dev.millrace.testkit.KnownBug;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Thousands of producers with small requests, at a node that has one core. It needs Linux's {@code taskset}. */
+class CrowdTest {
+    private static final int CONNECTIONS = 8000;
+    private static final long LOAD_MS = 6000;
+    private static final byte[] RECORDS = post("/v1/streams/s/records", "k\n" + "12345\n".repeat(200));
+
+    private static final class Producer {
+        final SocketChannel socket;
+        long dueAtMs;
+        long sentAtMs;
+
+        Producer(SocketChannel socket) {
+            this.socket = socket;
+        }
+    }
+
+    @TempDir
+    Path scratch;
+
+    private final Address address;
+    private final ByteBuffer reply = ByteBuffer.allocate(4096);
+
+    CrowdTest() throws IOException {
+        address = FreePorts.address();
+    }
+
+    @KnownBug("D1")
+    @Test
+    void whatIsAcceptedIsAcknowledgedWithinTheBound() throws Exception {
+        List<String> command = new ArrayList<>(List.of("taskset", "-c", firstCore()));
+        command.addAll(NodeProcessTest.commandFor(scratch, address, "-Xmx1g"));
+        Process node = new ProcessBuilder(command).inheritIO().start();
+        try (Selector selector = Selector.open()) {
+            while (!isCreated()) {
+                Thread.sleep(100);
+            }
+            List<Long> tookMs = load(selector);
+            assertThat(tookMs.stream()
+                            .sorted()
+                            .skip(tookMs.size() * 99L / 100)
+                            .findFirst()
+                            .orElseThrow())
+                    .isLessThan(300);
+        } finally {
+            node.destroyForcibly().waitFor();
+        }
+    }
+
+    /** Each sends again 100 ms after its answer. The first half of the run warms the node up. */
+    private List<Long> load(Selector selector) throws IOException {
+        Queue<Producer> idle = new ArrayDeque<>();
+        for (int count = 0; count < CONNECTIONS; count++) {
+            Producer producer = new Producer(SocketChannel.open(address.httpSocket()));
+            producer.socket.configureBlocking(false).register(selector, SelectionKey.OP_READ, producer);
+            idle.add(producer);
+        }
+        List<Long> tookMs = new ArrayList<>();
+        for (long endMs = nowMs() + LOAD_MS;
+                nowMs() < endMs;
+                selector.selectedKeys().clear()) {
+            while (!idle.isEmpty() && idle.element().dueAtMs <= nowMs()) {
+                idle.element().sentAtMs = nowMs();
+                idle.remove().socket.write(ByteBuffer.wrap(RECORDS));
+            }
+            selector.select(1);
+            for (SelectionKey key : selector.selectedKeys()) {
+                Producer producer = (Producer) key.attachment();
+                if (isAccepted(producer.socket) && nowMs() > endMs - LOAD_MS / 2) {
+                    tookMs.add(nowMs() - producer.sentAtMs);
+                }
+                producer.dueAtMs = nowMs() + 100;
+                idle.add(producer);
+            }
+        }
+        return tookMs;
+    }
+
+    private boolean isCreated() {
+        try (SocketChannel socket = SocketChannel.open(address.httpSocket())) {
+            socket.write(ByteBuffer.wrap(post("/v1/sql", "CREATE STREAM s (k INT)")));
+            return isAccepted(socket);
+        } catch (IOException notYetListening) {
+            return false;
+        }
+    }
+
+    private boolean isAccepted(SocketChannel socket) throws IOException {
+        return socket.read(reply.clear()) > 12
+                && new String(reply.array(), 9, 3, StandardCharsets.US_ASCII).equals("200");
+    }
+
+    private static byte[] post(String path, String body) {
+        return ("POST " + path + " HTTP/1.1\r\nContent-Type: text/csv\r\nContent-Length: " + body.length() + "\r\n\r\n"
+                        + body)
+                .getBytes(StandardCharsets.US_ASCII);
+    }
+
+    private static String firstCore() throws IOException {
+        return Files.readString(Path.of("/proc/self/status")).replaceAll("(?s).*Cpus_allowed_list:\\s*(\\d+).*", "$1");
+    }
+
+    private static long nowMs() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+}
