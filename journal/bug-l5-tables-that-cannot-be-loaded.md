@@ -22,6 +22,9 @@ A character counted as one byte. A replay fetched 100,000 rows at a time, howeve
 Decoding pieces as they arrive needs no disk, but would decode bytes before their checksum is known. Keeping the pieces in memory has no bound, since a file
 repeats the texts that a table shares.
 
+The first fix weighed only loads. An independent review ended a node with 19 `UPDATE`s of a wide table, and with 40 `INSERT`s at once. Statements' rows now count
+everywhere that a load's do. Past the limit they have an eighth of the share until the next cut, and near it a table frees replaced rows without waiting for a third.
+
 ## Tests
 
 `LargeStateTest`, and `PiecesTest.moreBytesThanAnArrayHoldsAreRead`.

@@ -113,8 +113,7 @@ final class Parts {
 
         timedProducers = new TimedProducers(environment.clock(), ticks.view());
         slowness = new SlownessMeter(environment, messenger, ticks, log.history()::syncMs);
-        sql = new SqlRequests(
-                environment, ticks, tables::memoryRefusal, new DefinitionTexts(messenger, ticks, sequencer));
+        sql = new SqlRequests(environment, ticks, new DefinitionTexts(messenger, ticks, sequencer));
         administration = new Administration(environment.loop(), messenger, ticks, sequencer);
         delays = new DelayMeter(environment.clock());
         eventLog = new EventLog(ticks);

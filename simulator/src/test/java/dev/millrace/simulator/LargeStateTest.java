@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.tables.TableVersion;
+import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.records.Ack;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
@@ -122,6 +123,56 @@ class LargeStateTest {
         scene.awaitReady();
 
         assertThat(scene.rows(follower, "SHOW QUERIES")).hasSize(2);
+    }
+
+    @Test
+    void updatesWaitForTheRowsThatTheyReplacedToBeFreed() {
+        Scene scene = new Scene(Shape.ofNodes(1).withHeap(64 << 20), "SELECT id FROM s");
+        scene.sql(0, WIDE);
+        scene.await(load(scene, 0, keys(0, 4000)));
+        String some = " WHERE k IN (0" + each(1, 500, k -> "," + k) + ")";
+        int applied = 0;
+        for (int value = 0; value < 200; value++) {
+            CompletableFuture<?> reply = scene.node(0).sql("UPDATE t SET c1 = " + value + some, null);
+            scene.world.runFor(200);
+            applied += reply.isCompletedExceptionally() ? 0 : 1;
+            assertThat(tables(scene, 0).usedBytes()).isLessThan(tables(scene, 0).mostBytes() * 3 / 2);
+        }
+
+        assertThat(applied).isGreaterThan(12);
+        scene.world.runFor(30_000);
+        scene.sql(0, "DELETE FROM t" + some);
+    }
+
+    @Test
+    void insertsThatEachFitAreNotAllTakenAtOnce() {
+        Scene scene = new Scene(Shape.ofNodes(1).withHeap(64 << 20), "SELECT id FROM s");
+        scene.sql(0, WIDE);
+
+        List<CompletableFuture<List<StatementResult>>> replies = IntStream.range(0, 20)
+                .mapToObj(n ->
+                        "INSERT INTO t (k) VALUES (-" + n + ")" + each(1, 1000, k -> ",(" + (n * 1000 + k) + ")"))
+                .map(insert -> scene.node(0).sql(insert, null))
+                .toList();
+        scene.world.runFor(5000);
+
+        assertThat(replies)
+                .filteredOn(reply -> !reply.isCompletedExceptionally())
+                .hasSizeBetween(5, 9);
+    }
+
+    @Test
+    void updatesCannotLengthenTextsWithoutEnd() {
+        Scene scene = new Scene(Shape.ofNodes(1).withHeap(16 << 20), "SELECT id FROM s");
+        scene.sql(0, "CREATE TABLE t (k BIGINT PRIMARY KEY, note VARCHAR, n INT)");
+        scene.await(load(scene, 0, keys(0, 200)));
+
+        for (int k = 0; k < 200; k++) {
+            var unused = scene.node(0).sql("UPDATE t SET note = '" + k + "x".repeat(60_000) + "' WHERE k = " + k, null);
+            scene.world.runFor(1000);
+        }
+
+        assertThat(tables(scene, 0).usedBytes()).isBetween(4L << 20, 6L << 20);
     }
 
     private static void replaceDisk(Scene scene, int node) {

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.definitions;
 
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.sequencer.DefinitionTexts;
@@ -28,7 +29,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles SQL on the node that received it, so that it is parsed once, and has the sequencer apply it. */
@@ -46,7 +46,7 @@ public final class SqlRequests {
             CompletableFuture<List<StatementResult>> reply) {}
 
     private final Ticks ticks;
-    private final Supplier<@Nullable MillraceException> tablesFull;
+    private final MemoryAccount.Share tables;
     private final Inquiries inquiries;
     private final CatalogMeter meter;
     private final WorkQueue shortRequests;
@@ -55,14 +55,10 @@ public final class SqlRequests {
     private long waitingChars;
     private long compilations;
 
-    public SqlRequests(
-            Environment environment,
-            Ticks ticks,
-            Supplier<@Nullable MillraceException> tablesFull,
-            DefinitionTexts texts) {
+    public SqlRequests(Environment environment, Ticks ticks, DefinitionTexts texts) {
         this.ticks = ticks;
         address = environment.address();
-        this.tablesFull = tablesFull;
+        tables = environment.memory().share(MemoryUse.TABLES);
         inquiries = new Inquiries(environment, ticks, texts);
         meter = new CatalogMeter(ticks.view(), environment.memory().share(MemoryUse.CATALOG));
         ticks.addListener(meter);
@@ -146,9 +142,8 @@ public final class SqlRequests {
         List<Definition> definitions = defined.all();
         Submission.Definitions submission = asSubmission(request, Instalments.of(definitions));
         Map<Integer, String> notices = noticesFor(statements);
-        boolean addsRows = statements.stream()
-                .anyMatch(statement -> statement instanceof Statement.WriteRows write && write.addsRows());
-        Runnable submit = () -> submit(request, submission, definitions, addsRows, outcome -> {
+        WrittenRows rows = WrittenRows.of(statements);
+        Runnable submit = () -> submit(request, submission, definitions, rows, outcome -> {
             if (!viewIsFresh
                     && outcome instanceof Outcome.Refused refused
                     && refused.code().retryable()) {
@@ -179,9 +174,9 @@ public final class SqlRequests {
             Request request,
             Submission.Definitions submission,
             List<Definition> definitions,
-            boolean addsRows,
+            WrittenRows rows,
             Consumer<Outcome> then) {
-        MillraceException refusal = addsRows ? tablesFull.get() : null;
+        MillraceException refusal = rows.refusal(tables);
         if (refusal != null) {
             then.accept(new Outcome.Refused(refusal.code(), refusal.getMessage()));
             return;

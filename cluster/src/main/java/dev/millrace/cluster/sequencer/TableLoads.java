@@ -6,9 +6,12 @@ import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.Outcome;
+import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.table.TableSizes;
 import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Limits;
+import dev.millrace.records.encoding.RowsReader;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -18,20 +21,22 @@ import java.util.function.LongSupplier;
  * in place of one that has no room. Its producer tries again, and is then judged by the tables as they have become.
  */
 final class TableLoads {
-    /** Smaller loads cannot pass the limit by much before their entry nodes see it. */
-    private static final int LOADS_IN_SHARE = 64;
+    /** Statements may pass the limit by this part of the share until the next cut, so that rows can always be changed and deleted. */
+    private static final int OVERDRAFTS_IN_SHARE = 8;
 
-    private static final Submission REFUSAL = new Submission.Definitions(
-            Caller.ANYONE,
-            List.of(new Definition.OfRefusal(new Outcome.Refused(
-                    ErrorCode.OVERLOADED, "other loads are taking the room for tables; nothing was applied"))),
-            null,
-            0);
+    /** For a table that the same request creates. */
+    private static final long WIDEST_ROW_BYTES = 10L * Limits.COLUMNS;
+
+    private static final List<Definition> REFUSAL = List.of(new Definition.OfRefusal(new Outcome.Refused(
+            ErrorCode.OVERLOADED, "other changes are taking the room for tables; nothing was applied")));
 
     private final ClusterView view;
     private final MemoryAccount.Share memory;
     private final LongSupplier loggedBytes;
     private final TreeMap<Long, Long> proposedBytesByTime = new TreeMap<>();
+    private final TreeMap<Long, Long> overdraftsByTime = new TreeMap<>();
+    private long weighedAt;
+    private long takenBytes;
 
     /** {@code loggedBytes} is what the tables will take once they have every change that is in the log. */
     TableLoads(ClusterView view, MemoryAccount.Share memory, LongSupplier loggedBytes) {
@@ -42,17 +47,62 @@ final class TableLoads {
 
     /** Gives what to propose for the tick of this time. */
     Envelope judge(Envelope envelope, long time) {
-        long bytes = envelope.submission() instanceof Submission.SyncedBatch synced ? bytesOf(synced.batch()) : 0;
-        if (bytes < memory.mostBytes() / LOADS_IN_SHARE || bytes == 0) {
-            return envelope;
+        if (envelope.submission() instanceof Submission.SyncedBatch synced) {
+            return takes(bytesOf(synced.batch()), time, false)
+                    ? envelope
+                    : with(new Submission.Definitions(Caller.ANYONE, REFUSAL, null, 0), envelope);
+        } else if (envelope.submission() instanceof Submission.Definitions request
+                && !takes(bytesOf(request), time, true)) {
+            return with(
+                    new Submission.Definitions(request.caller(), REFUSAL, request.number(), request.digest()),
+                    envelope);
         }
-        proposedBytesByTime.headMap(view.time(), true).clear();
-        long takenBytes = proposedBytesByTime.values().stream().reduce(loggedBytes.getAsLong(), Long::sum);
-        if (takenBytes + bytes > memory.limitBytes()) {
-            return new Envelope(envelope.incarnation(), envelope.number(), envelope.settledBelow(), REFUSAL);
-        }
-        proposedBytesByTime.merge(time, bytes, Long::sum);
         return envelope;
+    }
+
+    private boolean takes(long bytes, long time, boolean mayOverdraw) {
+        if (bytes == 0) {
+            return true;
+        }
+        if (weighedAt != time) {
+            weighedAt = time;
+            proposedBytesByTime.headMap(view.time(), true).clear();
+            takenBytes = sumOf(proposedBytesByTime) + loggedBytes.getAsLong();
+        }
+        if (takenBytes + bytes > memory.limitBytes()) {
+            overdraftsByTime.headMap(view.cut().time(), true).clear();
+            if (!mayOverdraw
+                    || (!overdraftsByTime.isEmpty()
+                            && sumOf(overdraftsByTime) + bytes > memory.mostBytes() / OVERDRAFTS_IN_SHARE)) {
+                return false;
+            }
+            overdraftsByTime.merge(time, bytes, Long::sum);
+        }
+        takenBytes += bytes;
+        proposedBytesByTime.merge(time, bytes, Long::sum);
+        return true;
+    }
+
+    private static long sumOf(TreeMap<Long, Long> bytesByTime) {
+        return bytesByTime.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    private static Envelope with(Submission other, Envelope envelope) {
+        return new Envelope(envelope.incarnation(), envelope.number(), envelope.settledBelow(), other);
+    }
+
+    /** A row that is changed or deleted takes room too, until the log is cut past it. */
+    private long bytesOf(Submission.Definitions request) {
+        long bytes = 0;
+        for (Definition statement : request.statements()) {
+            if (statement instanceof Definition.OfRows write) {
+                StreamInfo table = view.catalog().stream(write.table());
+                long rowBytes = table == null ? WIDEST_ROW_BYTES : TableSizes.rowBytes(table.schema());
+                bytes += RowsReader.countRows(write.rows()) * rowBytes
+                        + write.rows().length();
+            }
+        }
+        return bytes;
     }
 
     private long bytesOf(Submission.DurableBatch batch) {

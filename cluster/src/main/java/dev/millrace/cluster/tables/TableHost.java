@@ -3,7 +3,6 @@ package dev.millrace.cluster.tables;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.fold.TableSource;
 import dev.millrace.cluster.log.Log;
-import dev.millrace.cluster.log.TableRoom;
 import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryAccount;
@@ -158,11 +157,6 @@ public final class TableHost implements Ticks.Listener, TableSource {
                     ErrorCode.OVERLOADED, "this node is still applying earlier changes to the table", MOST_LAG_MS);
         }
         return null;
-    }
-
-    /** Why no more rows can be added to any table. */
-    public @Nullable MillraceException memoryRefusal() {
-        return TableRoom.refusalOf(1, memory);
     }
 
     /** About what the tables will take once they have every change that is in the log. */

@@ -36,6 +36,7 @@ final class TableReplica {
     /** So many rows are fetched and applied in a step, unless one tick has more. */
     private static final int ROWS_IN_STEP = 100_000;
 
+    private static final int MOST_SHARES_AT_PEAK = 3;
     private static final long BYTES_IN_STEP = 8 << 20;
     private static final int MOST_TICKS_IN_STEP = 1024;
 
@@ -67,6 +68,9 @@ final class TableReplica {
     private boolean peersLackIt;
 
     private long movedAtMs;
+
+    /** What it took when it was last rebuilt. */
+    private long leanBytes;
 
     /** What the step under way may add. */
     private long growingBytes;
@@ -258,35 +262,46 @@ final class TableReplica {
             }
         }
         long horizon = Math.min(view.cut().time(), through.time()) - (isJoinedToResults() ? JoinTimes.MOST_LAG_MS : 0);
-        if (step.isEmpty() && !table.wouldShrinkFrom(horizon)) {
+        boolean frees = table.wouldShrinkFrom(horizon) || (isPressed() && table.couldShrinkFrom(horizon));
+        if (step.isEmpty() && !frees) {
             moveTo(step.through());
             return;
         }
         busy = true;
         long bytes = step.rowCount() * rowBytes;
-        unfitBytes = wouldEndNode(bytes) ? bytes : 0;
+        unfitBytes = wouldEndNode(step.rowCount()) ? bytes : 0;
         if (unfitBytes > 0) {
             rest();
             return;
         }
         growingBytes = bytes;
-        step.load(node.batches(), loaded -> apply(loaded, horizon), this::onLogFailed);
+        step.load(node.batches(), loaded -> apply(loaded, horizon, frees), this::onLogFailed);
     }
 
     /**
      * Only what fits is let in, but this heap may be smaller than it was, and release 0.2.0 let in anything. The table then waits,
      * and the node goes on.
      */
-    private boolean wouldEndNode(long bytes) {
-        MemoryAccount.Share memory = node.environment().memory().share(MemoryUse.TABLES);
-        return bytes > Math.max(2 * BYTES_IN_STEP, memory.mostBytes() / 4)
-                && memory.usedBytes() + bytes > memory.mostBytes() * 3 / 2;
+    private boolean wouldEndNode(long rows) {
+        long peakBytes = memory().usedBytes() + rows * rowBytes + table.copyBytesFor(rows);
+        return rows > 0 && peakBytes > MOST_SHARES_AT_PEAK * memory().mostBytes();
     }
 
-    private void apply(TableStep.Loaded loaded, long horizon) {
+    /** Near the limit, replaced rows are freed as soon as they may matter, however few they are among the others. */
+    private boolean isPressed() {
+        return memory().usedBytes() > memory().limitBytes() * 3 / 4
+                && table.retainedBytes() - leanBytes > memory().mostBytes() / 32;
+    }
+
+    private MemoryAccount.Share memory() {
+        return node.environment().memory().share(MemoryUse.TABLES);
+    }
+
+    private void apply(TableStep.Loaded loaded, long horizon, boolean frees) {
         Table before = table;
         growingBytes += loaded.bytes();
-        writer.submit(() -> applied(before, horizon, loaded.changes()), changed -> {
+        writer.submit(() -> applied(before.forgettingBefore(horizon, frees), loaded.changes()), changed -> {
+            leanBytes = frees ? changed.retainedBytes() : leanBytes;
             table = changed;
             if (loaded.changes().isEmpty()) {
                 saver.noteShrunk();
@@ -305,8 +320,8 @@ final class TableReplica {
                         .anyMatch(id -> view.catalog().stream(id).schema().isDerived());
     }
 
-    private static Table applied(Table before, long horizon, List<TableChange> changes) {
-        Table table = before.forgettingBefore(horizon);
+    private static Table applied(Table before, List<TableChange> changes) {
+        Table table = before;
         for (TableChange change : changes) {
             table = table.with(change);
         }

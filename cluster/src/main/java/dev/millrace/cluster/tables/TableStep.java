@@ -7,6 +7,7 @@ import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.table.TableChange;
+import dev.millrace.records.encoding.RowsReader;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -56,6 +57,7 @@ final class TableStep {
         for (Change change : tick.changes()) {
             if (change instanceof Change.RowsWritten written && written.tableId() == tableId) {
                 entries.add(new Entry(new TableChange(tick.time(), written.rows(), NONE, written.kept()), null));
+                rowCount += RowsReader.countRows(written.rows());
             }
         }
         through = new Position(tick.index(), tick.time());
@@ -69,7 +71,6 @@ final class TableStep {
         return waves.isEmpty() && entries.isEmpty();
     }
 
-    /** In its batches. */
     long rowCount() {
         return rowCount;
     }

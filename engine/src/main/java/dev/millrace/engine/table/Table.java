@@ -124,17 +124,35 @@ public final class Table {
 
     /** No instant before this one will be asked for again. The rows that only those need are freed once they are many. */
     public Table forgettingBefore(long time) {
+        return forgettingBefore(time, wouldShrinkFrom(time));
+    }
+
+    /** As the other, for a caller that decides when they are freed. */
+    public Table forgettingBefore(long time, boolean frees) {
         if (time <= horizon) {
             return this;
         }
         Table table = new Table(schema, store, versions, time);
-        return wouldShrinkFrom(time) ? table.rebuilt(0) : table;
+        return frees ? table.rebuilt(0) : table;
     }
 
     /** Whether {@link #forgettingBefore} would free memory, which takes as long as copying the table. */
     public boolean wouldShrinkFrom(long time) {
         return time > horizon
                 && endAt(time) - rowCountAt(time) > Math.max(LEAST_GARBAGE, versions.ends()[versions.newest()] / 3);
+    }
+
+    /** Whether it holds any row that only earlier instants need. */
+    public boolean couldShrinkFrom(long time) {
+        return time > horizon && endAt(time) > rowCountAt(time);
+    }
+
+    /** What it would take besides for a moment, in a larger copy, if it were given so many more rows. */
+    public long copyBytesFor(long rows) {
+        return rows <= store.room()
+                ? 0
+                : capacityFor((int) Math.min(Integer.MAX_VALUE / 2, store.size() + rows), schema)
+                        * TableSizes.rowBytes(schema);
     }
 
     /** Gives everything from the horizon on, in pieces that each last only until the next. It is the same each time. */

@@ -29,6 +29,10 @@ public final class TableSizes {
                 + schema.types().stream().mapToLong(StoredColumn::rowBytes).sum();
     }
 
+    public static boolean hasTexts(Schema schema) {
+        return schema.types().contains(ColumnType.VARCHAR);
+    }
+
     /** If each row is new. */
     public static long bytesOf(Schema schema, EncodedRows rows) {
         List<ColumnType> types = schema.types();
