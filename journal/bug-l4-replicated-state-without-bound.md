@@ -15,6 +15,7 @@ So did five requests at once on five nodes, and one request of 200,000 `PURGE`. 
 | Texts, column names and schemas were in no account | `Charges` counts them. An ordinary query costs what it did |
 | Each node judged only its own requests | The leader records its room in the proposal, and the sequencer judges by that. Old logs have none, so they refuse nothing |
 | Every reply was kept whole for 25 hours | Long ones are kept encoded and once, by their SHA-256. Past a recorded limit the oldest go, and their numbers stay used |
+| Numbers and short replies were bounded only in count. An independent review ended a 256 MiB node with 682,400 requests | Past a tenth of the heap, the leader has the idlest producers' numbers dropped. They stay used. Refusing instead would have stopped ingest for a day |
 | `PURGE` made a change for each statement and each life | Once for each name. This needs no edition, since the others changed nothing, so a poisoned log replays |
 | `SELECT *` carries its column names | A request's encoded size is limited before it is submitted |
 

@@ -10,6 +10,7 @@ import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.ProducerNumber;
+import dev.millrace.simulator.fleet.Shape;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -117,6 +118,20 @@ class CatalogMemoryTest {
         assertThat(catalog.usedBytes()).isLessThan(catalog.limitBytes() / 15);
         assertThat(other.apply(12)).hasSize(2000);
         assertThatThrownBy(() -> other.apply(1)).hasMessageContaining("nothing was applied again");
+    }
+
+    @Test
+    void shortRepliesAreKeptWithinALimit() {
+        Scene small = new Scene(Shape.ofNodes(1).withHeap(16 << 20), "SELECT id FROM s");
+        IntFunction<CompletableFuture<List<StatementResult>>> drop =
+                n -> small.node(0).sql("DROP QUERY IF EXISTS absent", new ProducerNumber("p" + n / 50, n % 50));
+        for (int from = 0; from < 16_000; from += 500) {
+            small.await(
+                    IntStream.range(from, from + 500).mapToObj(drop).toList().get(499));
+        }
+
+        assertThat(small.await(drop.apply(15_999))).hasSize(1);
+        assertThatThrownBy(() -> small.await(drop.apply(0))).hasMessageContaining("too old to check");
     }
 
     private static String script(int first, int count) {

@@ -26,7 +26,8 @@ public sealed interface Decision
                 Decision.BeginEdition,
                 Decision.GiveUpQuery,
                 Decision.Room,
-                Decision.Confirm {
+                Decision.Confirm,
+                Decision.TrimProducers {
     /** Only release 0.1.0 admitted a {@code reservist}. */
     record Admit(String address, String rack, long startId, boolean reservist) implements Decision {}
 
@@ -94,6 +95,9 @@ public sealed interface Decision
      * logs of earlier releases, there is no limit.
      */
     record Room(long catalogBytes, long repliesBytes) implements Decision {}
+
+    /** The remembered numbers have outgrown what the leader's heap has for them, and are cut down to this. */
+    record TrimProducers(long bytes) implements Decision {}
 
     record Split(Submission.Outgrown request) implements Decision {}
 

@@ -27,6 +27,7 @@ final class ProducerTable {
     private static final int FIRST_OFFSET = 4;
     private static final int WATERMARK = 5;
     private static final int WIDTH = 6;
+    private static final int REPLY_BYTES = 400;
 
     sealed interface Lookup permits Lookup.New, Lookup.Repeat, Lookup.Refusal {
         record New() implements Lookup {}
@@ -50,6 +51,10 @@ final class ProducerTable {
 
         /** A snapshot holds {@code entries}, so the next change must copy it. */
         boolean shared;
+
+        long bytes() {
+            return (long) Long.BYTES * entries.length + (long) REPLY_BYTES * sqlReplies.size();
+        }
     }
 
     static final Lookup NEW = new Lookup.New();
@@ -60,6 +65,25 @@ final class ProducerTable {
     private final Map<String, Integer> countsByUser = new HashMap<>();
 
     private final LongReplies longReplies = new LongReplies();
+    private long bytes;
+
+    /** For its numbers and their short replies. */
+    long bytes() {
+        return bytes;
+    }
+
+    /** The producers that have been idle longest lose their numbers, which stay used: a repeat is then refused, and never applied. */
+    void trimTo(long limitBytes) {
+        for (Iterator<Producer> idlest = producers.values().iterator(); bytes > limitBytes; ) {
+            Producer producer = idlest.next();
+            if (producer.entries.length > 0) {
+                release(producer);
+                producer.forgottenThrough = producer.entries[producer.entries.length - WIDTH + SEQUENCE];
+                producer.entries = new long[0];
+                producer.sqlReplies = List.of();
+            }
+        }
+    }
 
     LongReplies longReplies() {
         return longReplies;
@@ -111,6 +135,7 @@ final class ProducerTable {
      */
     void rememberDefinitions(ProducerNumber number, long digest, long time, Outcome reply, long givenAt) {
         Producer producer = producer(number, time);
+        bytes += REPLY_BYTES;
         producer.sqlReplies = Stream.concat(
                         producer.sqlReplies.stream(),
                         Stream.of(new SqlReply(number.sequence(), longReplies.file(reply, givenAt))))
@@ -126,7 +151,7 @@ final class ProducerTable {
                 return;
             }
             count(oldest.getKey(), -1);
-            oldest.getValue().sqlReplies.forEach(sql -> longReplies.release(sql.reply()));
+            release(oldest.getValue());
             oldestFirst.remove();
         }
     }
@@ -145,6 +170,7 @@ final class ProducerTable {
         longReplies.restore(replies);
         producers.clear();
         countsByUser.clear();
+        bytes = 0;
         for (Saved saved : all) {
             Producer producer = new Producer();
             producer.lastRequestAt = saved.lastRequestAt();
@@ -155,6 +181,7 @@ final class ProducerTable {
                     .map(sql -> new SqlReply(sql.sequence(), longReplies.file(sql.reply(), 0)))
                     .toList();
             producers.put(saved.id(), producer);
+            bytes += producer.bytes();
             count(saved.id(), 1);
         }
     }
@@ -189,7 +216,18 @@ final class ProducerTable {
         return producer;
     }
 
+    private void release(Producer producer) {
+        bytes -= producer.bytes();
+        producer.sqlReplies.forEach(sql -> longReplies.release(sql.reply()));
+    }
+
     private void insert(Producer producer, long[] entry) {
+        bytes -= producer.bytes();
+        place(producer, entry);
+        bytes += producer.bytes();
+    }
+
+    private void place(Producer producer, long[] entry) {
         int at = placeOf(entry[SEQUENCE], producer.entries);
         int length = producer.entries.length;
         if (length < Limits.REMEMBERED_SEQUENCES * WIDTH) {

@@ -40,6 +40,10 @@ public final class Sequencer implements Root {
 
     private static final long RETRY_GAP_MS = 2;
     private static final int CATALOG_PER_REPLIES = 16;
+    private static final int PRODUCERS_PERCENT_OF_CATALOG = 40;
+
+    /** So much is among a node's fixed costs, and in no share. */
+    private static final long FREE_PRODUCER_BYTES = 4 << 20;
 
     /** For tests that judge the sequencer itself. */
     public interface Observer {
@@ -268,11 +272,11 @@ public final class Sequencer implements Root {
         control.decide(raft, lastTime(), time, decisions);
         Map<WaitingEnvelopes.Name, Envelope> due =
                 waiting.take(envelope -> !state.instalments().holdUp(envelope.submission(), state.view()));
+        MemoryAccount.Share catalog = environment.memory().share(MemoryUse.CATALOG);
         due.replaceAll((name, envelope) -> tableLoads.judge(envelope, time));
         if (state.instalments().areUnderWay()
                 || due.values().stream()
                         .anyMatch(envelope -> envelope.submission() instanceof Submission.Definitions)) {
-            MemoryAccount.Share catalog = environment.memory().share(MemoryUse.CATALOG);
             long repliesBytes = catalog.mostBytes() / CATALOG_PER_REPLIES;
             decisions.add(new Decision.Room(catalog.limitBytes(), repliesBytes));
         }
@@ -280,6 +284,10 @@ public final class Sequencer implements Root {
                 ? new Envelope(
                         envelope.incarnation(), envelope.number(), envelope.settledBelow(), control.admit(request))
                 : envelope);
+        long producersLimit = FREE_PRODUCER_BYTES + catalog.mostBytes() * PRODUCERS_PERCENT_OF_CATALOG / 100;
+        if (state.producerBytes() > producersLimit) {
+            decisions.add(new Decision.TrimProducers(producersLimit - producersLimit / 8));
+        }
         Proposal proposal = new Proposal(time, List.copyOf(due.values()), decisions);
         unapplied.put(time, due.keySet());
         admissions.clear();
@@ -288,6 +296,10 @@ public final class Sequencer implements Root {
         if (!better.isEmpty()) {
             raft.handOver(better::contains);
         }
+    }
+
+    private void charge() {
+        textsAndReplies.resize(state.ownBytes() + Math.max(0, state.producerBytes() - FREE_PRODUCER_BYTES));
     }
 
     private final class Replicated implements ReplicatedState {
@@ -308,7 +320,7 @@ public final class Sequencer implements Root {
                 }
             }
             Tick tick = state.apply(proposal);
-            textsAndReplies.resize(state.ownBytes());
+            charge();
             observer.onApplied(command, tick, state);
             unapplied.headMap(tick.time(), true).clear();
             if (consensus != null && !consensus.isLeader()) {
@@ -354,7 +366,7 @@ public final class Sequencer implements Root {
         @Override
         public void install() {
             state.restore(saved);
-            textsAndReplies.resize(state.ownBytes());
+            charge();
         }
     }
 }

@@ -92,6 +92,10 @@ public final class SequencerState {
         return registry.textBytes() + producers.longReplies().bytes();
     }
 
+    long producerBytes() {
+        return producers.bytes();
+    }
+
     Instalments instalments() {
         return instalments;
     }
@@ -429,6 +433,8 @@ public final class SequencerState {
             if (!view.follows(begin.edition())) {
                 make(new Change.EditionBegun(begin.edition(), view.time()));
             }
+        } else if (decision instanceof Decision.TrimProducers trim) {
+            producers.trimTo(trim.bytes());
         } else if (decision instanceof Decision.Room room) {
             producers.longReplies().trimTo(room.repliesBytes());
         } else if (decision instanceof Decision.Make made && made.change() instanceof Change.QueriesExpired) {

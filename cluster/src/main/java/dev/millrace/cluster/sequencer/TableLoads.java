@@ -13,6 +13,7 @@ import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.encoding.RowsReader;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
@@ -83,7 +84,7 @@ final class TableLoads {
         return true;
     }
 
-    private static long sumOf(TreeMap<Long, Long> bytesByTime) {
+    private static long sumOf(Map<Long, Long> bytesByTime) {
         return bytesByTime.values().stream().mapToLong(Long::longValue).sum();
     }
 

@@ -83,6 +83,23 @@ class ProducerTableTest {
         assertThat(table.snapshot()).isEmpty();
     }
 
+    @Test
+    void pastALimitTheIdlestProducerLosesItsNumbersAndNoneIsTakenAgain() {
+        LongStream.range(0, WINDOW).forEach(this::remember);
+        ProducerNumber busy = new ProducerNumber("busy", 0);
+        table.rememberRecords(busy, 0, 1, 1, 0, 0);
+        long bytes = table.bytes();
+        table.restore(table.snapshot(), List.of());
+        assertThat(table.bytes()).isEqualTo(bytes);
+
+        table.trimTo(bytes - 1);
+
+        assertThat(table.bytes()).isEqualTo(bytes / (WINDOW + 1));
+        assertThat(table.lookUp(busy, 0, 1)).isInstanceOf(Lookup.Repeat.class);
+        assertThat(verdict(table, WINDOW - 1)).isEqualTo("SEQUENCE_TOO_OLD");
+        assertThat(verdict(table, WINDOW)).isEqualTo("new");
+    }
+
     private void remember(long sequence) {
         table.rememberRecords(number(sequence), sequence, 1, 1, sequence, 0);
     }
