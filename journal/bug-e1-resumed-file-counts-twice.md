@@ -17,7 +17,7 @@ stream's columns, so a mended file looked new. And a checksum of text says nothi
 
 - The position is a count of rows and a `RowsDigest` of their values. It depends on no cut, no spelling and no added column that is NULL. A rerun passes over that many rows,
   even in the middle of a part, and stops if their digest differs.
-- The file is found by its first 64 KiB, or else by its path, whose source points at the other. The first request always holds that whole opening, so an opening that needs
+- The file is found by its first 64 KiB, or else by its path. Each has a pointer to the source, which every run renews. The first request always holds that whole opening, so an opening that needs
   mending was never sent.
 - A position of 0.2.0 is found under its old name and checked by parts as before. The next request replaces it with a count of rows.
 
@@ -28,6 +28,9 @@ stream's columns, so a mended file looked new. And a checksum of text says nothi
 - **Knowing a file by its first record** survives every mend, but two different files that begin alike would stop each other.
 - The first version waited for half a piece, and not for a 64th. That broke `RecordSplitterTest`, whose pieces are a few bytes.
 
+An independent review doubled rows in four more ways, now closed: a new saving followed by a move, since only the path had a pointer; `--producer-id` added halfway; following the advice to run
+"the same command" when that had `--restart`; and a script that retried when the loser of two commands at once failed in tidying up.
+
 ## Tests
 
 `ResumingTest`: `aFileGoesOnOnceAStrayQuoteIsMendedAndItIsMoved`, `aFileGoesOnAfterItIsSavedAnotherWayAndAColumnIsAdded`, `aFileStopsIfItsAcceptedRowsNowReadOtherwise` and
@@ -35,5 +38,6 @@ stream's columns, so a mended file looked new. And a checksum of text says nothi
 
 ## Cost
 
-Every row is decoded once more for the digest, and a file takes five more small requests. A new file at the path of an unfinished one needs `--restart`.
-A file that is both moved and changed in its first 64 KiB is another file. A position of 0.2.0 has only its old checksums, so it does not notice a changed option.
+Every row is decoded once more for the digest, and a file takes about ten more small requests. A new file at the path of an unfinished one needs `--restart`.
+A file that is both moved and changed in its first 64 KiB is another file. A position of 0.2.0 has only its old checksums, so it does not notice a changed option,
+and it is not found if the file's first part has been mended since: the cluster has no way to list sources. The changelog says to finish such files before upgrading.

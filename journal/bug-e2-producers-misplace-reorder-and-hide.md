@@ -16,7 +16,7 @@
 
 - A binary body may begin with a `ColumnClaim`, a hash of its columns' names and types. The entry node checks it against the schema that it parses with, and the sequencer
   already refuses a batch whose stream was replaced since. The claim is stripped before the body is stored or digested, so a repeat of a request from an older client is still a repeat.
-  Producers, `ingest` and `kafka in` send it. A pipe that is refused reads its last part again by the new columns, and goes on.
+  Producers, `ingest` and `kafka in` send it. A pipe that is refused, or meets a record that only the new columns can take, reads its last part again by the new columns, and goes on.
 - A producer keeps one request in flight until it has learnt that the stream is neither a table nor has a watermark that follows the data. While a request is out, `append` goes on filling its batch.
 - `flush` and `close` throw the first failure of any request.
 

@@ -12,14 +12,17 @@ past it. `tail` saved its file only on a `progress` line, which waits behind the
 
 ## Fix
 
-- In the compact form of a subscription, an `ends_at` or `error` line has `goes_on` if the name has a later query. The client then keeps the name live, so the subscription does not complete.
+- In the compact form of a subscription, an `ends_at` or `error` line lists in `going_on` the names that have ended and have a later query. The client then keeps those live, so the subscription does not complete.
 - A name that has ended is still asked for while others are live, so a later `CREATE` is followed too. It is left out only once the cluster refuses it as unknown or expired.
 - A stop that has since been replaced goes to `onQueryRestarted`. `tail` and `kafka out` say so and go on. For other programs it goes to `onQueryError` as before, so it cannot pass unnoticed.
 - `tail` saves every 100 ms, on a thread that printing cannot block.
 
 ## Tried and left
 
-`goes_on` is not in plain NDJSON. Whether a name goes on depends on when one asks, and a plain line must be the same on every node for ever. A plain subscriber needs no such field, since
+At first the line spoke only of its own name. An independent review found that a name which was created again later, and stayed quiet, then still counted as over, so `tail` ended with its other query.
+`aSubscriptionWaitsForANameThatWasCreatedAgainAndIsQuiet` shows that.
+
+`going_on` is not in plain NDJSON. Whether a name goes on depends on when one asks, and a plain line must be the same on every node for ever. A plain subscriber needs no such field, since
 it just reads on.
 
 ## Tests

@@ -14,6 +14,11 @@ A stored plan names the old `Lags`, which is kept, so no delivered result change
 **Dropped.** Judging a reset by the last step alone gave NULL for true resets of counters that are read at uneven times, so it goes by the largest. Remembering
 one fall missed a dropout soon after a true reset, so it keeps four.
 
+An independent review found that a fault value of 4,294,967,295 was billed, and the return from it taken for a reset. Such a leap, and the fall after it, are now unknown.
+
+**Still open.** A key whose very first reading is a dropout to 0 is billed its whole register. Calling every first rise from 0 unknown would give NULL for each new meter, and for
+each register that starts at 0, and the readings that could tell them apart come after the step is final. A dropout that returns by two jumps, each under half the fall, also counts as a reset.
+
 **Test.** `MetersTest`, and the simulator's `SerialCounter`.
 
 **Cost.** About 20 more bytes a key, and one more aggregate. A counter that truly loses under 10% counts nothing until it has regained it.

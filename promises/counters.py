@@ -15,6 +15,7 @@ class Counter:
     peak: int
     largest: int = 0
     total: int = 0
+    leapt: bool = False
     falls: list = field(default_factory=list)
 
     def step_to(self, reading):
@@ -32,6 +33,9 @@ class Counter:
             if 2 * rise > fall.top - fall.lowest and _is_dip(fall.top, reading):
                 del self.falls[index:]
                 return self._end_dropout(fall, reading, rise)
+        if 2 * rise > reading and rise > 1000 * self.largest > 0:
+            self.leapt = True
+            return None
         self.largest = max(self.largest, rise)
         self.falls = [fall for fall in self.falls if 2 * reading < fall.top + fall.lowest]
         return rise
@@ -46,6 +50,9 @@ class Counter:
 
     def _fall(self, reading):
         top, self.peak = self.peak, reading
+        if self.leapt:
+            self.leapt = False
+            return None
         if len(self.falls) == 4:
             del self.falls[1]
         for fall in self.falls:

@@ -7,8 +7,12 @@ import static dev.millrace.cli.CommandsTest.succeed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.millrace.client.Cursor;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.client.Producer;
+import dev.millrace.client.Subscription;
+import dev.millrace.client.SubscriptionListener;
+import dev.millrace.client.Window;
 import dev.millrace.records.Condition;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.wire.Bytes;
@@ -20,6 +24,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -121,6 +127,61 @@ class ResumingTest {
     }
 
     @Test
+    void aFileIsFollowedThroughANewSavingAndThenAMove() throws IOException {
+        succeed("sql", url, "CREATE STREAM roaming (n INT, note VARCHAR)");
+        assertFails(run("ingest", url, "roaming", write("roaming.csv", 12_000, 5000)), 1, "line 5002");
+        Path file = Path.of(write("roaming.csv", 12_000, 11_000));
+        Files.writeString(file, Files.readString(file).replace("\n", "\r\n"));
+        assertFails(run("ingest", url, "roaming", file.toString()), 1, "line 11002");
+        Path moved = Files.writeString(
+                dir.resolve("moved.csv"), Files.readString(file).replace("oops", "11000"));
+        assertFails(run("ingest", url, "roaming", moved.toString(), "--producer-id=late"), 1, "without --producer-id");
+
+        succeed("ingest", url, "roaming", moved.toString());
+        assertThat(numbersIn("roaming"))
+                .isEqualTo(IntStream.range(0, 12_000).boxed().toList());
+    }
+
+    @Test
+    void aRestartThatStopsIsResumedWithoutRestarting() throws IOException {
+        succeed("sql", url, "CREATE STREAM anew (n INT, note VARCHAR)");
+        assertFails(
+                run("ingest", url, "anew", write("anew.csv", 6000, 5000), "--restart"),
+                1,
+                "without --restart will go on");
+    }
+
+    @Test
+    void aSubscriptionWaitsForANameThatWasCreatedAgainAndIsQuiet() throws Exception {
+        try (MillraceClient client = MillraceClient.connect(List.of(URI.create(address)))) {
+            String create = "CREATE QUERY %s AS SELECT n FROM calm;";
+            client.sql("CREATE STREAM calm (n INT);" + create.formatted("quiet") + create.formatted("other"));
+            BlockingQueue<String> heard = new LinkedBlockingQueue<>();
+            Subscription subscription = client.subscribe(
+                    List.of(Cursor.fromStart("quiet"), Cursor.fromStart("other")), new SubscriptionListener() {
+                        @Override
+                        public void onWindow(Window window) {
+                            heard.add(window.query());
+                        }
+
+                        @Override
+                        public void onQueryEnded(String query, long endsAt) {
+                            heard.add("the end of " + query);
+                        }
+                    });
+            client.sql("DROP QUERY quiet");
+            assertThat(heard.take()).isEqualTo("the end of quiet");
+            client.sql(create.formatted("quiet"));
+            client.sql("DROP QUERY other");
+            assertThat(heard.take()).isEqualTo("the end of other");
+            client.producer("calm").append(1).join();
+            client.sql("DROP QUERY quiet");
+            subscription.await();
+            assertThat(heard).containsExactly("quiet", "the end of quiet");
+        }
+    }
+
+    @Test
     void aFileStopsIfItsAcceptedRowsNowReadOtherwise() throws IOException {
         succeed("sql", url, "CREATE STREAM reread (n INT, note VARCHAR)");
         assertFails(run("ingest", url, "reread", write("reread.csv", 12_000, 11_000)), 1, "line 11002");
@@ -168,6 +229,7 @@ class ResumingTest {
             delimiter = '|',
             value = {
                 "recreated | (n INT, kw INT, volts INT) | DROP STREAM recreated; CREATE STREAM recreated (n INT, volts INT, kw INT)",
+                "retyped | (n INT, kw INT, volts INT) | DROP STREAM retyped; CREATE STREAM retyped (n INT, kw INT, volts DOUBLE)",
                 "widened | (n INT, kw INT) WITH (unknown_fields = 'ignore') | ALTER STREAM widened ADD COLUMN volts INT"
             })
     void aPipeFollowsItsStreamsColumnsByName(String stream, String columns, String change) throws Exception {
@@ -179,7 +241,7 @@ class ResumingTest {
                 Thread.sleep(20);
             }
             succeed("sql", url, change);
-            pipe.println("{\"n\": 2, \"kw\": 2, \"volts\": 230}");
+            pipe.println("{\"n\": 2, \"kw\": 2, \"volts\": 230" + (stream.equals("retyped") ? ".5}" : "}"));
         }
         assertThat(ingest.waitFor()).isZero();
         assertThat(recordsIn(stream)).last().asString().contains("\"n\":2", "\"kw\":2,", "\"volts\":230");

@@ -69,9 +69,14 @@ final class Positions {
         after[index] = windowEnd;
         awaitingRaised.clear(index);
         if (!live.get(index) || !endsTold.isEmpty()) {
-            live.set(index);
-            endsTold.remove(index);
+            renew(index);
         }
+    }
+
+    /** The name has a later query than any whose end has been told. */
+    synchronized void renew(int index) {
+        live.set(index);
+        endsTold.remove(index);
     }
 
     synchronized void skipThrough(int index, long windowEnd) {

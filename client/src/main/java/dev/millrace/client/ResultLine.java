@@ -6,6 +6,8 @@ import dev.millrace.client.transport.Json;
 import dev.millrace.client.transport.Refusal;
 import dev.millrace.records.MillraceException;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +29,7 @@ final class ResultLine {
     Map<String, Object> after = Map.of();
     Map<String, Object> lost = Map.of();
     long endsAt = ABSENT;
-    boolean goesOn;
+    final List<String> goingOn = new ArrayList<>();
     boolean partial;
     boolean gap;
     int heldBack;
@@ -43,7 +45,11 @@ final class ResultLine {
                 case "window_start" -> line.windowStart = parser.getLongValue();
                 case "window_end" -> line.windowEnd = parser.getLongValue();
                 case "partial" -> line.partial = value == JsonToken.VALUE_TRUE;
-                case "goes_on" -> line.goesOn = value == JsonToken.VALUE_TRUE;
+                case "going_on" -> {
+                    for (String name = parser.nextTextValue(); name != null; name = parser.nextTextValue()) {
+                        line.goingOn.add(name);
+                    }
+                }
                 case "gap" -> line.gap = value == JsonToken.VALUE_TRUE;
                 case "as_of" -> line.asOf = parser.getLongValue();
                 case "held_back" -> line.heldBack = parser.getIntValue();

@@ -165,11 +165,14 @@ final class ResultReader implements LineFeed.Reader {
         if (line.error == null && line.endsAt == ResultLine.ABSENT) {
             return false;
         }
+        List<Integer> goingOn = line.goingOn.stream().map(positions::indexOf).toList();
+        boolean goesOn = goingOn.contains(index);
+        goingOn.stream().filter(other -> other != index).forEach(positions::renew);
         MillraceException stop = line.error == null ? null : line.error.error();
-        boolean isNews = positions.end(index, stop == null ? Long.toString(line.endsAt) : stop.toString(), line.goesOn);
+        boolean isNews = positions.end(index, stop == null ? Long.toString(line.endsAt) : stop.toString(), goesOn);
         if (isNews && stop == null) {
             listener.onQueryEnded(query, line.endsAt);
-        } else if (isNews && stop != null && line.goesOn) {
+        } else if (isNews && stop != null && goesOn) {
             listener.onQueryRestarted(query, stop);
         } else if (isNews && stop != null) {
             listener.onQueryError(query, stop);

@@ -220,7 +220,7 @@ class SubscriptionTest {
                             + Received.error(ErrorCode.UNAVAILABLE));
             cluster.next().refuse(ErrorCode.UNKNOWN_QUERY);
             Received last = cluster.next();
-            last.write("{'query':'a','error':{'code':'limit_exceeded'},'goes_on':true}\n" + window("a", 30)
+            last.write("{'query':'a','error':{'code':'limit_exceeded'},'going_on':['a']}\n" + window("a", 30)
                     + "{'query':'a','ends_at':35}\n");
             subscription.await();
 

@@ -6,7 +6,9 @@ import dev.millrace.client.StreamDescription;
 import dev.millrace.records.Ack;
 import dev.millrace.records.Condition;
 import dev.millrace.records.EncodedRows;
+import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Futures;
+import dev.millrace.records.MillraceException;
 import dev.millrace.records.OnTime;
 import dev.millrace.records.Schema;
 import dev.millrace.records.encoding.ColumnClaim;
@@ -79,9 +81,15 @@ final class Delivery {
         lateInAnyOrder += unstamped;
     }
 
-    /** Moves a source's position, with no rows. */
-    void move(Condition.Move move) {
-        await(producer.send(new EncodedRows(Bytes.EMPTY, 0), move));
+    /** Moves a source's position, with no rows, unless another command has moved it first. */
+    void tryToMove(String source, String from, String to) {
+        try {
+            await(producer.send(new EncodedRows(Bytes.EMPTY, 0), new Condition.Move(source, from, to)));
+        } catch (MillraceException error) {
+            if (error.code() != ErrorCode.POSITION_MOVED) {
+                throw error;
+            }
+        }
     }
 
     String position(String source) {

@@ -1,83 +1,75 @@
 package dev.millrace.cli.client;
 
+import dev.millrace.cli.CommandFailure;
 import dev.millrace.cli.input.RecordFile;
-import dev.millrace.records.Condition;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the source under which the cluster keeps a file's position. */
-sealed interface FileSource permits FileSource.Named, FileSource.Unnamed {
-    /** With {@code restarts}, the user says that this is not the file that was last at its path. */
-    String find(Delivery delivery, RecordFile.Part<?> first, boolean restarts);
+/**
+ * Finds the source under which the cluster keeps a file's position. That is named for the file's opening text, unless the user names it.
+ *
+ * <p>While the file is unfinished, two pointers lead to it: one for its opening as it now is, which survives a move, and one for its
+ * path, which survives any change of the text. Neither depends on how it is read. A pointer is a source whose position is a source's name.
+ */
+final class FileSource {
+    private static final String NAMED = "file-named-";
 
-    /** Whether the file is new again once it has all been sent. */
-    boolean isForgotten();
+    private final Delivery delivery;
+    private final @Nullable String name;
+    private final UUID opening;
+    private final String byPath;
+    private final Map<String, String> pointers = new LinkedHashMap<>();
 
-    /** To be called once its position is empty again. */
-    default void forget(Delivery delivery) {}
-
-    /** The file is known by this name for as long as the stream lasts. */
-    record Named(String name) implements FileSource {
-        @Override
-        public String find(Delivery delivery, RecordFile.Part<?> first, boolean restarts) {
-            return "file-named-" + name;
-        }
-
-        @Override
-        public boolean isForgotten() {
-            return false;
-        }
+    FileSource(Delivery delivery, Path file, @Nullable String name) throws IOException {
+        this.delivery = delivery;
+        this.name = name;
+        opening = UUID.nameUUIDFromBytes(RecordFile.openingOf(file));
+        byPath =
+                "file-at-" + UUID.nameUUIDFromBytes(file.toRealPath().toString().getBytes(StandardCharsets.UTF_8));
     }
 
-    /**
-     * The file is known by its opening text, which survives a move, and by its path, which survives any change of the text. Neither
-     * depends on how it is read. The position of the path's source is the name of the other.
-     */
-    final class Unnamed implements FileSource {
-        private final String byOpening;
-        private final String byPath;
-        private @Nullable String pointedAt;
+    /** Whether its position stays once the file has all been sent. */
+    static boolean isNamed(String source) {
+        return source.startsWith(NAMED);
+    }
 
-        Unnamed(Path file) throws IOException {
-            byOpening = "file-opening-" + UUID.nameUUIDFromBytes(RecordFile.openingOf(file));
-            byPath = "file-at-"
-                    + UUID.nameUUIDFromBytes(file.toRealPath().toString().getBytes(StandardCharsets.UTF_8));
+    /** With {@code restarts}, the user says that this is not a file that the pointers lead to. */
+    String find(RecordFile.Part<?> first, boolean restarts) {
+        String own = "file-opening-" + opening;
+        String asOfEarlierReleases =
+                "file-" + FilePosition.NO_PARTS.after(first).text() + "-" + first.rowCount();
+        List<String> candidates = new ArrayList<>(List.of(own, asOfEarlierReleases));
+        for (String pointer : List.of("file-like-" + opening, byPath)) {
+            pointers.put(pointer, delivery.position(pointer));
         }
+        pointers.values().stream()
+                .filter(source -> !source.isEmpty() && !restarts)
+                .forEach(candidates::add);
+        String found = candidates.stream()
+                .filter(source -> !delivery.position(source).isEmpty())
+                .findFirst()
+                .orElse(name == null ? own : NAMED + name);
+        if (name != null && !isNamed(found) && !restarts) {
+            throw new CommandFailure("this file, or one at its path, was begun without --producer-id. Nothing was sent."
+                    + " Finish it without, or give --restart to send it all, beside the records that were accepted");
+        }
+        String source = name == null ? found : NAMED + name;
+        pointers.replaceAll((pointer, before) -> {
+            delivery.tryToMove(pointer, before, source);
+            return source;
+        });
+        return source;
+    }
 
-        @Override
-        public String find(Delivery delivery, RecordFile.Part<?> first, boolean restarts) {
-            String byFirstPart = "file-" + FilePosition.NO_PARTS.after(first).text() + "-" + first.rowCount();
-            List<String> candidates = new ArrayList<>(List.of(byOpening, byFirstPart));
-            String lastAtPath = delivery.position(byPath);
-            if (!lastAtPath.isEmpty() && !restarts) {
-                candidates.add(lastAtPath);
-            }
-            String found = candidates.stream()
-                    .filter(source -> !delivery.position(source).isEmpty())
-                    .findFirst()
-                    .orElse(byOpening);
-            if (!found.equals(lastAtPath)) {
-                delivery.move(new Condition.Move(byPath, lastAtPath, found));
-            }
-            pointedAt = found;
-            return found;
-        }
-
-        @Override
-        public boolean isForgotten() {
-            return true;
-        }
-
-        @Override
-        public void forget(Delivery delivery) {
-            if (pointedAt != null && pointedAt.equals(delivery.position(byPath))) {
-                delivery.move(new Condition.Move(byPath, pointedAt, ""));
-            }
-        }
+    /** To be called once the file has all been sent. */
+    void forgetPointers() {
+        pointers.forEach((pointer, source) -> delivery.tryToMove(pointer, source, ""));
     }
 }

@@ -92,26 +92,9 @@ public final class IngestCommand extends ClientCommand {
         return CommandLine.ExitCode.OK;
     }
 
-    /** Fields go to columns by name, so a pipe that outlives a change of the stream is read by the new columns. */
     private void sendPipe(MillraceClient client, Schema schema, Delivery delivery) throws IOException {
-        try (RecordFile<EncodedRows> records = new RecordFile<>(file, schema, input, rows -> rows)) {
-            sendAll(records, part -> {
-                try {
-                    delivery.send(part.content(), null);
-                } catch (MillraceException error) {
-                    if (error.code() != ErrorCode.COLUMNS_CHANGED) {
-                        throw error;
-                    }
-                    StreamDescription changed = client.describe(stream);
-                    input.checkColumns(List.of(changed.schema()));
-                    RecordFile.Part<EncodedRows> again = records.readAgain(input.readAs(changed.schema()));
-                    if (again == null) {
-                        throw error;
-                    }
-                    delivery.follow(changed, input.readAs(changed.schema()));
-                    delivery.send(again.content(), null);
-                }
-            });
+        try (Pipe pipe = new Pipe(client, delivery, file, schema, input)) {
+            sendAll(pipe, pipe::send);
         }
         report(0, delivery.late());
     }
@@ -135,8 +118,7 @@ public final class IngestCommand extends ClientCommand {
     }
 
     private void sendFile(Path path, Parts<EncodedRows> records, Schema schema, Delivery delivery) throws IOException {
-        FileSource source = producerId == null ? new FileSource.Unnamed(path) : new FileSource.Named(producerId);
-        Upload upload = new Upload(delivery, source, schema, restarts);
+        Upload upload = new Upload(delivery, new FileSource(delivery, path, producerId), schema, restarts);
         sendAll(records, upload::send);
         upload.checkComplete();
         report(upload.sentBefore(), delivery.late());
@@ -163,7 +145,9 @@ public final class IngestCommand extends ClientCommand {
         }
         return (accepted == 0 ? "" : "the " + accepted + " records before " + place + " were accepted, and ")
                 + (inDoubt ? "some from " + place + " on may have been accepted" : "no others")
-                + (RecordFile.isRegular(file) ? "; the same command will go on from there" : "");
+                + (RecordFile.isRegular(file)
+                        ? "; the same command" + (restarts ? " without --restart" : "") + " will go on from there"
+                        : "");
     }
 
     private void report(long sentBefore, long late) {

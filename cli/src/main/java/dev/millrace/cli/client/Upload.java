@@ -33,7 +33,7 @@ final class Upload {
     void send(RecordFile.Part<EncodedRows> part) {
         partsRead = partsRead.after(part);
         if (source.isEmpty()) {
-            source = file.find(delivery, part, restarts);
+            source = file.find(part, restarts);
             stored = FilePosition.parse(delivery.position(source));
         }
         EncodedRows rest = passOverTaken(part.content());
@@ -55,10 +55,10 @@ final class Upload {
 
     /** To be called once the user has been told that all is sent. From then on, a file with no name is new again. */
     void forget() {
-        if (file.isForgotten() && stored.count() > 0) {
-            delivery.move(new Condition.Move(source, stored.text(), ""));
+        if (!FileSource.isNamed(source) && stored.count() > 0) {
+            delivery.tryToMove(source, stored.text(), "");
         }
-        file.forget(delivery);
+        file.forgetPointers();
     }
 
     long sentBefore() {

@@ -135,6 +135,11 @@ public final class RecordFile<T> implements Parts<T> {
         return parse(newest);
     }
 
+    /** Whether the input is at its end, so that a fault is not one of its last part. */
+    public boolean hasEnded() {
+        return ended;
+    }
+
     /** Whether it is cut into the same parts each time, as a pipe is not. */
     public static boolean isRegular(@Nullable Path path) {
         return path != null && !path.toString().equals("-") && Files.isRegularFile(path);

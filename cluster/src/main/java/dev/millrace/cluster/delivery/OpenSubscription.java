@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** One subscription: its names, the legs that bring their windows, and its progress. */
 final class OpenSubscription implements Subscription {
@@ -23,6 +24,7 @@ final class OpenSubscription implements Subscription {
     private static final int PAGE_BYTES_PER_QUERY = 128;
     private static final int LARGEST_PAGE_BYTES = 1 << 20;
 
+    private final Set<String> namesGoingOn = new TreeSet<>();
     private final Subscriptions all;
     private final Loop loop;
     private final ClusterView view;
@@ -170,6 +172,11 @@ final class OpenSubscription implements Subscription {
 
     ClusterView view() {
         return view;
+    }
+
+    /** Those that have had a later query since their last line. The next line that ends any query tells of them. */
+    Set<String> namesGoingOn() {
+        return namesGoingOn;
     }
 
     void onLivesChanged() {

@@ -69,17 +69,17 @@ public sealed interface ResultLine
         }
     }
 
-    /** With {@code goesOn}, the name is known to have a later query, whose lines follow. */
-    record Ended(QueryInfo query, boolean goesOn) implements ResultLine {
+    /** {@code goingOn} has the names that have come to an end, this one too, and are since known to have a later query. */
+    record Ended(QueryInfo query, List<String> goingOn) implements ResultLine {
         public Ended(QueryInfo query) {
-            this(query, false);
+            this(query, List.of());
         }
     }
 
-    /** For {@code goesOn}, see {@link Ended}. */
-    record Stopped(QueryInfo query, String message, boolean goesOn) implements ResultLine {
+    /** For {@code goingOn}, see {@link Ended}. */
+    record Stopped(QueryInfo query, String message, List<String> goingOn) implements ResultLine {
         public Stopped(QueryInfo query, String message) {
-            this(query, message, false);
+            this(query, message, List.of());
         }
     }
 

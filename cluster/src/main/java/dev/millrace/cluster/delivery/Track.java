@@ -8,7 +8,9 @@ import dev.millrace.cluster.view.ShardMap;
 import dev.millrace.cluster.view.Stay;
 import dev.millrace.engine.QueryStop;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One name in one subscription, through the lives that it has yet to finish. */
@@ -33,6 +35,9 @@ final class Track {
     private @Nullable SliceJoin join;
     private @Nullable QueryStop stop;
     private boolean stopped;
+
+    /** Whether the subscriber was last told that the name has no later query. */
+    private boolean seemsOver;
 
     /** There must be at least one life. */
     Track(OpenSubscription subscription, List<QueryInfo> firstLives, long after) {
@@ -127,6 +132,10 @@ final class Track {
                 subscription.onLivesChanged();
             }
         }
+        if (seemsOver && !lives.isEmpty() && (!lives.containsKey(life.id()) || hasLaterQuery())) {
+            seemsOver = false;
+            subscription.namesGoingOn().add(lives.lastEntry().getValue().name().written());
+        }
         life = lives.getOrDefault(life.id(), life);
         for (QueryInfo pending : lives.values()) {
             if (!pending.isDropped() && catalog.query(pending.id()) == null) {
@@ -153,13 +162,13 @@ final class Track {
         if (stop != null && !stopped && stop.at() <= life.endsAt() && through >= stop.at() - 1) {
             stopped = true;
             leaveLegs();
-            subscription.send(new ResultLine.Stopped(life, stop.message(), hasLaterQuery()));
+            subscription.send(new ResultLine.Stopped(life, stop.message(), namesGoingOn(hasLaterQuery())));
         }
         if (life.isDropped() && (stopped || through >= life.endsAt()) && lives.remove(life.id()) != null) {
             leaveLegs();
             if (life.ending() == QueryInfo.Ending.DROPPED && !wasAbandoned()) {
                 subscription.send(new ResultLine.Ended(
-                        life.endingAt(subscription.view().catalog().toldEnd(life)), !lives.isEmpty()));
+                        life.endingAt(subscription.view().catalog().toldEnd(life)), namesGoingOn(!lives.isEmpty())));
             }
         }
         if (lives.isEmpty()) {
@@ -179,6 +188,17 @@ final class Track {
             return settle();
         }
         return life.isDropped() || (stop != null && !stopped) || staysThrough() != Stay.STILL_THERE;
+    }
+
+    private List<String> namesGoingOn(boolean goesOn) {
+        Set<String> untold = subscription.namesGoingOn();
+        untold.remove(life.name().written());
+        seemsOver = !goesOn;
+        List<String> names = Stream.concat(
+                        untold.stream(), Stream.of(life.name().written()).filter(own -> goesOn))
+                .toList();
+        untold.clear();
+        return names;
     }
 
     /** A life that only moved is the same query as the next. */

@@ -20,6 +20,9 @@ final class Counter {
     /** A step may well be so many times the largest before it. */
     private static final double USUAL_STEPS = 2;
 
+    /** A rise by more than the whole peak is a leap, if it is also so many times the largest step. */
+    private static final double LEAP_STEPS = 1000;
+
     private static final int MOST_FALLS = 4;
 
     /**
@@ -38,6 +41,9 @@ final class Counter {
     private double largestStep;
     private long base;
 
+    /** Whether it has leapt, and has not fallen since. */
+    private boolean hasLeapt;
+
     Counter(ColumnType type) {
         isDouble = type == ColumnType.DOUBLE;
     }
@@ -46,6 +52,7 @@ final class Counter {
         peak = readingOf(readings, row);
 
         largestStep = 0;
+        hasLeapt = false;
         falls.clear();
     }
 
@@ -67,7 +74,7 @@ final class Counter {
     }
 
     void write(ByteWriter out) {
-        out.putLong(peak).putDouble(largestStep).putUnsigned(falls.size());
+        out.putLong(peak).putDouble(largestStep).putByte(hasLeapt ? 1 : 0).putUnsigned(falls.size());
         falls.forEach(fall -> out.putLong(fall.from).putDouble(fall.to).putDouble(fall.counted));
     }
 
@@ -75,6 +82,7 @@ final class Counter {
         peak = in.getLong();
 
         largestStep = in.getDouble();
+        hasLeapt = in.getByte() != 0;
         falls.clear();
         for (long left = in.getUnsigned(); left > 0; left--) {
             falls.add(new Fall(in.getLong(), in.getDouble(), in.getDouble()));
@@ -90,6 +98,11 @@ final class Counter {
                 falls.subList(index, falls.size()).clear();
                 return comeBack(fall, reading, step);
             }
+        }
+        if (largestStep > 0 && step > Math.abs(sizeOf(peak)) && step > LEAP_STEPS * largestStep) {
+            peak = reading;
+            hasLeapt = true;
+            return false;
         }
         base = peak;
         peak = reading;
@@ -121,6 +134,12 @@ final class Counter {
         if (isNear(level, peak)) {
             base = reading;
             return true;
+        }
+        if (hasLeapt) {
+            // It may be back from a wrong reading, and not reset.
+            peak = reading;
+            hasLeapt = false;
+            return false;
         }
         double before = sizeOf(peak);
         if (falls.size() == MOST_FALLS) {

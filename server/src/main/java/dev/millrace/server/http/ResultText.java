@@ -31,12 +31,12 @@ final class ResultText {
             @Nullable Long logProgress,
             @Nullable Map<String, Long> after) {}
 
-    record EndLine(String query, long endsAt, @Nullable Boolean goesOn) {}
+    record EndLine(String query, long endsAt, @Nullable List<String> goingOn) {}
 
     record StopLine(
             String query,
             ErrorDocument.Detail error,
-            @Nullable Boolean goesOn) {}
+            @Nullable List<String> goingOn) {}
 
     private final Map<List<String>, SerializableString[]> escapedNames = new HashMap<>();
 
@@ -162,20 +162,20 @@ final class ResultText {
             return new ProgressLine(progress.time(), progress.logTime(), after.isEmpty() ? null : after);
         }
         if (line instanceof ResultLine.Ended ended) {
-            return new EndLine(ended.query().name().written(), ended.query().endsAt(), told(ended.goesOn()));
+            return new EndLine(ended.query().name().written(), ended.query().endsAt(), told(ended.goingOn()));
         }
         if (line instanceof ResultLine.Stopped stopped) {
             MillraceException error = new MillraceException(ErrorCode.LIMIT_EXCEEDED, stopped.message());
             return new StopLine(
                     stopped.query().name().written(),
                     ErrorDocument.of(null, error).error(),
-                    told(stopped.goesOn()));
+                    told(stopped.goingOn()));
         }
         return ErrorDocument.of(null, ((ResultLine.Failed) line).error());
     }
 
     /** Whether a name goes on depends on when it is asked. A plain line is the same for ever, so only the compact form tells. */
-    private @Nullable Boolean told(boolean goesOn) {
-        return (goesOn && frames != null) ? true : null;
+    private @Nullable List<String> told(List<String> goingOn) {
+        return (goingOn.isEmpty() || frames == null) ? null : goingOn;
     }
 }

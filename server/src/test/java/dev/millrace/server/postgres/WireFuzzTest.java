@@ -80,7 +80,7 @@ class WireFuzzTest {
     void statements() {
         List<String> statements = List.of(
                 "SELECT *, q.k + $1 AS n FROM raised(a) q WHERE window_end > now() - 5 AND k IN ($2, 3) ORDER BY n DESC, 1 LIMIT $1",
-                "SELECT k % 2, count(*), to_char(max(window_end) AT TIME ZONE 'UTC', 'FMDD') FROM (SELECT DISTINCT q.* FROM public.q) x WHERE substring(k::text FROM '(1|[2-4]{2})+') ~* 'a' GROUP BY 1 HAVING count(*) > $1 OFFSET 1",
+                "SELECT k % 2, count(*), to_char(max(window_end) AT TIME ZONE 'UTC', 'FMDD') FROM (SELECT DISTINCT q.* FROM public.q) x WHERE substring(k::text FROM '((?:1|[2-4]{2})+)') ~* 'a' GROUP BY 1 HAVING count(*) > $1 OFFSET 1",
                 "SELECT c.oid::regtype, (SELECT count(*) FROM pg_index) n FROM pg_class c LEFT JOIN pg_am a ON a.oid = $1 WHERE relname OPERATOR(pg_catalog.~~) E'a' ESCAPE '/' AND relkind = ANY (ARRAY['r']) UNION SELECT 1, 2 ORDER BY 1",
                 "INSERT INTO t VALUES ($1, 'a;''b'), ($2, NULL) -- $3",
                 "SET SESSION statement_timeout TO '5s'",

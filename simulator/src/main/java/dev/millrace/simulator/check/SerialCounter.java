@@ -17,6 +17,7 @@ final class SerialCounter {
 
     private long largestRise;
     private long total;
+    private boolean leapt;
 
     SerialCounter(long first) {
         peak = first;
@@ -37,6 +38,10 @@ final class SerialCounter {
                 .filter(fall -> 2 * rise > fall.from - fall.lowest && 10 * (fall.from - reading) <= fall.from)
                 .findFirst()
                 .orElse(null);
+        if (undone == null && largestRise > 0 && 2 * rise > reading && rise > 1000 * largestRise) {
+            leapt = true;
+            return null;
+        }
         if (undone == null) {
 
             largestRise = Math.max(largestRise, rise);
@@ -54,6 +59,11 @@ final class SerialCounter {
     }
 
     private @Nullable Long fall(long reading) {
+        if (leapt) {
+            leapt = false;
+            peak = reading;
+            return null;
+        }
         Fall fall = new Fall();
         fall.from = peak;
         fall.lowest = reading;

@@ -37,6 +37,7 @@ final class MetersTest {
             a dropout and a wobble        | BIGINT | 9100 9101 0 9100 9102                             | 1, 1
             a dropout to a little         | BIGINT | 9100 9101 1 9105                                  | 5
             a dropout after a reset       | BIGINT | 9100 9110 10 20 30 40 0 50                        | 30, 30
+            a fault value                 | BIGINT | 9100 9101 9102 4294967295 4294967295 9105 9106 9107 9108 9109 9110 9111 | null!, null!, 4
             a wrong reading               | BIGINT | 9100 9101 9102 4000 9104                          | null!, 2
             another meter in its place    | BIGINT | 9100 9101 4000 4001 4002 4003                     | null!, 2
             a reset or a dropout          | BIGINT | 50 100 0 90 95                                    | null!, 5
@@ -48,6 +49,14 @@ final class MetersTest {
         Desk desk = new Desk(STREAM.formatted(type) + "CREATE QUERY q" + USED);
         send(desk, 0, readings);
         assertThat(shown(desk, "q")).isEqualTo(windows);
+    }
+
+    @Test
+    @KnownBug("E4")
+    void aFirstReadingThatIsADropoutIsNotBilledAsALifetime() {
+        Desk desk = new Desk(INTEGERS + "CREATE QUERY q" + USED);
+        send(desk, 0, "0 9100 9101 9102");
+        assertThat(shown(desk, "q")).isIn("2", "null!");
     }
 
     @Test

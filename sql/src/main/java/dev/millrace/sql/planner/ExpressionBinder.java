@@ -101,7 +101,7 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
             rest = link.left;
         }
         operands.push(rest);
-        return Calls.concatenate(bindAll(operands));
+        return Calls.concatenate(flavours.toShow(bindAll(operands), chain.operator));
     }
 
     private static boolean isConcatenation(SqlParser.InfixContext infix) {
@@ -201,7 +201,9 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
     }
 
     private Expr cast(Expr value, SqlParser.TypeContext type) {
-        return flavours.as(TypeNames.flavourOf(type), TypeNames.cast(value, type));
+        Expr cast = TypeNames.cast(value, type);
+        Expr shown = cast.type() == ColumnType.VARCHAR ? flavours.toShow(value, type.start) : value;
+        return flavours.as(TypeNames.flavourOf(type), shown.equals(value) ? cast : TypeNames.cast(shown, type));
     }
 
     @Override
@@ -288,6 +290,8 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
         if (function.equals("TIMEZONE")) {
             Functions.checkArity(function, arguments, 2, 2, place);
             return flavours.atZone(arguments.get(1), arguments.get(0), place);
+        } else if (function.startsWith("CONCAT")) {
+            return scope.call(function, flavours.toShow(arguments, place), place);
         } else if (function.equals("TO_HEX")
                 && arguments.size() == 1
                 && flavours.of(arguments.get(0)) != Flavour.WIDE) {

@@ -81,6 +81,20 @@ final class Flavours {
         return of(time) == Flavour.LOCAL || of(time) == Flavour.DATE ? as(Flavour.LOCAL, moved) : moved;
     }
 
+    /** For a value that is about to become text. */
+    Expr toShow(Expr value, Token place) {
+        if (of(value) == Flavour.INTERVAL) {
+            throw SqlErrors.bad(place, "an interval cannot become text; cast it to BIGINT for its milliseconds");
+        }
+        return of(value) == Flavour.DATE
+                ? Functions.call("TO_CHAR", List.of(value, new Expr.TextLiteral("YYYY-MM-DD")), place)
+                : value;
+    }
+
+    List<Expr> toShow(List<Expr> values, Token place) {
+        return values.stream().map(value -> toShow(value, place)).toList();
+    }
+
     /** Text that is compared with a date is a date. */
     Expr comparedWith(Expr value, Expr other, Token place) {
         return other instanceof Expr.TextLiteral text && of(value) == Flavour.DATE
