@@ -20,6 +20,8 @@ class RevocationTest extends HttpFixture {
         rows.add("\u0001".repeat(3_000_000));
         node.results = List.of(StatementResult.of(rows.build()));
         client.request("POST /v1/sql", "SHOW").read();
+        // The one thread has then gone past the start of that reply, which checks the token too.
+        connect().sendHead("GET /v1/ready").read();
         node.revoke();
         assertThat(client.readChunks().get(0).endsWith("(cut)")).isTrue();
     }
