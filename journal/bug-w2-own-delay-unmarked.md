@@ -20,6 +20,7 @@
 
 - Joining empty windows into one `lost` line a second does not work. A window with rows splits the line, and its first half would then belong at a place that has been delivered. Only windows that close at one moment are
   joined. A long stall is therefore always held, so that a weekend's shutdown is one line.
+- Reports every 150 ms would tell a stall from a hiccup, but they cost slow links too much: a test of a flood failed. The leader goes by any frame from the node instead.
 - A delay reaches 3 s ahead, and a reader that was created inside one had no mark. Seeds 2, 9 and 13 found that.
 - A killed node that had been given up on took connections for 2 s as it started again, and rows that waited there were late and unmarked. The outside checker found that. An open port now begins a new wait.
 - Just after all nodes were paused, the leader's time seemed ahead of the voters' old readings. That had always marked measured windows, and would now have told of losses. A lead marks nothing while the watermark is held.
@@ -72,5 +73,5 @@ It also asked for the holds over a connection that had been idle since its start
 
 ## Cost
 
-Nodes report every 150 ms, where most did every 250 ms, and name the producers of all streams. A node that dies or restarts marks windows on `accepted_at` until it is back or no longer waited for. While it is away past the
+Reports name the producers of all streams. A node that dies or restarts marks windows on `accepted_at` until it is back or no longer waited for. While it is away past the
 bound, alarms on the marked streams' measured windows hold back, and each empty window is a line.

@@ -10,7 +10,7 @@
 
 - An unusual step within `max_jump` waits for backers (`Outliers`). Current rows that go on without it refute it.
 - Three rising requests that span `max_jump` prove a hole, and a stream's steps may be twice its usual one.
-- In an alarm, a newest stamp that is not believed gives way to the key's next believable one.
+- In a condition, a newest stamp that is not believed gives way to the key's next believable one. In a silence it waits (`EarlyStamps`).
 
 The rule starts with the third edition. What is learnt is in the sequencer's snapshot.
 
@@ -23,7 +23,16 @@ The rule starts with the third edition. What is learnt is in the sequencer's sna
 | Keep an unbelieved reading from its alarm until the watermark reaches it | After a real hole, a real sag would wait for 100 rows |
 
 **What is left.** A wrong stamp that is the last thing sent before a pause cannot be told from the row that ends a replay, and is believed. A wrong stamp may still end
-a hold or a silence of its own key early.
+a hold of its own key early, and a hold that it begins waits for the key's next reading.
+
+**An independent review found four more ways.**
+
+| Way | Fix |
+|---|---|
+| A wrong stamp in the middle of a body was believed at the next pause | The entry node leaves out a few far rows that 20 others follow |
+| A dying meter's last stamp was wrong, and its silence never raised | Such stamps wait, and are not clamped, so that a real hole gives the same changes as before |
+| A stall past the hold's bound counted as a pause | No pause runs while the stream's rows are delayed |
+| 12 wrong rows outweighed 30 meters that sent 5 rows a request | The rows against a jump add up across requests |
 
 **Tests.** `DataClockTest`, `MeasuredAlarmTest` and `ReportedTimeFaultsTest`.
 

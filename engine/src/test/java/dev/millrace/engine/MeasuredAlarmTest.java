@@ -214,7 +214,22 @@ class MeasuredAlarmTest {
         AlarmRig rig =
                 new AlarmRig(LIVE, SILENT).send(100, reading(50_000, 1, 230)).send(1000, reading(1000, 1, 230));
 
-        assertThat(rig.changesBy(70_000)).containsExactly("1 raised 4000 1000");
+        assertThat(rig.changesBy(40_000)).containsExactly("1 raised 4000 1000");
+    }
+
+    @Test
+    void aKeyWhoseLastStampIsFarAheadIsSilentUntilThen() {
+        AlarmRig rig = new AlarmRig(REPLAYED, SILENT)
+                .send(900_000, reading(0, 1, 230))
+                .moveWatermark(900_001, 0)
+                .send(900_100, reading(500_000, 1, 230), reading(502_000, 1, 230), reading(509_000, 1, 230))
+                .restartAt(900_200)
+                .moveWatermark(900_300, 5_000);
+
+        assertThat(rig.changesBy(900_400)).containsExactly("1 raised 3000 0");
+        assertThat(rig.moveWatermark(900_500, 510_000).changesBy(900_600))
+                .containsExactly(
+                        "1 raised 3000 0", "1 cleared 500000 0", "1 raised 505000 502000", "1 cleared 509000 502000");
     }
 
     @Test

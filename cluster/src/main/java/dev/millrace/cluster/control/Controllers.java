@@ -44,7 +44,7 @@ public final class Controllers implements Control {
         this.messenger = messenger;
         this.view = view;
         reports = new Reports(clock);
-        silenceWatch = new SilenceWatch(view, reports, messenger::isRefusedBy);
+        silenceWatch = new SilenceWatch(view, reports, messenger::isRefusedBy, messenger::silenceMs);
         housekeeping = new Housekeeping(view, reports);
         pace = new TickPace(view, reports);
         health = new NodeHealth(view, reports);

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ final class SilenceWatch {
     private static final long LAST_REPORT_WITHIN_MS = 1000;
 
     private static final long LOOK_GAP_MS = 40;
+    private static final long LATE_REPORT_MS = 200;
 
     /** A leader that cannot commit goes on making ticks for a moment, so a stall is longer than the gap that it leaves. */
     private static final long STALLED_TICKS_MS = 400;
@@ -47,6 +49,7 @@ final class SilenceWatch {
     private final ClusterView view;
     private final Reports reports;
     private final Predicate<String> refusesConnections;
+    private final ToLongFunction<String> frameSilenceMs;
     /** By id, when each absent member that has refused connections was last seen to. */
     private final Map<Integer, Long> refusedAt = new HashMap<>();
 
@@ -54,7 +57,12 @@ final class SilenceWatch {
     private long reportPeriodMs;
     private boolean isNewLeader;
 
-    SilenceWatch(ClusterView view, Reports reports, Predicate<String> refusesConnections) {
+    SilenceWatch(
+            ClusterView view,
+            Reports reports,
+            Predicate<String> refusesConnections,
+            ToLongFunction<String> frameSilenceMs) {
+        this.frameSilenceMs = frameSilenceMs;
         this.view = view;
         this.reports = reports;
         this.refusesConnections = refusesConnections;
@@ -193,10 +201,14 @@ final class SilenceWatch {
         return streamId < view.catalog().nextStreamId() && view.catalog().isLive(view.catalog().stream(streamId));
     }
 
-    /** The last leader's silence began before this one was listening. */
+    /**
+     * A report may be due 250 ms after the last, so it alone would take a much shorter pause for a stall. Any other message shows that the node
+     * ran since. The last leader's silence began before this one was listening.
+     */
     private boolean hasStalled(Member member) {
         long silenceMs = lastWordsOf(member) == null ? reports.silenceMs(member.address()) : reports.ageMs(member);
-        return silenceMs - reportPeriodMs > Patience.STALL_MS - Patience.LEAST_MS;
+        return silenceMs > Math.max(Patience.STALL_MS, reportPeriodMs + LATE_REPORT_MS)
+                && frameSilenceMs.applyAsLong(member.address()) > STALLED_TICKS_MS;
     }
 
     private boolean isSilent(Member member) {

@@ -70,6 +70,9 @@ final class Watermarks {
         for (Iterator<Integer> streamIds = restless.iterator(); streamIds.hasNext(); ) {
             int streamId = streamIds.next();
             DataClock clock = clockOf(streamId);
+            if (view.spells(streamId).delayedBefore() > time) {
+                clock.noteDelay(time);
+            }
             if (clock.tick(clockAt(streamId, time - 1))) {
                 make.accept(new Change.WatermarkMoved(streamId, time, clock.watermark()));
             }

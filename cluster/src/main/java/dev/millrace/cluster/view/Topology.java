@@ -95,7 +95,8 @@ public final class Topology {
 
     public long reportPeriodMs() {
         long affordableMs = active().size() * 1000L / MOST_REPORTS_A_SECOND;
-        return Math.min(LONGEST_REPORT_PERIOD_MS, Math.max(Patience.LEAST_MS, affordableMs));
+        long wantedMs = Math.min(USUAL_REPORT_PERIOD_MS, Patience.leastIn(view.catalog()));
+        return Math.min(LONGEST_REPORT_PERIOD_MS, Math.max(wantedMs, affordableMs));
     }
 
     /** What a member's health is judged by, however often it is asked to report. */

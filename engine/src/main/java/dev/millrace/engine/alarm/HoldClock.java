@@ -46,10 +46,15 @@ sealed interface HoldClock permits HoldClock.OfLog, HoldClock.OfData {
 
     Surroundings log();
 
+    /** The stamps that count as they come, in the result that ends here, are those through this one. */
+    default long believedThrough(long end) {
+        return log().rules().appliesToClose(Edition.THIRD, end) ? horizon(end) : Long.MAX_VALUE;
+    }
+
     /** Whether a key's newest stamp must have come from a wrong clock, so that it gives way to a believable one. */
     default boolean yieldsTo(long newest, long stamp, long end) {
-        long horizon = horizon(end);
-        return stamp <= horizon && horizon < newest && log().rules().appliesToClose(Edition.THIRD, end);
+        long believed = believedThrough(end);
+        return stamp <= believed && believed < newest;
     }
 
     /**

@@ -18,6 +18,7 @@ import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,9 @@ public final class SilenceAlarm implements Alarm {
 
     private static final int BYTES_OF_A_MAPPED_KEY = 24;
     private static final int BYTES_OF_A_TIMER = 96;
+
+    /** Begins a saved state that has {@link EarlyStamps}. Any other begins with its number of keys, which is never this. */
+    private static final long WITH_EARLY_STAMPS = Integer.MAX_VALUE;
 
     private final long holdMs;
     private final KeyFormat keys;
@@ -53,6 +57,7 @@ public final class SilenceAlarm implements Alarm {
     /** The keys that left the table, and whose timers have yet to run out. */
     private final LongSet departed = new LongOpenHashSet(0);
 
+    private final EarlyStamps early = new EarlyStamps();
     private Changes changes;
 
     /** Less than the hold only if an earlier rule raised keys sooner. */
@@ -84,6 +89,12 @@ public final class SilenceAlarm implements Alarm {
 
     @Override
     public boolean take(Readings readings) {
+        long believed = clock.believedThrough(readings.end());
+        if (early.keyCount() > 0
+                || IntStream.range(0, readings.count()).anyMatch(row -> clock.timeOf(readings, row) > believed)) {
+            takeOneByOne(readings, believed);
+            return true;
+        }
         long[] rowCodes = readings.scratch;
         for (int row = 0; row < readings.count(); row++) {
             Bytes key = keys.encode(readings.batch, row);
@@ -97,6 +108,26 @@ public final class SilenceAlarm implements Alarm {
             }
         }
         return touched;
+    }
+
+    /** Only an alarm on measured time comes here, and that has no roster. */
+    private void takeOneByOne(Readings readings, long believed) {
+        for (int row = 0; row < readings.count(); row++) {
+            Key key = readings.key(row);
+            long time = clock.timeOf(readings, row);
+            if (time > believed) {
+                early.add(key, time, holdMs);
+            } else {
+                early.takeThrough(key, time, stretch -> hear(stretch, readings.end()));
+                hear(codes.codeOf(Bytes.of(key.bytes)), time, readings.end());
+            }
+        }
+    }
+
+    private void hear(EarlyStamps.Stretch stretch, long end) {
+        long code = codes.codeOf(Bytes.of(stretch.key().bytes));
+        hear(code, stretch.first(), end);
+        heardAt.put(code, Math.max(heardAt.get(code), stretch.last()));
     }
 
     /** Takes rows of the table that are in force from this time. A key is expected from then, or else no longer. */
@@ -122,6 +153,7 @@ public final class SilenceAlarm implements Alarm {
                     .forEach(key -> leave(codeOf(key), end - 1, Changes.SHUT_OUT));
         }
         long reached = clock.reached(end);
+        early.takeBefore(reached, stretch -> hear(stretch, end));
         if (firstDueAt() < reached) {
             runTimers(reached);
         }
@@ -132,8 +164,9 @@ public final class SilenceAlarm implements Alarm {
 
     @Override
     public long nextEnd() {
+        long first = Math.min(firstDueAt(), early.keyCount() == 0 ? NEVER : early.first());
         return Math.min(
-                timers.isEmpty() ? NEVER : Math.max(resumedAt + 1, clock.endThatPasses(firstDueAt())),
+                first == NEVER ? NEVER : Math.max(resumedAt + 1, clock.endThatPasses(first)),
                 reviews == null ? NEVER : reviews.nextEnd());
     }
 
@@ -157,13 +190,14 @@ public final class SilenceAlarm implements Alarm {
 
     @Override
     public int keyCount() {
-        return heardAt.size();
+        return Math.max(heardAt.size(), early.keyCount());
     }
 
     @Override
     public long retainedBytes() {
         return heardAt.retainedBytes()
                 + codes.retainedBytes()
+                + early.retainedBytes()
                 + changes.retainedBytes()
                 + (long) BYTES_OF_A_TIMED_KEY * heardAt.size()
                 + (long) BYTES_OF_A_MAPPED_KEY * (raisedAt.size() + departed.size())
@@ -185,6 +219,9 @@ public final class SilenceAlarm implements Alarm {
      */
     @Override
     public void write(ByteWriter out) {
+        if (early.keyCount() > 0) {
+            early.write(out.putUnsigned(WITH_EARLY_STAMPS));
+        }
         out.putUnsigned(heardAt.size());
         long[] previous = {0};
         heardAt.forEach((code, heard) -> {
@@ -196,11 +233,16 @@ public final class SilenceAlarm implements Alarm {
 
     @Override
     public void read(ByteReader in) {
+        long count = in.getUnsigned();
+        if (count == WITH_EARLY_STAMPS) {
+            early.read(in);
+            count = in.getCount();
+        }
         heardAt = new HeardTimes();
         timers.clear();
         timerTimes.clear();
         // Keys come in the order of a table's slots, which would crowd one end of a table that grew as they came.
-        heardAt.makeRoomFor(in.getCount());
+        heardAt.makeRoomFor(Math.toIntExact(count));
         LongArrayList raised = new LongArrayList();
         for (long heard = 0; in.remaining() > 0; ) {
             long code = codes.read(in);

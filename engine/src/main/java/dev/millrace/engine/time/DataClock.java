@@ -102,6 +102,13 @@ public final class DataClock {
         }
     }
 
+    /** For each tick in which the cluster is delaying the stream's rows. */
+    public void noteDelay(long now) {
+        if (habits != null && outliers.awaitLull()) {
+            habits.noteDelay(now);
+        }
+    }
+
     /** Returns whether the watermark moved. */
     public boolean tick(long acceptedAt) {
         if (habits != null && outliers.awaitLull() && acceptedAt >= habits.lullAt()) {

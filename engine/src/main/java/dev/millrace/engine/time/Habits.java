@@ -3,7 +3,7 @@ package dev.millrace.engine.time;
 /** How a stream's believed stamps and its requests have lately come, which says what is unusual for it. */
 public final class Habits {
     /** With fewer rows behind it, a stream has no habits that a stamp could break. */
-    private static final int SETTLED_ROWS = 20;
+    static final int SETTLED_ROWS = 20;
 
     private static final long LEAST_LULL_MS = 2_000;
     private static final long LONGEST_LULL_MS = 60_000;
@@ -40,6 +40,11 @@ public final class Habits {
             push(intervals, requestAt == 0 ? 0 : now - requestAt);
             requestAt = now;
         }
+    }
+
+    /** The cluster may be holding a request up, so the stream has not paused. */
+    void noteDelay(long now) {
+        requestAt = Math.max(requestAt, now);
     }
 
     void noteRows(int count) {

@@ -5,13 +5,13 @@ package dev.millrace.engine.time;
  * stretch, or the work of a wrong clock. Only what comes next can tell.
  *
  * @param least the stamp that further rows would back first
- * @param against how many current rows have come beside and after them
+ * @param against how many current rows have come since such a jump was last believed
  * @param refuted current rows have come after such a stamp, so a lull speaks for none of them
  */
 public record Outliers(int rows, long least, long most, int against, boolean refuted) {
     static final Outliers NONE = new Outliers(0, 0, 0, 0, false);
 
-    private static final int LEAST_BACKERS = 10;
+    static final int LEAST_BACKERS = 10;
 
     /** Whether they and so many more are too many to be wrong. */
     boolean areBackedBy(int more) {
@@ -24,7 +24,7 @@ public record Outliers(int rows, long least, long most, int against, boolean ref
 
     /** For a request's current rows. Those that take the stream forward show that it goes on without the outliers. */
     Outliers after(int currentRows, boolean advanced) {
-        int all = Math.min(DataClock.WITNESSES, (advanced || rows == 0 ? 0 : against) + currentRows);
+        int all = Math.min(DataClock.WITNESSES, against + currentRows);
         return new Outliers(advanced ? 0 : rows, least, most, all, rows > 0);
     }
 

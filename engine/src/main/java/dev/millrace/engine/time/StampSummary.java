@@ -48,8 +48,15 @@ public record StampSummary(List<Run> runs, int tailRows, long tailMedian) {
             return new StampSummary(List.of(new Run(all.getMin(), all.getMax(), count)), tail.length, median);
         }
         boolean inOrder = IntStream.range(1, count).allMatch(at -> stamps[at - 1] <= stamps[at]);
+        long lastHigh = Arrays.stream(stamps, Math.max(0, count - Habits.SETTLED_ROWS), count)
+                .max()
+                .orElseThrow();
         Arrays.sort(stamps, 0, count);
         List<Run> runs = cut(stamps, count, longestStep(stamps, count, maxJumpMs, inOrder));
+        // A few rows far ahead, after which the request went on without them, are from a wrong clock.
+        while (runs.get(runs.size() - 1).from > lastHigh && runs.get(runs.size() - 1).rows < Outliers.LEAST_BACKERS) {
+            runs.remove(runs.size() - 1);
+        }
         List<Run> largest = (inOrder ? overHoles(runs, maxJumpMs) : runs)
                 .stream()
                         .sorted(Run.BY_WEIGHT.reversed())

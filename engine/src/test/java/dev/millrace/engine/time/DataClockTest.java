@@ -66,6 +66,34 @@ class DataClockTest {
     }
 
     @Test
+    void aLoneStampInsideARequestIsNotBelievedAtAPause() {
+        send(LongStream.range(0, 1000).map(row -> row * 30 + (row == 500 ? 20 * HOUR : 0)));
+        pass(120_000);
+
+        assertThat(watermark()).isEqualTo(999 * 30);
+    }
+
+    @Test
+    void theClustersOwnDelayIsNoPause() {
+        send(same(100, 0));
+        send(LongStream.of(20 * HOUR));
+        for (int second = 0; second < 90; second++) {
+            clock.noteDelay(now);
+            pass(1_000);
+        }
+
+        assertThat(watermark()).isZero();
+    }
+
+    @Test
+    void aDozenWrongRowsDoNotOutweighManySmallRequests() {
+        sendInPieces(LongStream.range(0, 200).map(row -> row * 30), 5);
+        send(same(12, 20 * HOUR));
+
+        assertThat(watermark()).isEqualTo(199 * 30);
+    }
+
+    @Test
     void aLaterRowStillEndsAReplay() {
         send(same(100, 0));
         send(LongStream.of(20 * HOUR));
