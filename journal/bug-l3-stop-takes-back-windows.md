@@ -28,6 +28,7 @@ just after a split, after a power cut, and after the loss of the only replica th
 
 **What is left.** A founding replica that dies or restarts just before a split cannot tell how far it had come. If it was ahead of both others, and the
 new fork is given up before it gets that far, those windows are not made again. Closing that would put a round through the log before every ordinary result.
+`ForkTest.norWhenTheOnlyFoundingReplica...` stages it, and is marked as a known bug.
 
 **Cost.** A fork's results are later by one round through the log, about one tick. Each fork step that has windows adds a few bytes to a tick.
 A dropped query's fork must work up to its reach again after a restart.

@@ -15,6 +15,9 @@ at each start. With one fork at work, such disks never freed at all.
 **Wrong first thoughts.** Refusing statements on the receiving node is not enough, since every node writes every tick. Answering at the leader without the log is
 wrong too: an earlier copy of the request may be in it. Sizing the reserve by the disk's capacity would refuse all records on a large disk that was nearly full to begin with.
 
+**An independent review found** that small drops were always let in, so 3,000 that changed nothing ended every node. Only a request that frees something is now sure of its place (`Relief`).
+The rest get a trickle. A refusal is in the log too, so a node that has had one refuses the like by itself for a second. `aFloodOfDrops...` tests it.
+
 **What is left.** If another program takes the room that was set aside, a changed table waits, and no record expires until it is dropped or room is made. `status` says so.
 Ticks still use up the last 1/64 in the end, at some tens of MB a day.
 

@@ -105,6 +105,25 @@ final class DiskWritersTest {
     }
 
     @Test
+    void aFloodOfDropsThatChangeNothingIsRefusedAndARealOneIsNot() {
+        start(SMALL);
+        leaveRoom(3 * MIB);
+        scene.world.runFor(6000);
+        String nothing = IntStream.range(0, 25)
+                .mapToObj(n -> "DROP QUERY IF EXISTS q" + n + "x".repeat(200))
+                .collect(Collectors.joining(";"));
+
+        for (int sent = 0; sent < 2000; sent++) {
+            var unused = scene.node(sent % 3).sql(nothing, null);
+            scene.world.runFor(5);
+            assertNoExit();
+        }
+
+        scene.sql(1, "DROP QUERY q");
+        scene.sql(1, "PURGE QUERY q");
+    }
+
+    @Test
     void raftsSnapshotWaitsForRoom() {
         start(ROOM_FOR_A_TABLE);
         for (int first = 0; first < 60; first += 10) {

@@ -8,6 +8,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Outcome;
+import dev.millrace.cluster.view.Relief;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.wire.Codec;
@@ -29,6 +30,11 @@ final class StatementGate {
     /** With so much room on every disk, nothing is weighed. */
     private static final long AMPLE_BYTES = 8L << 30;
 
+    /** What frees nothing may take one part in so many of the last room before the nodes report again. */
+    private static final int TRICKLES_IN_ROOM = 500;
+
+    private static final long LEAST_TRICKLE_BYTES = 8 << 10;
+
     private static final Codec<Submission> SUBMISSIONS = Codec.of(Submission.class);
 
     private record Admitted(long atMs, long bytes) {}
@@ -49,23 +55,24 @@ final class StatementGate {
 
     /** Gives the request, or else a short one that only has it refused. That goes through the log, since a copy may be there already. */
     Submission.Definitions admit(Submission.Definitions request) {
-        boolean adds = !request.statements().stream().allMatch(StatementGate::addsNothing);
-        Room room = adds ? roomToAdd() : least(everyNode(), 0, Accounts.StatementRoom::toFreeRoom);
+        Room room = roomToAdd();
         if (room.bytes() >= AMPLE_BYTES) {
             return request;
         }
         while (!unreported.isEmpty() && unreported.element().atMs() < clock.steadyMs() - REPORTED_WITHIN_MS) {
             unreportedBytes -= unreported.remove().bytes();
         }
-        long[] bytes = {0};
-        SUBMISSIONS.encode(request, piece -> bytes[0] += (long) COPIES_WRITTEN * piece.length());
-        if (unreportedBytes + bytes[0] <= room.bytes() || (!adds && bytes[0] <= DiskAccount.FEW_BYTES)) {
-            unreported.add(new Admitted(clock.steadyMs(), bytes[0]));
-            unreportedBytes += bytes[0];
+        long[] encoded = {0};
+        SUBMISSIONS.encode(request, piece -> encoded[0] += piece.length());
+        long bytes = COPIES_WRITTEN * encoded[0];
+        Relief relief = unreportedBytes + bytes <= room.bytes() ? null : Relief.of(request.statements(), view);
+        if (relief == null || fitsAllTheSame(bytes, relief)) {
+            unreported.add(new Admitted(clock.steadyMs(), bytes));
+            unreportedBytes += bytes;
             return request;
         }
         String message = "the disk of " + room.address() + " is nearly full, so nothing was applied; "
-                + (adds ? "free some space, or DROP and PURGE" : "send fewer statements at a time");
+                + (relief == Relief.ADDS ? "free some space, or DROP and PURGE" : "send fewer statements at a time");
         Definition refusal = new Definition.OfRefusal(new Outcome.Refused(ErrorCode.DISK_FULL, message));
         return new Submission.Definitions(request.caller(), List.of(refusal), request.number(), request.digest());
     }
@@ -102,14 +109,14 @@ final class StatementGate {
                 report.address(), level.applyAsLong(report.health().accounts().diskRoom()));
     }
 
-    /** An operator must be able to handle an alarm on a full disk too. */
-    private static boolean addsNothing(Definition statement) {
-        return statement instanceof Definition.OfDrop
-                || statement instanceof Definition.OfDropWithReaders
-                || statement instanceof Definition.OfStreamDrop
-                || statement instanceof Definition.OfPurge
-                || statement instanceof Definition.OfGuard
-                || statement instanceof Definition.OfRefusal
-                || statement instanceof Definition.OfAction;
+    /** Once the usual room is gone. An operator must still be able to handle an alarm, or to repeat a drop whose reply was lost. */
+    private boolean fitsAllTheSame(long bytes, Relief relief) {
+        long lastBytes =
+                least(everyNode(), 0, Accounts.StatementRoom::toFreeRoom).bytes();
+        return switch (relief) {
+            case FREES -> bytes <= DiskAccount.FEW_BYTES || unreportedBytes + bytes <= lastBytes;
+            case NONE -> unreportedBytes + bytes <= Math.max(LEAST_TRICKLE_BYTES, lastBytes / TRICKLES_IN_ROOM);
+            case ADDS -> false;
+        };
     }
 }

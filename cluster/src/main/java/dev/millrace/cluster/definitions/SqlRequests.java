@@ -1,5 +1,6 @@
 package dev.millrace.cluster.definitions;
 
+import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
@@ -10,6 +11,7 @@ import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.Outcome;
+import dev.millrace.cluster.view.Relief;
 import dev.millrace.cluster.view.Role;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.Submission;
@@ -52,11 +54,16 @@ public final class SqlRequests {
     private final WorkQueue shortRequests;
     private final WorkQueue longRequests;
     private final String address;
+    private final Clock clock;
     private long waitingChars;
+    private Outcome.@Nullable Refused diskFull;
+    private Relief leastRefused = Relief.ADDS;
+    private long diskFullUntilMs = Long.MIN_VALUE;
     private long compilations;
 
     public SqlRequests(Environment environment, Ticks ticks, DefinitionTexts texts) {
         this.ticks = ticks;
+        clock = environment.clock();
         address = environment.address();
         tables = environment.memory().share(MemoryUse.TABLES);
         inquiries = new Inquiries(environment, ticks, texts);
@@ -164,7 +171,7 @@ public final class SqlRequests {
     private void refuseForGood(Request request, MillraceException error, boolean viewIsFresh) {
         if (viewIsFresh) {
             Definition refusal = new Definition.OfRefusal(new Outcome.Refused(error.code(), error.getMessage()));
-            ticks.submit(asSubmission(request, List.of(refusal)), outcome -> reply(request, outcome, Map.of()));
+            propose(asSubmission(request, List.of(refusal)), outcome -> reply(request, outcome, Map.of()));
         } else {
             ticks.afterFreshTick(() -> compile(request, true), request.reply()::completeExceptionally);
         }
@@ -187,8 +194,29 @@ public final class SqlRequests {
             refuseForGood(request, noRoom, true);
             return;
         }
-        ticks.submit(submission, outcome -> {
+        propose(submission, outcome -> {
             meter.release(bytes);
+            then.accept(outcome);
+        });
+    }
+
+    /** Even a refusal takes room in the log. So after one for full disks, this node refuses the like by itself for a moment. */
+    private void propose(Submission.Definitions submission, Consumer<Outcome> then) {
+        if (diskFull != null
+                && clock.steadyMs() < diskFullUntilMs
+                && Relief.of(submission.statements(), ticks.view()).compareTo(leastRefused) >= 0) {
+            then.accept(diskFull);
+            return;
+        }
+        ticks.submit(submission, outcome -> {
+            Relief relief = outcome instanceof Outcome.Refused refused && refused.code() == ErrorCode.DISK_FULL
+                    ? Relief.of(submission.statements(), ticks.view())
+                    : Relief.FREES;
+            if (relief != Relief.FREES) {
+                diskFull = (Outcome.Refused) outcome;
+                leastRefused = clock.steadyMs() < diskFullUntilMs && leastRefused == Relief.NONE ? Relief.NONE : relief;
+                diskFullUntilMs = clock.steadyMs() + diskFull.toException().retryAfterMs();
+            }
             then.accept(outcome);
         });
     }
