@@ -19,9 +19,12 @@ them so or the leader had given up.
 
 The queries are stopped, and not carried on with empty windows, because an alarm would have forgotten what is raised.
 
+An independent review found that a restart under load broke an invariant: it falls inside an epoch, whose partials cover batches from before it too. Such a
+partial is now passed over, and the rest is folded again. So is one that comes late from a lost end of the log.
+
 ## The tests
 
-`NamedLossTest` has both stories.
+`NamedLossTest` has all three stories.
 
 ## The cost
 

@@ -25,6 +25,13 @@ The survivor was in that state because the tree had brought it ticks that its Ra
 
 Receipts are not in the checksum: a later release may word a refusal otherwise, and must still replay this log.
 
+An independent review then found that the voters without logs would elect a survivor whose log was shorter than another's. That lost more than need be, and
+the other's answers crashed the new leader. Three rules came of it:
+
+- A candidate does not use the acceptance while a running voter has a longer log.
+- The term leaps by 100,000 first. A voter that was cut off may hold the lost end from a term that nobody remembers, and would have won the next election with it.
+- A voter that meets a later term's entry where it has committed one drops its Raft log, and takes the leader's.
+
 ## What did not work
 
 At first a voter took ticks only from its own sequencer. The leader's word of a commit comes later than its tick, so five tests of delays and reruns
@@ -34,7 +41,7 @@ At first a node with the lost end on its disk had to be emptied. In the test tha
 
 ## The tests
 
-`LostEndTest` has the survivor, the node that followed the lost end, and a voter whose state is made to slip.
+`LostEndTest` has the survivor, the node that followed the lost end, and a voter whose state is made to slip. `LongerLogTest` has two survivors.
 
 ## The cost
 

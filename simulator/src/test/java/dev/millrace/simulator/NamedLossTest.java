@@ -102,6 +102,28 @@ class NamedLossTest {
     }
 
     @Test
+    void shardsRestartInMidEpochUnderLoad() {
+        scene.sql(
+                0,
+                "CREATE QUERY n AS SELECT COUNT(*) AS n FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end");
+        scene.world.runFor(25_000);
+        for (Host host : scene.fleet.hosts()) {
+            host.machine().kill();
+            host.machine().disk().deleteAll("checkpoints/");
+        }
+        scene.world.runFor(1500);
+        scene.world.every(20, () -> {
+            var unused = scene.ingest(0, 1, 1);
+        });
+        scene.world.runFor(1300);
+
+        scene.await(scene.node(0).acceptLoss());
+        scene.awaitReady();
+
+        assertThat(status().stoppedQueries()).hasSize(2);
+    }
+
+    @Test
     void replicasThatWereOnlyGivenUpAreWaitedFor() {
         Scene seven = new Scene(7, "SELECT id FROM s");
         seven.world.runFor(25_000);

@@ -20,6 +20,8 @@ final class Elections {
     private static final Logger LOG = LoggerFactory.getLogger(Elections.class);
     private static final long MIN_ATTEMPT_MS = 30;
     private static final long MAX_ATTEMPT_MS = 80;
+    private static final int LEAP_TERMS = 100_000;
+    private static final long RUNNING_WITHIN_MS = 1000;
 
     private record Ballot(
             String voter,
@@ -43,6 +45,8 @@ final class Elections {
 
     /** Only once in a silence, or a rival that cannot win would keep everybody from standing. */
     private boolean hasGivenWay;
+
+    private boolean hasLeapt;
 
     /** {@code onElected} gets the starts that the win lets through the gate. */
     Elections(
@@ -104,6 +108,7 @@ final class Elections {
     }
 
     void onBeat(boolean mayStand) {
+        hasLeapt &= host.blockedElection().isAccepted();
         hasGivenWay &= node.isLeaderHeartbeatTimeoutElapsed();
         if (!node.isLeaderHeartbeatTimeoutElapsed() || clock.nowMs() < quietUntilMs) {
             trialVotes.clear();
@@ -142,7 +147,8 @@ final class Elections {
         if (raft.preCandidateState() != null
                 && clock.nowMs() >= quietUntilMs
                 && raft.role() == RaftRole.FOLLOWER
-                && wins(validBallots(trialVotes))) {
+                && wins(validBallots(trialVotes))
+                && !leaps()) {
             node.toCandidate(true);
             noticeTerm();
             int ownTerm = term;
@@ -153,6 +159,20 @@ final class Elections {
                 }
             });
         }
+    }
+
+    /**
+     * An absent voter may hold the lost end, from a term that nobody here remembers. Its log must never pass for the newer one, so the
+     * first attempt after a loss was accepted only moves the term far on.
+     */
+    private boolean leaps() {
+        boolean isDue = host.blockedElection().isAccepted() && !hasLeapt;
+        hasLeapt = host.blockedElection().isAccepted();
+        if (isDue) {
+            node.toFollower(raft.term() + LEAP_TERMS);
+            noticeTerm();
+        }
+        return isDue;
     }
 
     private void countVotes() {
@@ -197,11 +217,20 @@ final class Elections {
         boolean enoughAreComplete = roster().voters().size() - complete < roster().majority();
         long lastIndex = raft.log().lastLogOrSnapshotIndex();
         boolean hasAllCommits = ballots.stream().allMatch(ballot -> ballot.commitHeardOf() <= lastIndex);
-        if ((enoughAreComplete && hasAllCommits) || host.blockedElection().isAccepted()) {
+        if ((enoughAreComplete && hasAllCommits) || (host.blockedElection().isAccepted() && !isOutdone())) {
             return true;
         }
         host.blockedElection().announce(enoughAreComplete ? List.of() : forgetful);
         return false;
+    }
+
+    /** The voters without logs would elect anyone, and no more must be lost than need be. */
+    private boolean isOutdone() {
+        BaseLogEntry last = raft.log().lastLogOrSnapshotEntry();
+        return roster().voterAddresses().stream()
+                .anyMatch(voter -> !voter.equals(host.messenger().address())
+                        && host.messenger().silenceMs(voter) < RUNNING_WITHIN_MS
+                        && gate.hasLongerLog(voter, last.getTerm(), last.getIndex()));
     }
 
     private boolean sparesOne(List<Ballot> ballots) {

@@ -133,7 +133,11 @@ final class Leadership {
         } else if (reply.body() instanceof RaftEnvelope.SnapshotWanted wanted) {
             node.handle(RaftModels.snapshotWanted(reply.from(), reply.term(), wanted));
         } else if (reply.body() instanceof RaftEnvelope.Appended ack) {
-            if (reply.gated()) {
+            if (ack.lastIndex() > lastIndex()) {
+                // It has committed an end of the log that was lost. The next append shows it so.
+                follower.nextIndex(lastIndex() + 1);
+                follower.resetRequestBackoff();
+            } else if (reply.gated()) {
                 feedUncounted(reply.from(), follower, ack);
                 admit(reply, ack);
             } else if (ThirdVoter.isPending(raft, reply.from(), ack.lastIndex())) {

@@ -221,10 +221,14 @@ public final class RaftConsensus implements Consensus {
 
     private void onEnvelope(String from, RaftEnvelope envelope) {
         peers.noteStart(from, envelope.fromStart());
-        if (voter != null && envelope.toStart() == peers.ownStart() && voter.isAddressee(envelope)) {
-            voter.receive(envelope);
-        } else {
+        if (voter == null || envelope.toStart() != peers.ownStart() || !voter.isAddressee(envelope)) {
             askForStanding(from);
+        } else if (identity != null && voter.isOverruledBy(envelope)) {
+            LOG.error(
+                    "The voters have gone on without the end of this node's Raft log. It drops that log, and takes theirs");
+            changeIdentity(identity);
+        } else {
+            voter.receive(envelope);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.consensus;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,9 @@ final class VoteGate {
     private final LostVoters lost;
     private final Runnable onOpen;
     private final Map<String, ClusterKnowledge> heard = new TreeMap<>();
+
+    /** Unlike the other, it is kept when the gate is open, and may go back. */
+    private final Map<String, ClusterKnowledge> lastHeard = new HashMap<>();
 
     /** Those who have spoken since they learned of this start. */
     private final Set<String> witnesses = new HashSet<>();
@@ -65,6 +69,7 @@ final class VoteGate {
     }
 
     void hear(String from, ClusterKnowledge theirs, boolean isFresh) {
+        lastHeard.put(from, theirs);
         if (open || (!isFresh && witnesses.contains(from))) {
             return;
         }
@@ -83,6 +88,15 @@ final class VoteGate {
      */
     long commitHeardOf(boolean hasCompleteLog) {
         return open ? 0 : Math.max(commitHeardOf, hasCompleteLog ? 0 : committedWhenSeated);
+    }
+
+    /** By what it last said. */
+    boolean hasLongerLog(String voter, int lastTerm, long lastIndex) {
+        ClusterKnowledge theirs = lastHeard.get(voter);
+        return theirs != null
+                && (theirs.lastLogTerm() == lastTerm
+                        ? theirs.lastLogIndex() > lastIndex
+                        : theirs.lastLogTerm() > lastTerm);
     }
 
     void onAppended(Entry entry) {

@@ -11,6 +11,7 @@ import io.microraft.RaftConfig;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
 import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.log.RaftLog;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.BaseLogEntry;
 import java.util.Collection;
@@ -182,6 +183,29 @@ final class Voter {
 
     boolean isAddressee(RaftEnvelope envelope) {
         return envelope.clusterId() == cluster.clusterId() && envelope.toSeat() == seat.number();
+    }
+
+    /** Whether the leader has a later term's entry where this voter has committed one. It has then gone on without this log's end. */
+    boolean isOverruledBy(RaftEnvelope envelope) {
+        if (envelope.term() < raft().term()) {
+            return false;
+        }
+        if (envelope.body() instanceof RaftEnvelope.Append append) {
+            return overrules(append.previousIndex(), append.previousTerm())
+                    || append.entries().stream().anyMatch(entry -> overrules(entry.index(), entry.term()));
+        }
+        return envelope.body() instanceof RaftEnvelope.SnapshotOffer offer
+                && overrules(offer.snapshot().index(), offer.snapshot().term());
+    }
+
+    private boolean overrules(long index, int term) {
+        long committed = raft().commitIndex();
+        if (index > committed) {
+            return false;
+        }
+        RaftLog log = raft().log();
+        BaseLogEntry last = log.containsLogEntry(committed) ? log.getLogEntry(committed) : log.snapshotEntry();
+        return term > last.getTerm();
     }
 
     void receive(RaftEnvelope envelope) {

@@ -38,7 +38,7 @@ final class LossRule {
                     && made.change() instanceof Change.TailLost lost
                     && view.follows(Edition.THIRD)) {
                 origins.skipIncarnations();
-                make.accept(new Change.LossNamed(null, lost.since(), view.time(), new long[0]));
+                make.accept(new Change.LossNamed(null, lost.since(), view.time(), view.tickIndex(), new long[0]));
             }
         }
     }
@@ -57,7 +57,8 @@ final class LossRule {
         if (request.after() >= view.cut().time()
                 && request.floor() == view.shardMap().floorOf(shard)
                 && view.losses().soundThrough(shard, request.knownAt()) == Long.MAX_VALUE) {
-            make.accept(new Change.LossNamed(shard, request.after(), view.time(), request.batchKeys()));
+            make.accept(
+                    new Change.LossNamed(shard, request.after(), view.time(), view.tickIndex(), request.batchKeys()));
         }
     }
 

@@ -6,6 +6,7 @@ import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.NamedLosses;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.records.wire.Bytes;
@@ -13,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -73,7 +75,7 @@ final class Inbox {
     void offer(LanePartial partial) {
         long end = partial.epochEnd();
         int bytes = partial.pieceOf(shard.partition()).length();
-        if (!wants(end) || !hasRoom(end, bytes)) {
+        if (!wants(end) || !hasRoom(end, bytes) || isVoid(partial)) {
             return;
         }
         if (partial.mapChangedAt() > view.time()) {
@@ -152,18 +154,18 @@ final class Inbox {
     }
 
     /**
-     * Goes on without the batches that the log has named. If it has lost its end, any partial may be of that, so all are asked for again.
+     * Goes on without the batches that the log has named. With {@code doubtsPartials}, any of those may be void, so all are asked for again.
      *
      * @return false if some records of those batches have been merged already
      */
-    boolean onLossNamed(boolean ofTheLogsEnd) {
+    boolean onLossNamed(boolean doubtsPartials) {
         LongSet named = view.losses().batchesOf(shard);
         early.forEach(partial -> charge(-partial.pieceOf(shard.partition()).length()));
         early.clear();
         boolean isSound = true;
         for (Map.Entry<Long, Epoch> entry : epochsByEnd.entrySet()) {
             Epoch epoch = entry.getValue();
-            if (ofTheLogsEnd) {
+            if (doubtsPartials) {
                 epoch.dropPartials();
             }
             for (BatchRef batch : epoch.expected()) {
@@ -212,6 +214,13 @@ final class Inbox {
         charged.clear();
         holding.resize(0);
         turn.release();
+    }
+
+    private boolean isVoid(LanePartial partial) {
+        NamedLosses losses = view.losses();
+        return !losses.isEmpty()
+                && Arrays.stream(partial.covered())
+                        .anyMatch(key -> losses.excludes(shard, BatchRef.tickIndexOf(key), partial.epochEnd()));
     }
 
     private boolean wants(long end) {

@@ -83,6 +83,7 @@ final class Replica {
     private long searchAtMs = Long.MIN_VALUE;
     private long resultsThrough;
     private long lossesKnownAt;
+    private long restartKnownAt;
 
     /** Set once the fork has finished. */
     private long lastPlace = Long.MAX_VALUE;
@@ -250,6 +251,11 @@ final class Replica {
     /** Takes back whatever it has made of records that the log now goes on without. */
     private void followLosses() {
         NamedLosses losses = view.losses();
+        Change.ShardRestarted restarted = losses.restartOf(shard);
+        if (restarted != null && restarted.time() > restartKnownAt) {
+            restartKnownAt = restarted.time();
+            inbox.onLossNamed(true);
+        }
         if (lossesKnownAt == losses.latestAt()) {
             return;
         }

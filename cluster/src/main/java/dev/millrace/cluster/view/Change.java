@@ -260,7 +260,8 @@ public sealed interface Change
      * @param shard the one that goes on without the batches, or null if the log's own end was lost
      * @param at this tick's time
      */
-    record LossNamed(@Nullable ShardId shard, long after, long at, long[] batchKeys) implements Change {}
+    record LossNamed(@Nullable ShardId shard, long after, long at, long tickIndex, long[] batchKeys)
+            implements Change {}
 
     /** The time of the tick with the newest {@link LossAccepted}. */
     record LossAcceptedAt(long time) implements Change {}

@@ -66,6 +66,22 @@ public final class NamedLosses {
         return all.stream().anyMatch(loss -> loss.shard() == null && loss.after() < time && time < loss.at());
     }
 
+    /**
+     * Whether the shard can have no batch of the tick with this index in the epoch with this end. Either the shard has begun again since, or
+     * the index was given to a later tick when the log lost its end.
+     */
+    public boolean excludes(ShardId shard, long tickIndex, long epochEnd) {
+        Change.ShardRestarted restart = restarts.get(shard);
+        return (restart != null && tickIndex <= restart.tickIndex())
+                || all.stream()
+                        .anyMatch(
+                                loss -> loss.shard() == null && tickIndex >= loss.tickIndex() && epochEnd < loss.at());
+    }
+
+    public boolean isEmpty() {
+        return all.isEmpty() && restarts.isEmpty();
+    }
+
     /** Leaves out those of a lost end. */
     public List<Tick> without(List<Tick> ticks) {
         return all.isEmpty()
@@ -105,7 +121,8 @@ public final class NamedLosses {
     void forgetBatchesNamedBy(long cutTime) {
         if (!batchesByShard.isEmpty() && latestAt() <= cutTime) {
             batchesByShard.clear();
-            all.replaceAll(loss -> new Change.LossNamed(loss.shard(), loss.after(), loss.at(), new long[0]));
+            all.replaceAll(
+                    loss -> new Change.LossNamed(loss.shard(), loss.after(), loss.at(), loss.tickIndex(), new long[0]));
         }
     }
 }
