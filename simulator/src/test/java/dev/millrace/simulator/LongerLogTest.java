@@ -44,12 +44,18 @@ class LongerLogTest {
 
     @Test
     void ifItWasCutOffMeanwhileItGivesWay() {
+        int lostTerm = scene.await(scene.node(1).status()).term();
         scene.world.network().isolate(ahead.address());
         loseDisksAndAcceptThat(0);
         scene.sql(0, "CREATE STREAM later (id INT)");
+        assertThat(scene.await(scene.node(0).status()).term()).isGreaterThan(lostTerm);
         ahead.hold();
 
+        // There is an election just as it returns.
+        Machine leader = scene.world.machine(scene.await(scene.node(0).status()).leader());
         scene.world.network().heal();
+        leader.pause();
+        scene.world.after(1000, leader::resume);
 
         assertThatThrownBy(() -> scene.world.runFor(10_000))
                 .hasMessageContaining(ahead.address())

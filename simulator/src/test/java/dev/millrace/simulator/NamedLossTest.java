@@ -101,21 +101,21 @@ class NamedLossTest {
         assertThat(((Node) scene.node(0)).view().cut().time()).isGreaterThan(replacedAt);
     }
 
-    @Test
-    void shardsRestartInMidEpochUnderLoad() {
+    @ParameterizedTest
+    @ValueSource(longs = {250, 500})
+    void shardsRestartInMidEpochUnderLoad(long phaseMs) {
         scene.sql(
                 0,
                 "CREATE QUERY n AS SELECT COUNT(*) AS n FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end");
-        scene.world.runFor(25_000);
+        scene.world.runFor(25_000 + phaseMs);
         for (Host host : scene.fleet.hosts()) {
             host.machine().kill();
             host.machine().disk().deleteAll("checkpoints/");
         }
-        scene.world.runFor(1500);
+        scene.world.runFor(400);
         scene.world.every(20, () -> {
             var unused = scene.ingest(0, 1, 1);
         });
-        scene.world.runFor(1300);
 
         scene.await(scene.node(0).acceptLoss());
         scene.awaitReady();
