@@ -9,7 +9,9 @@
 
 A `FILTER` on the time or a table had the same fault, and now picks among the steps.
 
-**Still open.** A key that is a plain column of the stream still names the counter, since nothing tells a tariff column from a second register of the same meter.
+An independent review showed that a key from a table spoils that mean in the same way, so it is refused too.
+
+**Still open.** A `WHERE` on a table picks readings, so a meter that leaves it and comes back is billed for its absence. Only `FILTER` picks steps. Nor is a column of another query's results known to change. A key that is a plain column of the stream still names the counter, since nothing tells a tariff column from a second register of the same meter.
 Refusing two such keys would refuse `GROUP BY feeder_id, meter_id`, and guessing from the values would take like meters for one. It needs a way to say which keys
 name the meter.
 

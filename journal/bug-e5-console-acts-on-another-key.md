@@ -19,6 +19,7 @@ Rows were patched by position, so one button element stood for another key after
 ## Tried and left
 
 Holding the list for as long as the pointer is over it would freeze a wall display with a parked mouse, so the hold ends 2 s after the last movement.
+At first any movement counted as aiming, and an independent review defeated that with one pixel. It now takes over 6.
 Refusing every click on a row that had just moved would refuse most clicks in a storm.
 
 ## Tests

@@ -18,3 +18,8 @@ A new column type for dates was dropped for the same reason.
 then found two more cases: `NULLIF` of a date, and the captures.
 
 **Cost.** Some texts are now refused, or mean something else when they are created again. Stored queries run as they did.
+
+**After an independent review.** A date that becomes text has no time, and an interval that would become text is refused.
+
+**Still open.** A date or a local time becomes a plain `TIMESTAMP` in another query's results, since a stored plan has no place for the difference. So a reader's `d - 7` still goes back 7 ms.
+Refusing a number beside every `TIMESTAMP` would break the documented `ts - 500`. RE2 also divides `abcd` among `(a|ab)(c|bcd)(d*)` otherwise than PostgreSQL.

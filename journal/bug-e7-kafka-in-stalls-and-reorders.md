@@ -11,6 +11,8 @@
 ## Tried and left
 
 - Writing a jump at once is simpler, but a real hole in one partition's history would then move the watermark past the others' rows.
+- Judging by the watermark alone was not enough. An independent review started the connector with the slow clock already there, and the watermark followed that clock. So a partition that is over a minute
+  behind, and whose stamps advance at less than twice the pace of real time, is passed too. A replay advances faster, and is still waited for.
 - The first version also called a partition idle while its own stamped message was waiting. `aPartitionWithUnreadMessagesIsNeverIdle` caught that.
 
 ## Tests

@@ -10,8 +10,11 @@
 
 - Giving up everything to the last closed string, where a later quote never closes, turned a body of 10,000 such lines into one rejected point. A test of the cost guard caught it. Such a point still gives up only its first line,
   since nothing shows where it was meant to end.
+- The first fix only changed the fingerprints. An independent review showed that a body which 0.2.0 had taken then counted twice when it was retried after the upgrade. So such a point is also
+  looked for as it was written. `KilledDataTest` holds that, with a point that 0.2.0 stored.
+- A string with an unescaped quote inside it ends there, so its later lines can still be read as points. Nothing tells it from a string that did end.
 - Names in another case still count as another point. Two columns may differ only in case, so folding them could take two readings for one.
 
 ## Cost
 
-Most files with two-digit years now need `--dates`. Plain numbers keep their fingerprints, but a point with `i`, `u` or an exponent has a new one, so a retry of it across the upgrade would count twice.
+Most files with two-digit years now need `--dates`. A body with a number that is not spelt plainly, such as `17i`, sends two fingerprints for each point, 32 bytes and not 16, though no point is remembered twice.

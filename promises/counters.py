@@ -33,7 +33,7 @@ class Counter:
             if 2 * rise > fall.top - fall.lowest and _is_dip(fall.top, reading):
                 del self.falls[index:]
                 return self._end_dropout(fall, reading, rise)
-        if 2 * rise > reading and rise > 1000 * self.largest > 0:
+        if 2 * rise > reading and rise > 1000 * (self.largest or reading - rise) > 0:
             self.leapt = True
             return None
         self.largest = max(self.largest, rise)

@@ -7,6 +7,9 @@ import { instant } from "./format.js";
 import { partsOf } from "./raised.js";
 import { literal, quoteName } from "./sql-text.js";
 
+/** A hand moves the pointer this far as it presses. */
+const TREMOR_PIXELS = 6;
+
 const tag = (text) => html("span", { class: "tag" }, text);
 
 /** Each button is keyed by all that it does, so a redraw never gives it another meaning. */
@@ -31,7 +34,13 @@ export function actionsFor({ id, alarm, row, shelvedUntil, isGone }, now) {
 export function setUpActions() {
   /** What the pointer was last moved onto. A button that came under a resting pointer was not chosen. */
   let aimedAt = null;
-  addEventListener("pointermove", ({ target }) => (aimedAt = target.dataset?.key));
+  let aimedFrom = null;
+  addEventListener("pointermove", ({ target, x, y }) => {
+    const key = target.dataset?.key;
+    if (key === aimedAt || !aimedFrom || Math.hypot(x - aimedFrom.x, y - aimedFrom.y) > TREMOR_PIXELS) {
+      [aimedAt, aimedFrom] = [key, { x, y }];
+    }
+  });
   addEventListener("hashchange", () => render(byId("action-error")));
   addEventListener("click", ({ target, pointerType, detail }) => {
     if (!target.dataset?.verb || detail > 1) {
@@ -39,6 +48,7 @@ export function setUpActions() {
     }
     if (pointerType === "mouse" && detail > 0 && aimedAt !== target.dataset.key) {
       render(byId("action-error"), "Nothing was done, since the list moved under the pointer. Choose again.");
+      aimedAt = target.dataset.key;
     } else {
       act({ ...target.dataset });
     }

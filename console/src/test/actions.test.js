@@ -71,6 +71,17 @@ describe("a button acts on what the user saw", { concurrency: true }, () => {
     assert.ok(!keysIn(sent.filter((order) => order.startsWith("CLEAR"))).includes(2), sent.join());
   });
 
+  test("a hand that shakes does not choose the row that came under it", async (context) => {
+    const { page, set, sent } = await raise(context, "shaken", "INT", [1]);
+    const { x, y } = await rowOf(page, "id 1").getByText("Clear").boundingBox();
+    await page.mouse.move(x + 15, y + 10);
+    await set(2);
+    await sees(page, "#own-raised tbody tr:first-child", "id 2");
+    await page.mouse.click(x + 16, y + 10);
+    await sees(page, "#action-error", "the list moved");
+    assert.deepEqual(sent, []);
+  });
+
   test("the focus stays with its key when another is raised above it", async (context) => {
     const { page, set, sent } = await raise(context, "focused", "INT", [1]);
     await rowOf(page, "id 1").getByText("Clear").focus();

@@ -17,6 +17,8 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Two partitions under a clock that the test moves. Stamps are given in seconds from the start of 2020. */
 class MergeTest {
@@ -166,6 +168,18 @@ class MergeTest {
         fetch(0, 1, 500 * DAY);
         fetch(1, 2);
         assertThat(dueAfter(11)).containsExactly(1, 2, 500 * DAY);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "60, false"})
+    void aSlowClockIsPassedFromTheFirstStartButAReplayIsWaitedFor(int secondsInASecond, boolean isPassed) {
+        fetch(0, 3600);
+        List<Integer> passed = new ArrayList<>();
+        for (int second = 0; second < 15; second++) {
+            fetch(1, second * secondsInASecond);
+            passed.addAll(dueAfter(1));
+        }
+        assertThat(passed.contains(3600)).isEqualTo(isPassed);
     }
 
     private void fetch(int partition, int... seconds) {

@@ -7,7 +7,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What makes a request count once, beyond its producer's number. The sequencer judges it, for the request's stream. */
 public sealed interface Condition
-        permits Condition.Unseen, Condition.Move, Condition.Ask, Condition.Points, Condition.Derived {
+        permits Condition.Unseen,
+                Condition.Move,
+                Condition.Ask,
+                Condition.Points,
+                Condition.Derived,
+                Condition.RespeltPoints {
     /**
      * The rows are left out if the stream has lately taken a request with this 128-bit fingerprint. The sequence number
      * is ignored. The logs of release 0.1.0 hold these, and it is what remains of {@link Points} once they are old.
@@ -44,6 +49,9 @@ public sealed interface Condition
             return new Unseen(high, low);
         }
     }
+
+    /** As {@link Points}. Release 0.2.0 knew each point as it was written, so a row that it took by that name is left out too. */
+    record RespeltPoints(Points points, Points asWritten) implements Condition {}
 
     /**
      * The only way into a derived stream. As with a {@link Move}, the rows are taken only if the stream is at {@code from}.

@@ -11,8 +11,12 @@ import java.util.BitSet;
 record ParsedRequest(Bytes rows, Submission.Request request, Answer answer) {
     /** What it takes on its way, in the batch and in the submission. */
     int bytes() {
+        Condition condition = request.number() == null ? null : request.number().condition();
+        if (condition instanceof Condition.RespeltPoints respelt) {
+            return rows.length() + 2 * respelt.points().fingerprints().length();
+        }
         return rows.length()
-                + (request.number() != null && request.number().condition() instanceof Condition.Points points
+                + (condition instanceof Condition.Points points
                         ? points.fingerprints().length()
                         : 0);
     }

@@ -62,10 +62,10 @@ final class BatchJudge {
         for (int i = 0; i < batch.requests().size(); i++) {
             Submission.Request request = batch.requests().get(i);
             int taken = request.rowCount();
-            if (!isDerived
-                    && request.number() != null
-                    && request.number().condition() instanceof Condition.Points points) {
-                IntList known = conditions.sift(points, batch.streamId(), view.tickIndex());
+            IntList known = (isDerived || request.number() == null)
+                    ? null
+                    : conditions.sift(request.number().condition(), batch.streamId(), view.tickIndex());
+            if (known != null) {
                 for (int pair = 0; pair < known.size(); pair += 2) {
                     IntList range = IntList.of(row + known.getInt(pair), row + known.getInt(pair + 1));
                     taken -= range.getInt(1) - range.getInt(0);

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** What the sequencer keeps to judge a {@link Condition}: the newest fingerprints, and each source's position. */
 final class Conditions {
@@ -34,16 +35,27 @@ final class Conditions {
         this.points = points;
     }
 
-    /** Gives the rows that are repeats, as pairs of a first row and an end. The rest must be taken, since this has noted them. */
-    IntList sift(Condition.Points request, int streamId, long tickIndex) {
+    /** Gives the rows that are repeats, as pairs of a first row and an end. The rest must be taken, since this has noted them. Null if the condition is not about points. */
+    @Nullable
+    IntList sift(@Nullable Condition condition, int streamId, long tickIndex) {
+        if (condition instanceof Condition.RespeltPoints respelt) {
+            return sift(respelt.points(), respelt.asWritten(), streamId, tickIndex);
+        }
+        return condition instanceof Condition.Points plain ? sift(plain, null, streamId, tickIndex) : null;
+    }
+
+    private IntList sift(Condition.Points request, Condition.@Nullable Points asWritten, int streamId, long tickIndex) {
         int rowCount = request.fingerprints().length() / Condition.Points.BYTES_EACH;
-        if (!noteIfUnseen(request.summed(), streamId)) {
+        boolean wasSeenAsWritten = asWritten != null && isSeen(asWritten.summed(), streamId);
+        if (!noteIfUnseen(request.summed(), streamId) || wasSeenAsWritten) {
             return IntList.of(0, rowCount);
         }
         IntList repeats = new IntArrayList();
         ByteReader in = new ByteReader(request.fingerprints());
+        ByteReader written = asWritten == null ? null : new ByteReader(asWritten.fingerprints());
         for (int row = 0; row < rowCount; row++) {
-            if (!points.add(in.getLong() + streamId, in.getLong(), tickIndex)) {
+            boolean wasTakenAsWritten = written != null && points.has(written.getLong() + streamId, written.getLong());
+            if (!points.add(in.getLong() + streamId, in.getLong(), tickIndex) || wasTakenAsWritten) {
                 if (repeats.isEmpty() || repeats.getInt(repeats.size() - 1) < row) {
                     repeats.addAll(IntList.of(row, row));
                 }
@@ -89,7 +101,7 @@ final class Conditions {
 
     private boolean noteIfUnseen(Condition.Unseen request, int streamId) {
         long high = request.high() + streamId;
-        boolean seen = fingerprints.containsKey(high) && fingerprints.get(high) == request.low();
+        boolean seen = isSeen(request, streamId);
         fingerprints.putAndMoveToLast(high, request.low());
         if (fingerprints.size() > Limits.REMEMBERED_BODIES) {
             fingerprints.removeFirstLong();
@@ -126,5 +138,10 @@ final class Conditions {
 
     private static Lookup refusal(ErrorCode code, String message) {
         return new Lookup.Refusal(new Outcome.Refused(code, message));
+    }
+
+    private boolean isSeen(Condition.Unseen request, int streamId) {
+        long high = request.high() + streamId;
+        return fingerprints.containsKey(high) && fingerprints.get(high) == request.low();
     }
 }

@@ -76,6 +76,10 @@ final class RecentPoints {
         return true;
     }
 
+    boolean has(long high, long low) {
+        return count > 0 && isInChain((int) buckets[(int) low & (BUCKETS - 1)], high, low);
+    }
+
     void forgetOld(long tickIndex) {
         while (count > 0 && tickIndex - blocks.get(0).lastTick > KEPT_TICKS) {
             forgetOldestBlock();

@@ -99,7 +99,8 @@ final class Counter {
                 return comeBack(fall, reading, step);
             }
         }
-        if (largestStep > 0 && step > Math.abs(sizeOf(peak)) && step > LEAP_STEPS * largestStep) {
+        double usual = largestStep > 0 ? largestStep : Math.abs(sizeOf(peak));
+        if (usual > 0 && step > Math.abs(sizeOf(peak)) && step > LEAP_STEPS * usual) {
             peak = reading;
             hasLeapt = true;
             return false;

@@ -40,7 +40,11 @@ public final class LineProtocol {
     public record Sorted(Map<Name, Part> rows, Map<Name, Part> rejected, boolean stamped) {}
 
     /** One stream's rows. {@code points} is null if none of them has a stamp, and so none can be a repeat. */
-    public record Part(EncodedRows rows, Condition.@Nullable Points points) {}
+    public record Part(EncodedRows rows, Condition.@Nullable Points points, Condition.@Nullable Points asWritten) {
+        public @Nullable Condition condition() {
+            return (points == null || asWritten == null) ? points : new Condition.RespeltPoints(points, asWritten);
+        }
+    }
 
     /** The rows for one stream, and their fingerprints. */
     private static final class Pile<W> {
@@ -48,12 +52,26 @@ public final class LineProtocol {
         final ByteWriter fingerprints = new ByteWriter();
         boolean someStamped;
 
+        /** The fingerprints as written, through the last point that was respelt. */
+        final ByteWriter asWritten = new ByteWriter();
+
         Pile(W writer) {
             this.writer = writer;
         }
 
+        /** Those that were not respelt are the same in both. */
+        void copyThrough(int length) {
+            asWritten.putRaw(fingerprints.view().slice(asWritten.size(), length - asWritten.size()));
+        }
+
         Part with(EncodedRows rows) {
-            return new Part(rows, someStamped ? new Condition.Points(fingerprints.view()) : null);
+            if (asWritten.size() > 0) {
+                copyThrough(fingerprints.size());
+            }
+            return new Part(
+                    rows,
+                    someStamped ? new Condition.Points(fingerprints.view()) : null,
+                    asWritten.size() > 0 ? new Condition.Points(asWritten.view()) : null);
         }
     }
 
@@ -158,7 +176,10 @@ public final class LineProtocol {
             fingerprints.addUnstamped(pile.fingerprints);
         } else {
             pile.someStamped = true;
-            fingerprints.addStamped(pile.fingerprints);
+            if (fingerprints.addStamped(pile.fingerprints)) {
+                pile.copyThrough(pile.fingerprints.size() - Condition.Points.BYTES_EACH);
+                fingerprints.addAsWritten(pile.asWritten);
+            }
         }
         return null;
     }

@@ -43,6 +43,11 @@ final class PointFingerprints {
     private final UUID delivery;
     private final int scale;
     private final int secondsInUnit;
+
+    /** Of a stamp as it is written. Minutes and hours are no power of ten, and get scales that no stamp can reach. */
+    private final int writtenScale;
+
+    private boolean hasRespelt;
     private final ByteBuffer summed = ByteBuffer.allocate(3 * Long.BYTES);
     private long high;
     private long low;
@@ -60,18 +65,30 @@ final class PointFingerprints {
             case SECONDS, MINUTES, HOURS -> 9;
         };
         secondsInUnit = precision == Precision.HOURS ? 3600 : precision == Precision.MINUTES ? 60 : 1;
+        writtenScale = precision == Precision.HOURS ? 1 << 30 : precision == Precision.MINUTES ? 1 << 29 : scale;
     }
 
-    /** Of the point that was last read, which has a stamp and became a row. */
-    void addStamped(ByteWriter out) {
+    /** Of the point that was last read, which has a stamp and became a row. Returns whether any part of it was spelt otherwise. */
+    boolean addStamped(ByteWriter out) {
+        hasRespelt = secondsInUnit != 1;
+        addStamped(true, out);
+        return hasRespelt;
+    }
+
+    /** As release 0.2.0 knew that point. */
+    void addAsWritten(ByteWriter out) {
+        addStamped(false, out);
+    }
+
+    private void addStamped(boolean respells, ByteWriter out) {
         sum(MEASUREMENT, line.measurement.start, line.measurement.end);
         for (int index = 0; index < line.pairCount(); index++) {
-            sum(line.pair(index));
+            sum(line.pair(index), respells);
         }
-        if (secondsInUnit == 1) {
+        if (secondsInUnit == 1 || !respells) {
             int digitsEnd = beforeZeros(line.stamp);
             sum(STAMP, line.stamp.start, digitsEnd);
-            finish(scale + line.stamp.end - digitsEnd, out);
+            finish(writtenScale + line.stamp.end - digitsEnd, out);
         } else {
             BigDecimal seconds = new BigDecimal(line.name(line.stamp))
                     .multiply(BigDecimal.valueOf(secondsInUnit))
@@ -85,7 +102,7 @@ final class PointFingerprints {
     void addRejected(ByteWriter out) {
         Bytes text = line.point();
         sum(REJECTED, text.offset(), text.offset() + text.length());
-        finish(scale, out);
+        finish(writtenScale, out);
     }
 
     /** It matches no other point, but the cluster can still pass this delivery on twice and count it once. */
@@ -95,7 +112,7 @@ final class PointFingerprints {
         finish(unstampedCount++, out);
     }
 
-    private void sum(Pair pair) {
+    private void sum(Pair pair, boolean respells) {
         Span value = pair.value;
         if (pair.kind != Kind.BARE) {
             // A string's opening quote is in the span, so "1" is not 1.
@@ -104,11 +121,12 @@ final class PointFingerprints {
             sum(TRUE_FIELD, pair.key.start, pair.key.end);
         } else if (spells(value, "false")) {
             sum(FALSE_FIELD, pair.key.start, pair.key.end);
-        } else if (isPlain(value)) {
+        } else if (!respells || isPlain(value)) {
             sum(FIELD, pair.key.start, significantEnd(value));
         } else {
             String key =
                     new String(line.bytes, pair.key.start, value.start - pair.key.start, StandardCharsets.ISO_8859_1);
+            hasRespelt = true;
             sum(FIELD, key + plainly(line.name(value)));
         }
     }

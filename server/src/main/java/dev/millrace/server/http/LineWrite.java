@@ -147,7 +147,7 @@ final class LineWrite {
     }
 
     private CompletableFuture<Void> sendPart(Name stream, Part part) {
-        ProducerNumber number = part.points() == null ? null : new ProducerNumber(SOURCE, 0, part.points());
+        ProducerNumber number = part.points() == null ? null : new ProducerNumber(SOURCE, 0, part.condition());
         return node.ingest(stream.key(), RecordFormat.BINARY, part.rows().bytes(), number)
                 .thenAccept(ack -> {
                     partlyApplied = true;

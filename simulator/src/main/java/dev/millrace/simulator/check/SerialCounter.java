@@ -38,7 +38,8 @@ final class SerialCounter {
                 .filter(fall -> 2 * rise > fall.from - fall.lowest && 10 * (fall.from - reading) <= fall.from)
                 .findFirst()
                 .orElse(null);
-        if (undone == null && largestRise > 0 && 2 * rise > reading && rise > 1000 * largestRise) {
+        long usual = largestRise > 0 ? largestRise : reading - rise;
+        if (undone == null && usual > 0 && 2 * rise > reading && rise > 1000 * usual) {
             leapt = true;
             return null;
         }

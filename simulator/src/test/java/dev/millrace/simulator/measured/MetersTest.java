@@ -38,6 +38,7 @@ final class MetersTest {
             a dropout to a little         | BIGINT | 9100 9101 1 9105                                  | 5
             a dropout after a reset       | BIGINT | 9100 9110 10 20 30 40 0 50                        | 30, 30
             a fault value                 | BIGINT | 9100 9101 9102 4294967295 4294967295 9105 9106 9107 9108 9109 9110 9111 | null!, null!, 4
+            a fault value while idle      | BIGINT | 9100 9100 4294967295 9100 9101 9102                | null!, 2
             a wrong reading               | BIGINT | 9100 9101 9102 4000 9104                          | null!, 2
             another meter in its place    | BIGINT | 9100 9101 4000 4001 4002 4003                     | null!, 2
             a reset or a dropout          | BIGINT | 50 100 0 90 95                                    | null!, 5
@@ -57,6 +58,39 @@ final class MetersTest {
         Desk desk = new Desk(INTEGERS + "CREATE QUERY q" + USED);
         send(desk, 0, "0 9100 9101 9102");
         assertThat(shown(desk, "q")).isIn("2", "null!");
+    }
+
+    @Test
+    @KnownBug("E4")
+    void aMeterThatLeavesAFilterAndComesBackIsNotBilledForItsAbsence() {
+        Desk desk = new Desk(INTEGERS
+                + "CREATE TABLE m (k INT PRIMARY KEY, feeder INT); INSERT INTO m VALUES (1, 17);"
+                + ("CREATE QUERY q AS SELECT INCREASE(v) AS used" + FOURS)
+                + "JOIN m USING (k) WHERE feeder = 17 GROUP BY window_end, k");
+        send(desk, 0, "100 101 102 103");
+        desk.sql("UPDATE m SET feeder = 18 WHERE k = 1");
+        send(desk, 4, "104 105");
+        desk.sql("UPDATE m SET feeder = 17 WHERE k = 1");
+        send(desk, 6, "106 107");
+        assertThat(shown(desk, "q")).isIn("3, 2", "3, null!");
+    }
+
+    @Test
+    @KnownBug("E6")
+    void aDateStaysOneThroughAnotherQuerysColumn() {
+        Desk desk = new Desk(INTEGERS
+                + ("CREATE QUERY days AS SELECT MAX(ts::date) AS d" + FOURS + "GROUP BY window_end;")
+                + "CREATE QUERY q AS SELECT EXTRACT(DAY FROM d - 7) AS day FROM days");
+        send(desk, 0, "1 2 3 4");
+        assertThat(shown(desk, "q")).startsWith("25");
+    }
+
+    @Test
+    void aMeanOverTimeRefusesAKeyThatATableCanChange() {
+        Desk desk = new Desk(INTEGERS + "CREATE TABLE m (k INT PRIMARY KEY, feeder INT)");
+        assertThatThrownBy(() -> desk.sql("CREATE QUERY q AS SELECT TIME_WEIGHTED_AVG(v) AS mean" + FOURS
+                        + "JOIN m USING (k) GROUP BY window_end, k, feeder"))
+                .hasMessageContaining("join the table to its results");
     }
 
     @Test

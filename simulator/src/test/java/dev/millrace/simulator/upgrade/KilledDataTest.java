@@ -126,7 +126,7 @@ final class KilledDataTest {
         return LineProtocol.sort(body, targets, Precision.MILLISECONDS, 0, "", new UUID(0, 0))
                 .rows()
                 .get(stream)
-                .points();
+                .condition();
     }
 
     private void assertTheStoppedQueryStaysStopped() {

@@ -42,6 +42,11 @@ final class Meters {
         return readsTime;
     }
 
+    /** Whether a change of a table can move a meter to another group. */
+    boolean areSplitByTables() {
+        return !joinedOn.isEmpty();
+    }
+
     /** Whether they come from the time and tables alone, and not from what a record holds. */
     boolean areCircumstances() {
         return own.isEmpty() && mixedIn.isEmpty();

@@ -132,6 +132,11 @@ final class Series {
         List<Expr> identity = meters.identity(place);
         if (weighsTime && meters.areSplitByTime()) {
             throw splitByTime();
+        } else if (weighsTime && meters.areSplitByTables()) {
+            throw SqlErrors.bad(
+                    place,
+                    "TIME_WEIGHTED_AVG cannot have a key from a table, since a meter's last value would stand on in the group that it"
+                            + " has left; take each meter's mean in a subquery, and join the table to its results");
         } else if (partition != null && !Set.copyOf(partition).equals(Set.copyOf(identity))) {
             throw SqlErrors.bad(
                     place,
