@@ -3,7 +3,7 @@
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | 190,000 `DROP QUERY`: no ack or result for 4 to 16 s | One tick | A `DropList` is checked whole, ownership too, and applied 500 at a time. No query expires meanwhile, so the rest cannot be refused | `BulkWorkTest` |
-| 5,000 `DROP STREAM` beside 40,000 queries: 15 to 30 s | Each walked every query | A draft groups the queries by stream once | `BulkWorkTest.manyStreams...` |
+| 5,000 `DROP STREAM` beside 40,000 queries: 15 to 30 s | Each walked every query | A draft groups the queries by stream once | `BulkWorkTest.manyStreams...` runs it, but does not time it. On real nodes the other stream was 0.5 s late at worst |
 | Dropping 100,000 thresholds on one sum: 14 s | Each end walked the fold's members | The fold counts its members by their ends | `FoldLimitsTest.theQueriesOfOneFold...` |
 | 4,000 of a replay's 40,000 windows could be read in 45 s | Each window's rows were found by reading all that closed with it | A search, in a run that is kept until the next save | `BulkWorkTest.theWindowsOfOneReplay...` |
 
