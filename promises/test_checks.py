@@ -250,6 +250,19 @@ FORGERIES = [
     ("only_gaps_mark_windows", _set_line(4, gap=True, window_end=1270)),
     ("only_gaps_mark_windows", _all(_held(-40_000, -19_000), _set("attempt", 4, status=404), _set_line(4, gap=True))),
     ("held_up_rows_mark_timers", _held(1200, 4000)),
+    (
+        "only_gaps_mark_windows",
+        _all(
+            _held(1200, 4000),
+            _set("attempt", 4, status=404),
+            _ticked_at(1500),
+            _set_line(1, gap=True, window_start=1300, window_end=1400),
+        ),
+    ),
+    (
+        "losses_have_a_cause",
+        lambda events: events["story"][0].readings[0].append({"query": "peak", "lost": {"from": 5000, "to": 6000}}),
+    ),
     ("every_gap_marks_its_windows", _adding("outage", began=860, ended=1400)),
     ("every_gap_marks_its_windows", _adding("outage", began=400, ended=1006)),
     ("slow_requests_mark_their_windows", _set("attempt", 2, sent=10)),

@@ -4,6 +4,8 @@ BOUND_MS = 20_000
 # The most that retries are given after the bound.
 RETRIES_MS = 8_500
 _SLOW_MS = 500
+# A stall of half a second delays some pulse by at least this.
+_NOTICED_MS = 200
 
 
 class Holds:
@@ -14,6 +16,8 @@ class Holds:
         self._signs += [
             (a.sent, a.got) for a in events["attempt"] if a.status in (0, 429, 503) or a.got - a.sent > _SLOW_MS
         ]
+        calls = [*events["pulse"], *events["attempt"]]
+        self._delays = self._signs + [(call.sent, call.got) for call in calls if call.got - call.sent > _NOTICED_MS]
         self._ahead = [c.time for c in events["clock"] if any("ahead of the voters' clocks" in p for p in c.problems)]
 
     def clock(self, time):
@@ -22,6 +26,11 @@ class Holds:
 
     def covers(self, time):
         return any(start <= time < until for start, until in self.spans)
+
+    def may_have_stalled(self, start, end):
+        """A hold overlaps the span, and some client was kept waiting or refused in it or just before."""
+        held = any(begin < end and start < until for begin, until in self.spans)
+        return held and any(sent < end + _SLOW_MS and start < got + RETRIES_MS for sent, got in self._delays)
 
     def may_not_have_waited(self, start, end):
         """The log's time was ahead of the clocks, or a hold had passed its bound and clients still saw trouble."""

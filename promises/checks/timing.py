@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from .. import layers
 from ..alarms import ALARMS, Held, OnWindows, Silent
 from ..queries import QUERIES
 from ..workload import DELAY_MS, MAX_AHEAD_MS
@@ -49,7 +50,8 @@ def rows_sent_on_time_count_or_are_marked(evidence):
         if row["seen"] is not None and -MAX_AHEAD_MS < sent - row["seen"] <= DELAY_MS - NOTICE_MS:
             kept = not row["late"] or not any(w["window_start"] <= row["seen"] < w["window_end"] for w in unmarked)
             yield unless(kept, lambda: f"{row} was sent at {sent}, and is missing from a window with no mark")
-            if row["late"] and any(life.starts_at <= row["seen"] < life.last_end - DELAY_MS for life in evidence.lives[name]):
+            lives = evidence.lives[name]
+            if row["late"] and any(life.starts_at <= row["seen"] < life.last_end - DELAY_MS for life in lives):
                 yield unless(overlapping(told, row["seen"], row["seen"] + 1), lambda: f"{row} is late, and in no line")
 
 
@@ -69,6 +71,17 @@ def losses_have_a_cause(evidence):
             start, end = line["lost"]["from"], line["lost"]["to"]
             kept = evidence.is_measured(line["query"]) and evidence.holds.may_not_have_waited(start, end + DELAY_MS)
             yield unless(kept, lambda: f"{line} has no cause")
+    for story in evidence.events["story"]:
+        losses = [{_loss(line) for line in reading if "lost" in line} for reading in story.readings]
+        for loss in set().union(*losses):
+            _, start, end = loss
+            kept = story.clock == "live" and evidence.holds.may_not_have_waited(start, end + layers.DELAY_MS)
+            yield unless(kept, lambda: f"{loss} on {story.clock} has no cause")
+            yield unless(end > story.until or all(loss in each for each in losses), lambda: f"{loss} came only once")
+
+
+def _loss(line):
+    return line["query"], line["lost"]["from"], line["lost"]["to"]
 
 
 def _windows(evidence):
@@ -107,7 +120,7 @@ def only_gaps_mark_windows(evidence):
                 kept = kept or evidence.holds.may_not_have_waited(line["window_start"], line["window_end"] + DELAY_MS)
             elif is_markable:
                 start, end = _extent(evidence, line)
-                kept = kept or overlapping(evidence.holds.spans, start, end)
+                kept = kept or evidence.holds.may_have_stalled(start, end)
                 kept = kept or evidence.holds.may_not_have_waited(start, end)
             elif _has_timers(evidence, line):
                 end = line["window_end"]
