@@ -22,6 +22,9 @@ Only the fold step counted work. A shard counted groups and rows, after the step
 
 Work is counted by query and not by fold, since a cheap query can share its fold with a costly `HAVING`.
 
+An independent review found that 3,000 alarms which expect one table of 500,000 rows still stalled their shards for 17 s. Only their condition was counted, and not the
+look-up of every row's key. That now counts, and at an alarm's start only the rows that it wants are looked up.
+
 ## Wrong guesses
 
 - Counting all the work that a step had done towards the falling limit. One value can overshoot by 67 million units, and that shed the next query, which was innocent.

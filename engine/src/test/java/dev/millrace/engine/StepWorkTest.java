@@ -3,6 +3,7 @@ package dev.millrace.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.engine.table.Table;
+import dev.millrace.engine.table.TableChange;
 import dev.millrace.engine.table.Tables;
 import dev.millrace.records.Schema;
 import dev.millrace.sql.SqlCompiler;
@@ -163,6 +164,22 @@ class StepWorkTest {
     }
 
     @Test
+    void theRowsOfATableThatAnAlarmExpectsCount() {
+        WindowShard shard = shardOf("ON s PER k RAISE WHEN SILENT FOR 1 HOUR EXPECTING n WHERE n < 3");
+        shard.limitWork(100_000, id -> false);
+        Table first = withRows(Table.empty(TABLE), START - 1, 0);
+        shard.useTable(new FollowedTable("n", first, List.of(0L)));
+        shard.advanceTo(START + 100);
+        assertThat(shard.takeOutgrown())
+                .as("only the rows that it wants cost much at first")
+                .isEmpty();
+
+        shard.useTable(new FollowedTable("n", withRows(first, START + 200, 1), List.of(0L)));
+        shard.advanceTo(START + 300);
+        assertThat(shard.takeOutgrown()).hasSize(1);
+    }
+
+    @Test
     void aStepThatIsCancelledEndsWhateverItsLimit() {
         WindowShard shard = shardOf(costlyExpressions().get(0));
         int[] polls = {0};
@@ -191,6 +208,13 @@ class StepWorkTest {
             assertThat(outgrowth.cost().queryIds()).containsExactly(0);
             assertThat(outgrowth.overwork()).isGreaterThanOrEqualTo(1);
         });
+    }
+
+    private static Table withRows(Table table, long time, int value) {
+        String sql = "INSERT INTO n VALUES " + list(4000, n -> "(" + n + ", " + value + ")");
+        Statement.WriteRows write =
+                (Statement.WriteRows) SqlCompiler.compile(sql, name -> TABLE).get(0);
+        return table.with(new TableChange(time, write.rows(), new int[0], write.kept()));
     }
 
     private static String costly(String value) {

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SilenceAlarm implements Alarm {
     private static final long UNKNOWN = HeardTimes.UNKNOWN;
+    private static final long TABLE_ROW_WORK = 40;
 
     /** Its place in a timer's list, or among the raised or the departed; and a timer's own objects. */
     private static final int BYTES_OF_A_TIMED_KEY = 10;
@@ -130,15 +131,26 @@ public final class SilenceAlarm implements Alarm {
         heardAt.put(code, Math.max(heardAt.get(code), stretch.last()));
     }
 
+    /** Takes rows that the table had when the alarm started, so that there is no key to forget. */
+    public void takeFirstRows(ColumnBatch rows, int[] keyColumns, long since) {
+        int foundCount = judge.find(Objects.requireNonNull(roster).condition(), rows);
+        judge.effort.spend(TABLE_ROW_WORK * foundCount);
+        for (int i = 0; i < foundCount; i++) {
+            if (!isDeleted(rows, judge.found[i])) {
+                expect(codes.codeOf(keys.encode(rows, keyColumns, judge.found[i])), since);
+            }
+        }
+    }
+
     /** Takes rows of the table that are in force from this time. A key is expected from then, or else no longer. */
     public void takeTableRows(ColumnBatch rows, int[] keyColumns, long since) {
         int foundCount = judge.find(Objects.requireNonNull(roster).condition(), rows);
-        ColumnVector deleted = rows.column(rows.columnCount() - 1);
+        judge.effort.spend(TABLE_ROW_WORK * (heardAt.size() + foundCount > 0 ? rows.rowCount() : 0));
         for (int row = 0, next = 0; row < rows.rowCount() && (next < foundCount || heardAt.size() > 0); row++) {
             boolean meets = next < foundCount && judge.found[next] == row;
             next += meets ? 1 : 0;
             Bytes key = keys.encode(rows, keyColumns, row);
-            if (meets && (deleted.isNull(row) || deleted.longs[row] == 0)) {
+            if (meets && !isDeleted(rows, row)) {
                 expect(codes.codeOf(key), since);
             } else {
                 forget(codes.find(key), since - 1);
@@ -400,5 +412,10 @@ public final class SilenceAlarm implements Alarm {
                 setTimer(code, heard);
             }
         }
+    }
+
+    private static boolean isDeleted(ColumnBatch rows, int row) {
+        ColumnVector deleted = rows.column(rows.columnCount() - 1);
+        return !deleted.isNull(row) && deleted.longs[row] != 0;
     }
 }

@@ -101,8 +101,14 @@ final class Rosters {
     private void show(Table table, ColumnBatch rows, List<Follower> readers, long end) {
         int[] keyColumns =
                 table.schema().key().stream().mapToInt(Integer::intValue).toArray();
-        readers.forEach(follower -> attempt.accept(
-                follower.alarm, () -> ((SilenceAlarm) follower.alarm.keys).takeTableRows(rows, keyColumns, end)));
+        readers.forEach(follower -> attempt.accept(follower.alarm, () -> {
+            SilenceAlarm alarm = (SilenceAlarm) follower.alarm.keys;
+            if (follower.loaded) {
+                alarm.takeTableRows(rows, keyColumns, end);
+            } else {
+                alarm.takeFirstRows(rows, keyColumns, end);
+            }
+        }));
     }
 
     private void findNextEnd() {
