@@ -17,6 +17,7 @@ any copy, and nothing records who they were. A holder that was lost was waited f
 - A batch is gone only when every member has said no, or is **written off**: an operator declared it lost, and accepted the loss afterwards. The log
   records the declaration, since the leader's giving up after five minutes gives the same standing and must not count.
 - Until then `status` names the silent members, and both ways on.
+- Batches that wait so take at most half of the repair queue. The rest are set aside until those are done, so later batches are still repaired.
 - A node is `drained` only when all active nodes are ready, so they have its ticks, tables and results too, and have audited any late batch that
   names no active holder.
 

@@ -30,6 +30,12 @@ No rule can tell the two apart, so whatever is done in one case is done in both.
 A disk does not become old by itself: somebody restores it. That person is the only one who can know, so the new leader logs which voters had no log, and that
 records may be gone if another disk was restored. Subscribers are not told in this case. It takes three faults at once, one of them by hand.
 
+## Still open
+
+The cut follows the two quickest replicas, so it passes the checkpoint of one that is down. If the other two then lose their disks, that checkpoint is not used,
+though the log still has its records: the catalog may have forgotten queries that it holds. `accept-loss` now leads on from there, but stops the shard's queries.
+`NamedLossTest` has it as a known bug.
+
 ## The test
 
 `LostEndTest`, with the emptied voter running on, and restarted.

@@ -12,6 +12,7 @@ import dev.millrace.records.Name;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.simulator.fleet.Host;
+import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -121,6 +122,25 @@ class NamedLossTest {
         scene.awaitReady();
 
         assertThat(status().stoppedQueries()).hasSize(2);
+    }
+
+    @Test
+    @KnownBug("L9")
+    void aReplicaThatWasDownCarriesOnFromItsOlderCheckpointWhenTheOthersLoseTheirs() {
+        scene.await(scene.ingest(0, 1, 1));
+        scene.world.runFor(11_000);
+        List<Host> replicas = replicasOfQuery();
+        stop(replicas.get(2));
+        scene.world.runFor(14_000);
+        for (Host host : replicas.subList(0, 2)) {
+            host.machine().kill();
+            host.machine().disk().wipe();
+        }
+        replicas.get(2).release();
+        scene.world.runFor(15_000);
+
+        assertThat(status().problems()).noneMatch(problem -> problem.contains("is gone"));
+        assertThat(linesOf("q", 0, 0)).containsExactly("1");
     }
 
     @Test

@@ -89,7 +89,7 @@ final class Auditor {
         if (ticks.self() == null) {
             return;
         }
-        if (store.takeDamage()) {
+        if (store.takeDamage() || repairs.needsNewAudit()) {
             startOver();
             saveMark();
         } else if (++rounds % ROUNDS_BETWEEN_MARKS == 0) {

@@ -6,6 +6,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Redundancy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,9 @@ import java.util.TreeMap;
  */
 final class Repairs {
     private static final int MAX_OPEN = 8192;
+    /** Batches whose holders are silent may take only so many of those places, or they would keep all others from repair. */
+    private static final int MOST_RETRIED = MAX_OPEN / 2;
+
     private static final int ROUND_BATCHES = 64;
     private static final long MAX_REST_MS = 100;
     private static final long REPORT_AFTER_MS = 10_000;
@@ -34,12 +38,15 @@ final class Repairs {
 
     private final ArrayDeque<Duty> toFetch = new ArrayDeque<>();
     private final List<Duty> toRetry = new ArrayList<>();
+    private final Set<Duty> failed = new HashSet<>();
 
     /** Batches of which every member said it had no copy, by stream. */
     private final Map<Integer, Loss> losses = new TreeMap<>();
 
     private record Loss(Duty first, Duty last, long records) {}
 
+    private int setAside;
+    private long firstSetAsideTick = Long.MAX_VALUE;
     private boolean inRound;
     private int awaited;
     private long roundStartMs;
@@ -59,7 +66,12 @@ final class Repairs {
     }
 
     int openCount() {
-        return open.size();
+        return open.size() + setAside;
+    }
+
+    /** Whether all that is left was set aside, and must be looked for again. */
+    boolean needsNewAudit() {
+        return open.isEmpty() && setAside > 0;
     }
 
     boolean isFull() {
@@ -67,7 +79,9 @@ final class Repairs {
     }
 
     long firstOpenTick() {
-        return open.isEmpty() ? Long.MAX_VALUE : open.iterator().next().tickIndex();
+        return open.isEmpty()
+                ? firstSetAsideTick
+                : Math.min(firstSetAsideTick, open.iterator().next().tickIndex());
     }
 
     long firstLostTick() {
@@ -94,7 +108,10 @@ final class Repairs {
         open.clear();
         toFetch.clear();
         toRetry.clear();
+        failed.clear();
         losses.clear();
+        setAside = 0;
+        firstSetAsideTick = Long.MAX_VALUE;
     }
 
     void retry() {
@@ -115,7 +132,7 @@ final class Repairs {
             String cause = store.isFull()
                     ? "its disk is nearly full"
                     : "no node that answers has them" + (advice == null ? "" : ". " + advice);
-            problems.add(environment.address() + " cannot restore its copies of " + open.size() + " batches: " + cause);
+            problems.add(environment.address() + " cannot restore its copies of " + openCount() + " batches: " + cause);
         }
         return problems;
     }
@@ -167,9 +184,14 @@ final class Repairs {
         long nowMs = environment.clock().steadyMs();
         if (done) {
             open.remove(duty);
+            failed.remove(duty);
             progressMs = nowMs;
-        } else if (open.contains(duty)) {
+        } else if (open.contains(duty) && (failed.size() < MOST_RETRIED || failed.contains(duty))) {
+            failed.add(duty);
             toRetry.add(duty);
+        } else if (open.remove(duty)) {
+            setAside++;
+            firstSetAsideTick = Math.min(firstSetAsideTick, duty.tickIndex());
         }
         if (--awaited == 0) {
             environment.loop().schedule(liveLoad ? Math.min(MAX_REST_MS, nowMs - roundStartMs) : 0, () -> {

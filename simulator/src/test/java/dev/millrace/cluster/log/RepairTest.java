@@ -3,8 +3,11 @@ package dev.millrace.cluster.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.simulator.world.FakeDisk;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RepairTest {
@@ -118,6 +121,30 @@ class RepairTest {
         assertThat(cluster.awaitError(cluster.read(0, cluster.stream, 0)).code())
                 .isEqualTo(ErrorCode.DATA_LOST);
         assertThat(cluster.log(0).problems()).singleElement().asString().contains("readings", "gone");
+    }
+
+    @Test
+    void batchesOfSilentHoldersDoNotKeepLaterOnesFromRepair() {
+        LogCluster six = new LogCluster(3, 6);
+        while (six.sequencer.batches().size() < 8300) {
+            six.load(100, 0);
+        }
+        int stranded = six.sequencer.batches().size();
+        six.load(100, 2);
+        for (int node = 0; node < 3; node++) {
+            six.machine(node).kill();
+            six.sequencer.setStanding(LogCluster.address(node), Member.Standing.LOST, false);
+        }
+        six.world.runFor(30_000);
+
+        List<TickBatch> all = six.sequencer.batches();
+        assertThat(six.log(5).copiesShort()).isEqualTo(stranded);
+        assertThat(six.batchesOnDisk(5)).isEqualTo(all.subList(stranded, all.size()));
+
+        IntStream.of(0, 5).forEach(six::start);
+        six.sequencer.setStanding(LogCluster.address(0), Member.Standing.ACTIVE, true);
+        six.awaitCaughtUp();
+        six.checkLogFrom(4);
     }
 
     private void assertHoldsEverything(int node) {
