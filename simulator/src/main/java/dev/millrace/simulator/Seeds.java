@@ -1,15 +1,19 @@
 package dev.millrace.simulator;
 
+import dev.millrace.simulator.history.Allowance;
 import dev.millrace.simulator.history.ShardEvents;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -36,6 +40,9 @@ public final class Seeds implements Callable<Integer> {
     @Option(names = "--trace", description = "Print the faults, the statements, the nodes' logs and stack traces.")
     private boolean trace;
 
+    @Option(names = "--without", split = ",", description = "Withdraw these allowances: ${COMPLETION-CANDIDATES}.")
+    private Set<Allowance> without = EnumSet.noneOf(Allowance.class);
+
     public static void main(String[] args) {
         System.exit(new CommandLine(new Seeds()).execute(args));
     }
@@ -46,7 +53,8 @@ public final class Seeds implements Callable<Integer> {
         long startedNanos = System.nanoTime();
         ExecutorService pool = Executors.newFixedThreadPool(threads);
         List<Future<Simulation.Summary>> runs = LongStream.range(first, first + count)
-                .mapToObj(seed -> pool.submit(() -> Simulation.run(seed, trace ? System.out::println : line -> {})))
+                .mapToObj(seed -> pool.submit(
+                        () -> Simulation.runWithout(without, seed, trace ? System.out::println : line -> {})))
                 .toList();
         List<Simulation.Summary> passed = new ArrayList<>();
         int ran = 0;
@@ -73,8 +81,11 @@ public final class Seeds implements Callable<Integer> {
 
     private void report(long seed, Throwable failure) {
         String message = failure instanceof AssertionError ? String.valueOf(failure.getMessage()) : failure.toString();
-        System.out.println("FAILED simulator/run " + seed + " --trace  # "
-                + message.substring(0, Math.min(message.length(), LONGEST_MESSAGE)));
+        System.out.println("FAILED simulator/run " + seed
+                + (without.isEmpty()
+                        ? ""
+                        : without.stream().map(Allowance::name).collect(Collectors.joining(",", " --without ", "")))
+                + " --trace  # " + message.substring(0, Math.min(message.length(), LONGEST_MESSAGE)));
         if (trace) {
             failure.printStackTrace(System.out);
         }

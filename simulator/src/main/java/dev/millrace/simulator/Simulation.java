@@ -12,6 +12,7 @@ import dev.millrace.simulator.fleet.Dice;
 import dev.millrace.simulator.fleet.Fleet;
 import dev.millrace.simulator.fleet.Operator;
 import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.simulator.history.Allowance;
 import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.history.Request;
 import dev.millrace.simulator.history.ShardEvents;
@@ -19,6 +20,7 @@ import dev.millrace.simulator.workload.Workload;
 import dev.millrace.simulator.world.World;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -38,9 +40,6 @@ public final class Simulation {
     private static final long CALM_MS = 1500;
     private static final long POLL_MS = 100;
 
-    /** A cluster is ready while its forks are still catching up, but not yet calm. */
-    private static final long LEVEL_LAG_MS = 100;
-
     /** What a run that passed amounted to. Two runs of one seed give equal summaries. */
     public record Summary(
             long virtualMs,
@@ -57,7 +56,8 @@ public final class Simulation {
     private final Nemesis nemesis;
     private final Accounted accounts;
 
-    private Simulation(long seed, Consumer<String> trace) {
+    private Simulation(long seed, Set<Allowance> withdrawn, Consumer<String> trace) {
+        history.allowances.removeAll(withdrawn);
         world = new World(seed);
         Shape shape = Shape.draw(new Dice(world.random()));
         fleet = new Fleet(world, shape, trace);
@@ -68,13 +68,18 @@ public final class Simulation {
         operator = new Operator(fleet);
         workload = new Workload(fleet, history);
         nemesis = new Nemesis(fleet, operator, history);
-        accounts = new Accounted(fleet);
+        accounts = new Accounted(fleet, history.allowances);
         Repeatable.watch(fleet);
     }
 
     /** Throws an {@link AssertionError} if a promise or one of a node's own invariants is broken. */
     public static Summary run(long seed, Consumer<String> trace) {
-        return new Simulation(seed, trace).run();
+        return runWithout(Set.of(), seed, trace);
+    }
+
+    /** A stricter run. */
+    public static Summary runWithout(Set<Allowance> withdrawn, long seed, Consumer<String> trace) {
+        return new Simulation(seed, withdrawn, trace).run();
     }
 
     private Summary run() {
@@ -113,7 +118,10 @@ public final class Simulation {
         await("the cluster mends", () -> nemesis.isMended() ? List.of() : List.of("a lost disk or node"));
         sitOutClockDoubt();
         AtomicBoolean ready = new AtomicBoolean();
-        operator.whenReady(() -> operator.whenStatus(this::keepsTime, () -> ready.set(true)));
+        operator.whenReady(() -> operator.whenStatus(this::keepsTime, () -> {
+            history.readyFrom = world.wallMs() + Math.max(0, faultsEndAtMs - world.nowMs());
+            ready.set(true);
+        }));
         await("the cluster is ready", () -> ready.get() ? List.of() : List.of("the status"));
         world.runFor(Math.max(0, faultsEndAtMs - world.nowMs()));
         long readyAt = world.wallMs();
@@ -134,10 +142,7 @@ public final class Simulation {
     }
 
     private boolean keepsTime(ClusterStatus status) {
-        return status.ready()
-                && status.heavyQueries().stream()
-                        .allMatch(forked -> forked.lagMs() < LEVEL_LAG_MS * (history.forksAreFedLive ? 1 : 5))
-                && Math.abs(status.time() - world.wallMs()) < 100;
+        return status.ready() && Math.abs(status.time() - world.wallMs()) < 100;
     }
 
     private void await(String goal, Supplier<List<String>> outstanding) {

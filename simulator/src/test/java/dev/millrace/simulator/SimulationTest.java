@@ -2,9 +2,13 @@ package dev.millrace.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.simulator.history.Allowance;
+import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +27,22 @@ class SimulationTest {
         Simulation.Summary summary = Simulation.run(seed, line -> {});
 
         assertThat(summary.acknowledged()).isPositive();
+    }
+
+    /** These seeds draw nodes that plan on under 16 MB. */
+    @Test
+    @KnownBug("D3")
+    void forksArePromptWithNoMemoryForLivePartials() {
+        LongStream.of(3039, 3050, 3003, 3053, 3066, 3186)
+                .forEach(seed -> Simulation.runWithout(Set.of(Allowance.UNFED_FORKS), seed, line -> {}));
+    }
+
+    /** These seeds draw a share for folds that is smaller than one graph's scratch space. */
+    @Test
+    @KnownBug("K29")
+    void foldsKeepToTheirShareOfATinyMemory() {
+        LongStream.of(1006, 1008, 1022, 1026)
+                .forEach(seed -> Simulation.runWithout(Set.of(Allowance.UNCOUNTED_STEPS), seed, line -> {}));
     }
 
     @Execution(ExecutionMode.CONCURRENT)

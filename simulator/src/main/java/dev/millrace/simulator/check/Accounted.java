@@ -4,7 +4,9 @@ import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.simulator.fleet.Fleet;
 import dev.millrace.simulator.fleet.Host;
+import dev.millrace.simulator.history.Allowance;
 import java.util.List;
+import java.util.Set;
 
 /** No node spends more than its memory account allows, and an idle one has given its inboxes back. */
 public final class Accounted {
@@ -18,9 +20,12 @@ public final class Accounted {
 
     private final Fleet fleet;
 
-    public Accounted(Fleet fleet) {
+    private final boolean allowsSteps;
+
+    public Accounted(Fleet fleet, Set<Allowance> allowances) {
+        allowsSteps = allowances.contains(Allowance.UNCOUNTED_STEPS);
         this.fleet = fleet;
-        fleet.world().every(LOOK_GAP_MS, () -> fleet.hosts().forEach(Accounted::check));
+        fleet.world().every(LOOK_GAP_MS, () -> fleet.hosts().forEach(this::check));
     }
 
     /** The nodes that still hold partials. Once the producers have stopped, none should for long. */
@@ -31,7 +36,7 @@ public final class Accounted {
                 .toList();
     }
 
-    private static void check(Host host) {
+    private void check(Host host) {
         MemoryAccount memory = host.machine().memory();
         for (MemoryAccount.Share share : memory.shares()) {
             if (host.machine().isUp() && share.usedBytes() - share.limitBytes() > slackBytes(share, memory)) {
@@ -43,12 +48,12 @@ public final class Accounted {
         }
     }
 
-    private static long slackBytes(MemoryAccount.Share share, MemoryAccount memory) {
+    private long slackBytes(MemoryAccount.Share share, MemoryAccount memory) {
         long pieceBytes = memory.indivisiblePieceBytes();
         return switch (share.use()) {
-            case FOLDS -> PIECES_AT_WORK * pieceBytes + SCRATCH_BYTES;
+            case FOLDS -> PIECES_AT_WORK * pieceBytes + (allowsSteps ? SCRATCH_BYTES : 0);
             // One shard may take an eighth of the windows' room in a step.
-            case WINDOWS -> PIECES_AT_WORK * pieceBytes + share.limitBytes() / 8;
+            case WINDOWS -> PIECES_AT_WORK * pieceBytes + (allowsSteps ? share.limitBytes() / 8 : 0);
             case INBOXES, RESULTS, SUBSCRIBERS -> PIECES_AT_WORK * pieceBytes;
             // Each read sets aside room for the largest page, which is more than a small heap.
             case LOG_READS -> Long.MAX_VALUE;

@@ -22,7 +22,7 @@ final class NeverSilentlyStale implements Promise {
                     session.longestCutOffMs <= LONGEST_CUT_OFF_MS,
                     () -> session + " outlived its node's link by " + session.longestCutOffMs + " ms");
             require(
-                    session.longestBreakInWindowMs <= LONGEST_CUT_OFF_MS,
+                    session.longestBreakInWindowMs <= LONGEST_SILENCE_MS,
                     () -> session + " stood inside a window for " + session.longestBreakInWindowMs + " ms");
             long reached = 0;
             for (Session.Heard heard : session.lines) {

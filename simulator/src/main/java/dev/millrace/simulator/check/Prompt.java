@@ -22,7 +22,7 @@ final class Prompt implements Promise {
         for (Session session : history.sessions) {
             for (Session.Heard heard : session.lines) {
                 if (heard.line() instanceof ResultLine.Window window
-                        && window.end() > Math.max(history.calmFrom, session.askedAt)
+                        && window.end() > Math.max(owedFrom(session, heard.at(), window, history), session.askedAt)
                         && !history.excusesDelay(window, heard.at())) {
                     delays.add(new Delay(
                             heard.at() - window.end(),
@@ -46,5 +46,12 @@ final class Prompt implements Promise {
                         () -> request + " was sent at " + request.firstSentAt + " and got " + request.reply());
             }
         }
+    }
+
+    /** Only a slow reader, or a query that has been split off, is given time to catch up after the cluster says that it is ready. */
+    private static long owedFrom(Session session, long heardAt, ResultLine.Window window, History history) {
+        return session.slow || history.forksOf(window, heardAt).findAny().isPresent()
+                ? history.calmFrom
+                : history.readyFrom;
     }
 }

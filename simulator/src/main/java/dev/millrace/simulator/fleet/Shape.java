@@ -28,7 +28,7 @@ public record Shape(int nodes, int racks, int mostCpus, long memoryBytes, long h
         long shardBudget = dice.chance(0.5) ? dice.anyScale(1, 100) : NodeOptions.DEFAULT_SHARD_BUDGET;
 
         long memoryBytes = dice.anyScale(LEAST_MEMORY_BYTES, 256 << 20);
-        long heapBytes = dice.chance(0.3) ? dice.anyScale(2 << 20, 8 << 20) : Math.max(AMPLE_HEAP_BYTES, memoryBytes);
+        long heapBytes = dice.chance(0.3) ? dice.anyScale(1 << 20, 8 << 20) : Math.max(AMPLE_HEAP_BYTES, memoryBytes);
         return new Shape(nodes, racks, dice.between(1, 4), Math.min(memoryBytes, heapBytes), heapBytes, shardBudget);
     }
 

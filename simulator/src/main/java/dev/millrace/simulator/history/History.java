@@ -8,6 +8,7 @@ import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.records.MillraceException;
 import dev.millrace.simulator.world.World;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that the clients of one run saw. */
@@ -114,9 +116,13 @@ public final class History {
     /** The ids of the queries whose stops came while there was one. */
     public final Set<Long> stoppedOnFullDisks = new HashSet<>();
 
+    public final Set<Allowance> allowances = EnumSet.allOf(Allowance.class);
     public boolean forksAreFedLive = true;
 
-    /** From then on, every node was healthy. */
+    /** From then on, no fault was in force and the cluster had said that it was ready. */
+    public long readyFrom = Long.MAX_VALUE;
+
+    /** From then on, its subscribers had caught up too. */
     public long calmFrom = Long.MAX_VALUE;
 
     private @Nullable Replacements replacements;
@@ -135,16 +141,26 @@ public final class History {
         }
     }
 
-    /** A fork begins by working the log again, so a query may be late from its split until a moment after. So may a greedy one, always,
-     * and any fork by a little if it is sent no live partials. */
+    /**
+     * Only a query in a fork may be late, since only those are named by the status. A fork begins by working the log again, so
+     * it may be late until a moment after its split. A greedy one may always be.
+     */
     public boolean excusesDelay(ResultLine.Window window, long heardAt) {
-        String name = window.query().name().written();
-        return livesOf(name).stream().anyMatch(life -> life.spec().isGreedy())
-                || forks.stream()
-                        .anyMatch(fork -> fork.has(window.query().id())
-                                && fork.splitAt() <= heardAt
-                                && (fork.splitAt() > window.end() - CATCH_UP_MS
-                                        || (!forksAreFedLive && heardAt - window.end() < CATCH_UP_MS)));
+        boolean isGreedy = livesOf(window.query().name().written()).stream()
+                .anyMatch(life -> life.spec().isGreedy());
+        return forksOf(window, heardAt)
+                .anyMatch(fork -> isGreedy
+                        || fork.splitAt() > window.end() - CATCH_UP_MS
+                        || (excusesUnfedForks() && heardAt - window.end() < CATCH_UP_MS));
+    }
+
+    private boolean excusesUnfedForks() {
+        return !forksAreFedLive && allowances.contains(Allowance.UNFED_FORKS);
+    }
+
+    /** Those that the window's query had been put in by then. */
+    public Stream<Fork> forksOf(ResultLine.Window window, long time) {
+        return forks.stream().filter(fork -> fork.has(window.query().id()) && fork.splitAt() <= time);
     }
 
     /** Whether a reader's error names an input that was really purged. */

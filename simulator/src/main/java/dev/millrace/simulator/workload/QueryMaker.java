@@ -16,11 +16,11 @@ final class QueryMaker {
     private final boolean hasTable;
     private final List<Extras> extras;
 
-    QueryMaker(Dice dice, List<StreamSpec> streams, boolean hasTable, boolean smallHeap) {
+    QueryMaker(Dice dice, List<StreamSpec> streams, boolean hasTable, boolean tinyHeap) {
         this.hasTable = hasTable;
-        // Kept values grow with the records and cannot be split, which on a small heap makes a query greedy.
+        // Kept values grow with the records and cannot be split, which on a tiny heap makes a query greedy.
         extras = Stream.of(Extras.values())
-                .filter(each -> !smallHeap || each != Extras.KEPT_VALUES)
+                .filter(each -> !tinyHeap || each != Extras.KEPT_VALUES)
                 .toList();
         this.dice = dice;
         this.streams = streams;

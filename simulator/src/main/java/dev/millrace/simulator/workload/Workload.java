@@ -4,6 +4,7 @@ import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.simulator.fleet.Dice;
 import dev.millrace.simulator.fleet.Fleet;
 import dev.millrace.simulator.fleet.Host;
+import dev.millrace.simulator.history.Allowance;
 import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.history.Life;
 import dev.millrace.simulator.history.Request;
@@ -57,7 +58,11 @@ public final class Workload {
         switcher = new Switcher(fleet, history);
         modestStreams = List.copyOf(history.streams);
         layerer = new Layerer(fleet, history, definer, modestStreams);
-        queries = new QueryMaker(dice, modestStreams, hasTable, fleet.shape().hasSmallHeap());
+        queries = new QueryMaker(
+                dice,
+                modestStreams,
+                hasTable,
+                fleet.shape().heapBytes() < 2 << 20 && history.allowances.contains(Allowance.NO_KEPT_VALUES));
         if (fleet.shape().hasSmallHeap()) {
             history.streams.add(StreamSpec.GREEDY);
         }
