@@ -201,10 +201,11 @@ final class Track {
         return names;
     }
 
-    /** A life that only moved is the same query as the next. */
+    /** A life that only moved is the same query as the next. The last may have ended before its stop is heard of. */
     private boolean hasLaterQuery() {
-        return lives.headMap(lives.lastKey()).values().stream()
-                .anyMatch(each -> each.isDropped() && each.ending() != QueryInfo.Ending.MOVED);
+        return !lives.isEmpty()
+                && lives.headMap(lives.lastKey()).values().stream()
+                        .anyMatch(each -> each.isDropped() && each.ending() != QueryInfo.Ending.MOVED);
     }
 
     private void takeRecordedStop() {
