@@ -15,7 +15,7 @@ record LogSource(StreamInfo stream, boolean onlyLate) {
             return whole(node, name);
         }
         // If the owner cannot be found, the name's own search says why.
-        return node.stream(owner.written())
+        return node.currentStream(owner.written())
                 .handle((stream, failure) -> Optional.ofNullable(stream)
                         .filter(found -> found.schema().watermark() != null))
                 .thenCompose(found -> found.isPresent()
@@ -24,6 +24,6 @@ record LogSource(StreamInfo stream, boolean onlyLate) {
     }
 
     private static CompletableFuture<LogSource> whole(NodeApi node, String name) {
-        return node.stream(name).thenApply(stream -> new LogSource(stream, false));
+        return node.currentStream(name).thenApply(stream -> new LogSource(stream, false));
     }
 }

@@ -82,6 +82,10 @@ final class FakeNode implements Session, Gate {
     final Queue<Token> tokens = new ConcurrentLinkedQueue<>();
 
     volatile Schema schema = SCHEMA;
+
+    /** As a node does until it has a fresh tick. */
+    volatile boolean lacksNewestColumn;
+
     volatile List<StatementResult> results = List.of(
             new StatementResult("s", null, null),
             new StatementResult("q", 5L, null),
@@ -102,13 +106,22 @@ final class FakeNode implements Session, Gate {
 
     @Override
     public CompletableFuture<StreamInfo> currentStream(String name) {
-        return stream(name);
+        return find(name, schema);
     }
 
     @Override
     public CompletableFuture<StreamInfo> stream(String name) {
+        return find(
+                name,
+                lacksNewestColumn
+                        ? new Schema(
+                                schema.columns().subList(0, schema.columns().size() - 1), false)
+                        : schema);
+    }
+
+    private static CompletableFuture<StreamInfo> find(String name, Schema columns) {
         return name.equals("s")
-                ? completedFuture(new StreamInfo(1, Name.unquoted("S"), schema, 0, 1000))
+                ? completedFuture(new StreamInfo(1, Name.unquoted("S"), columns, 0, 1000))
                 : failedFuture(new MillraceException(ErrorCode.UNKNOWN_STREAM, "no stream " + name));
     }
 

@@ -179,6 +179,14 @@ class StreamingTest extends HttpFixture {
     }
 
     @Test
+    void aNodeThatIsBehindReadsTheLogWithEveryColumn() throws IOException {
+        node.lacksNewestColumn = true;
+        node.pages.put(0L, new LogPage(List.of(batch(0, 0, 1)), 1, 1));
+        client.sendHead("GET /v1/streams/s/records").read();
+        assertThat(client.readChunks()).containsExactly(line(0, 0));
+    }
+
+    @Test
     void readingPastTheEndGivesNothing() throws IOException {
         node.pages.put(50L, new LogPage(List.of(), 50, 7));
         client.sendHead("GET /v1/streams/s/records?from=50").read();
