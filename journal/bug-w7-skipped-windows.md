@@ -22,6 +22,11 @@ The promise checker again allows no window to be given up by a slow `DROP`. `Mea
 planned memory. Allowing none anywhere failed 2 of about 400 seeds, with 0.4 and 1.7 MB: a fork was over 8 s late when its query was dropped, and the contract lets that work be
 abandoned. `GivenUp` checks such a stop against the ticks, and wants every window before it.
 
+## A check that the fix outdated
+
+The promise checker's `handovers_come_when_due` wanted a handover to wait for the end of an outage, and failed two runs in which one was backdated into a cut-off. It now
+allows one time only, the first common end after which the new window is whole. That is stricter: it had allowed any later end until a tick was known.
+
 ## Cost
 
 A `DROP` of a reader may take 0.2 s longer, and 16 s if its results are not getting through.

@@ -157,9 +157,9 @@ def _tail_gives_up(printed):
     return _adding("tail", sent=1000, got=2000, code=3, printed=printed, complaints="no node could be reached")
 
 
-def _replaced(handover):
-    """Query q may hand over at 2000, and then every 500 ms."""
-    return _adding("replacement", name="q", template="ranked", stream="s", starts_at=1600, done=6000, handover=handover)
+def _replaced(handover, done=6000):
+    """Query q is due to hand over at 2000. The two definitions end windows together every 500 ms."""
+    return _adding("replacement", name="q", template="ranked", stream="s", starts_at=1600, done=done, handover=handover)
 
 
 def _ticked_at(time, term=1):
@@ -303,6 +303,9 @@ FORGERIES = [
     ("handovers_come_when_due", _all(_ticked_at(2005), _replaced(handover=2500))),
     ("only_gaps_mark_windows", _all(_ticked_at(1500), _set_line(1, gap=True, window_start=1300, window_end=1400))),
     ("handovers_come_when_due", _all(_outage(1300, 5000), _replaced(handover=3000))),
+    ("handovers_come_when_due", _all(_outage(1000, 5000), _replaced(handover=5000))),
+    ("handovers_come_when_due", _replaced(handover=1500)),
+    ("handovers_come_when_due", _replaced(handover=2000, done=1900)),
     ("progress_comes_about_every_100_ms", _set("subscription", 0, lines=[[20 * beat, 3] for beat in range(60)])),
     ("everything_finishes", _set("run", 0, urls=["n", "silent"])),
 ]
@@ -335,9 +338,9 @@ class ChecksTest(unittest.TestCase):
                 _add(events, "clock", sent=3000 + n, got=3001 + n, time=time, term=1, problems=[])
             self.assertEqual("a_cut_off_node_says_so" not in violated(events), excused)
 
-    def test_an_outage_excuses_tail_and_a_later_handover(self):
+    def test_an_outage_excuses_tail_and_may_have_a_handover_in_it(self):
         events = sound_history()
-        _all(_outage(1000, 5000), _tail_gives_up(printed=0), _replaced(handover=5000))(events)
+        _all(_outage(1000, 5000), _tail_gives_up(printed=0), _replaced(handover=2000))(events)
         self.assertFalse({"tail_keeps_trying", "handovers_come_when_due"} & violated(events))
 
     def test_a_new_term_excuses_a_mark(self):

@@ -33,20 +33,14 @@ def a_new_life_follows_the_old(evidence):
 
 
 def handovers_come_when_due(evidence):
-    """At the first tick at which both have just ended a window, and the new one's next is whole."""
+    """At the first end that both share after which the new one's next window is whole, even in an outage."""
     templates = {name: lives[0].template for name, lives in evidence.lives.items()}
     for new in evidence.events["replacement"]:
         leaving, coming = QUERIES[templates[new.name]], QUERIES[new.template]
         templates[new.name] = new.template
-        step, reach = math.lcm(leaving.slide, coming.slide), min(leaving.slide, coming.slide)
         earliest = new.starts_at + coming.size - coming.slide
-        possible = []
-        for time in range(earliest + -earliest % step, new.done + 1, step):
-            if not any(start < time and time + reach <= end for start, end in evidence.ticks.stopped):
-                possible.append(time)
-            if evidence.ticks.any_in(time, time + reach):
-                break
-        yield unless(new.handover in possible, lambda: f"{new.name} took over at {new.handover}, not in {possible}")
+        due = earliest + -earliest % math.lcm(leaving.slide, coming.slide)
+        yield unless(new.handover == due <= new.done, lambda: f"{new} was due to take over at {due}")
 
 
 def no_404_after_create(evidence):
