@@ -11,6 +11,8 @@ Four causes. The tests are in `ChangedAlarmsTest`.
 
 An independent review found that the next window could then swallow a raise: it was read first, and the clear came after. The clear now comes first.
 
+Still open: a key that says nothing of the joined row, or mixes it with the record in one expression, is not followed. Two `@KnownBug("W5")` tests show it.
+
 ## Considered and dropped
 
 - Refusing `PER m.feeder`, or giving a notice. It is the usual way to watch a feeder.

@@ -8,6 +8,7 @@ import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.simulator.world.Machine;
+import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -187,6 +188,33 @@ INSERT INTO feeders VALUES (17, 'north'), (18, 'south');"""
                         () -> desk.sql(
                                 "CREATE ALARM a ON TUMBLE(s, ts, INTERVAL '1' HOUR) JOIN meters m ON m.meter = kw PER m.name RAISE WHEN INCREASE(kw) > 5"))
                 .hasMessageContaining("select it in a subquery");
+    }
+
+    @KnownBug("W5")
+    @Test
+    void aKeyThatSaysNothingOfTheJoinedRowIsClearedWhenTheTableIsEmptied() {
+        assertClearedWithTheLastRow("kw");
+    }
+
+    @KnownBug("W5")
+    @Test
+    void soIsOneThatMixesTheRowWithTheRecord() {
+        assertClearedWithTheLastRow("m.feeder + kw");
+    }
+
+    /** With no row to join, no reading can ever clear the key. */
+    private static void assertClearedWithTheLastRow(String key) {
+        Desk desk = new Desk("""
+CREATE STREAM s (id BIGINT, kw BIGINT);
+CREATE TABLE meters (meter BIGINT PRIMARY KEY, feeder INT, in_service BOOLEAN);
+INSERT INTO meters VALUES (1, 17, TRUE);
+CREATE ALARM a ON s JOIN meters m ON m.meter = id PER %s WHERE in_service RAISE WHEN kw > 0""".formatted(key));
+        desk.world.runFor(1_000);
+        desk.send(null, "{\"id\":1,\"kw\":1}");
+        assertThat(raisedCounts(desk)).containsExactly(1);
+
+        desk.sql("DELETE FROM meters WHERE meter = 1");
+        assertThat(raisedCounts(desk)).as("raised once the table is empty").containsExactly(0);
     }
 
     private static List<Integer> raisedCounts(Desk desk) {
