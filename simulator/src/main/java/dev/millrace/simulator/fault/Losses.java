@@ -125,21 +125,27 @@ final class Losses {
         }
         reshaped = true;
         mended = false;
-        List<Host> old = List.copyOf(fleet.hosts());
-        addHosts(dice.between(0, MOST_AT_ONCE));
-        operator.whenReady(() -> {
-            List<Host> leaving = new ArrayList<>(dice.chance(0.5) ? old : fleet.hosts());
-            Collections.rotate(leaving, dice.between(0, leaving.size()));
-            int count = Math.min(
-                    MOST_AT_ONCE, Math.min(leaving.size(), fleet.hosts().size() - ClusterView.COPIES));
-            retire(leaving.subList(0, allowed ? count : 0), () -> {
-                addHosts(dice.between(0, MOST_AT_ONCE));
-                awaitMending();
-            });
+        addHosts();
+        // Meanwhile, some batches come to be held by the newcomers alone.
+        operator.whenReady(() -> fleet.world().after(dice.between(0, 5000), this::shrinkAndGrow));
+    }
+
+    /** Either the oldest or the newest leave. */
+    private void shrinkAndGrow() {
+        List<Host> leaving = new ArrayList<>(fleet.hosts());
+        if (dice.chance(0.6)) {
+            Collections.reverse(leaving);
+        }
+        int count = allowed ? Math.min(MOST_AT_ONCE, leaving.size() - ClusterView.COPIES) : 0;
+        retire(leaving.subList(0, count), () -> {
+            addHosts();
+            awaitMending();
         });
     }
 
-    private void addHosts(int count) {
+    /** Mostly enough to take the place of all of a batch's holders. */
+    private void addHosts() {
+        int count = dice.between(dice.chance(0.7) ? ClusterView.COPIES : 0, MOST_AT_ONCE);
         for (int added = 0; added < count; added++) {
             fleet.note(fleet.addHost() + " joins");
         }
