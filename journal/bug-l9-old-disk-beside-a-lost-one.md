@@ -29,6 +29,7 @@ No rule can tell the two apart, so whatever is done in one case is done in both.
 
 A disk does not become old by itself: somebody restores it. That person is the only one who can know, so the new leader logs which voters had no log, and that
 records may be gone if another disk was restored. Subscribers are not told in this case. It takes three faults at once, one of them by hand.
+`LostEndTest` has it as a known bug.
 
 ## Still open
 

@@ -14,6 +14,7 @@ import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.world.FakeDisk;
+import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -225,6 +226,27 @@ class LostEndTest {
         scene.subscribe(0);
         scene.world.runFor(500);
         assertThat(scene.lines).anyMatch(ResultLine.Lost.class::isInstance);
+    }
+
+    @Test
+    @KnownBug("L9")
+    void subscribersAreToldWhenAnOldDiskBesideALostOneLeavesNoEvidence() {
+        Host down = scene.fleet.hosts().get(0);
+        down.hold();
+        down.machine().kill();
+        scene.world.runFor(1500);
+        FakeDisk.Image old = scene.machine(2).disk().copy();
+        scene.await(scene.ingest(2, 1, 1));
+        loseDisk(scene.fleet.hosts().get(1));
+        scene.machine(2).kill();
+        scene.machine(2).disk().restore(old);
+        down.release();
+        scene.awaitReady();
+
+        scene.subscribe(0);
+        scene.world.runFor(500);
+
+        assertThat(scene.lines).anyMatch(line -> line instanceof ResultLine.Lost || line instanceof ResultLine.Window);
     }
 
     private static Stream<Long> idsOf(ResultLine.Window window) {

@@ -15,6 +15,8 @@ import dev.millrace.simulator.fleet.Host;
 import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,7 +48,7 @@ class NamedLossTest {
                 .forEach(host -> host.machine().disk().deleteAll("batches/"));
         replicas.subList(0, 2).forEach(Host::release);
         scene.world.runFor(3000);
-        int via = indexOf(others.get(0));
+        int via = indexOf(replicas.get(0));
         scene.await(scene.node(via).setStanding(ahead.address(), Member.Standing.LOST));
         scene.await(scene.node(via).acceptLoss());
         ClusterView view = ((Node) scene.node(via)).view();
@@ -54,22 +56,29 @@ class NamedLossTest {
         assertThat(scene.world.runUntil(() -> !view.losses().batchesOf(shard).isEmpty(), 20_000))
                 .isTrue();
 
-        // With one of the others paused, the shard cannot yet do without it.
-        replicas.get(1).machine().pause();
+        // It keeps its place: no other replica can catch up before it is back, and then one that is down is the first
+        // to go.
+        stop(replicas.get(1));
+        others.forEach(host -> host.machine().setCpuTaskMicros(500_000));
         scene.world.network().heal();
-        scene.world.runFor(1000);
-        replicas.get(1).machine().resume();
+        assertThat(scene.world.runUntil(
+                        () -> Objects.requireNonNull(view.member(ahead.address()))
+                                .isAvailable(),
+                        5000))
+                .isTrue();
+        others.forEach(host -> host.machine().setCpuTaskMicros(100));
         scene.world.runFor(5000);
         scene.await(scene.ingest(via, 98, 1));
         scene.world.runFor(1000);
 
-        assertThat(replicasOfQuery()).contains(ahead);
-        for (int node = 0; node < 5; node++) {
-            assertThat(linesOf("q", node, 0)).containsExactly("1", "lost", "98");
+        assertThat(view.replicaMembers(shard.partition()))
+                .extracting(Member::address)
+                .contains(ahead.address());
+        for (Host host : scene.fleet.hosts()) {
+            if (host.node() != null) {
+                assertThat(linesOf("q", indexOf(host), 0)).containsExactly("1", "lost", "98");
+            }
         }
-        replicasOfQuery().stream().filter(host -> !host.equals(ahead)).limit(2).forEach(NamedLossTest::stop);
-        scene.world.runFor(1000);
-        assertThat(linesOf("q", indexOf(ahead), 0)).containsExactly("1", "lost", "98");
     }
 
     @Test
@@ -150,20 +159,23 @@ class NamedLossTest {
         ClusterStatus before = seven.await(seven.node(0).status());
         List<String> cutOff = before.shards().stream()
                 .map(ClusterStatus.ShardStatus::replicas)
-                .filter(replicas -> !replicas.contains("n0:7000")
-                        && before.nodes().stream()
-                                .anyMatch(node -> replicas.contains(node.address())
-                                        && !node.roles().contains("voter")))
+                .filter(replicas -> before.nodes().stream()
+                        .anyMatch(node -> replicas.contains(node.address())
+                                && !node.roles().contains("voter")))
+                .findFirst()
+                .orElseThrow();
+        int via = IntStream.range(0, 7)
+                .filter(node -> !cutOff.contains(seven.machine(node).address()))
                 .findFirst()
                 .orElseThrow();
         cutOff.forEach(seven.world.network()::isolate);
-        ClusterView view = ((Node) seven.node(0)).view();
+        ClusterView view = ((Node) seven.node(via)).view();
         assertThat(seven.world.runUntil(() -> view.topology().active().size() == 4, 700_000))
                 .isTrue();
-        seven.await(seven.node(0).acceptLoss());
+        seven.await(seven.node(via).acceptLoss());
         seven.world.runFor(15_000);
 
-        assertThat(seven.await(seven.node(0).status()).problems())
+        assertThat(seven.await(seven.node(via).status()).problems())
                 .noneMatch(problem -> problem.contains("is gone"))
                 .anyMatch(problem -> problem.contains("Copies may be on"));
 

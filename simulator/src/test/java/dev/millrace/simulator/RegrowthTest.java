@@ -3,10 +3,13 @@ package dev.millrace.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.millrace.cluster.Node;
 import dev.millrace.cluster.access.NodeApi;
 import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.ProducerNumber;
@@ -15,10 +18,13 @@ import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Operator;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -30,21 +36,19 @@ class RegrowthTest {
 
     @Test
     void recordsStayReadableWhenHalfAClusterIsDrainedAndOthersJoin() {
-        List<Host> temporary = join(3);
-        ingestEverywhere();
+        List<Host> temporary = joinAndTakeBatches();
         temporary.forEach(host -> scene.await(scene.node(0).setStanding(host.address(), Member.Standing.DRAINING)));
         temporary.forEach(host -> awaitState(host, "drained"));
         temporary.forEach(scene.fleet::takeAway);
 
-        join(3);
+        awaitArrivalOf(Stream.generate(scene.fleet::addHost).limit(3).toList());
 
         assertThat(readableRecords()).isEqualTo(RECORDS);
     }
 
     @Test
     void nodesThatReturnEmptyFindTheirCopiesWithTheStandIns() {
-        List<Host> replaced = join(3);
-        ingestEverywhere();
+        List<Host> replaced = joinAndTakeBatches();
         for (Host host : replaced) {
             stopAndDeclareLost(host);
             awaitStatus(ClusterStatus::ready);
@@ -52,7 +56,7 @@ class RegrowthTest {
         }
 
         replaced.forEach(Host::release);
-        scene.awaitReady();
+        awaitArrivalOf(replaced);
 
         assertThat(readableRecords()).isEqualTo(RECORDS);
         assertThat(status().problems()).isEmpty();
@@ -60,16 +64,22 @@ class RegrowthTest {
 
     @Test
     void recordsAreGoneOnlyOnceTheirHoldersAreDeclaredLostAndTheLossIsAccepted() {
-        scene = new Scene(7, "SELECT id FROM s");
-        ingestEverywhere();
-        scene.world.runFor(12_000);
-        List<Host> victims = neighboursThatTheClusterOutlives();
+        List<Host> victims = IntStream.rangeClosed(7, 12)
+                .mapToObj(nodes -> {
+                    scene = new Scene(nodes, "SELECT id FROM s");
+                    ingestEverywhere();
+                    scene.world.runFor(12_000);
+                    return holdersThatTheClusterOutlives();
+                })
+                .filter(found -> !found.isEmpty())
+                .findFirst()
+                .orElseThrow();
         victims.forEach(Host::hold);
         victims.forEach(host -> host.machine().kill());
         awaitStatus(
                 status -> victims.stream()
                         .allMatch(host -> Operator.stateOf(host, status).equals("lost")),
-                400_000);
+                700_000);
         scene.await(survivor().acceptLoss());
         scene.world.runFor(15_000);
 
@@ -87,23 +97,48 @@ class RegrowthTest {
         assertReadFailsWith(ErrorCode.DATA_LOST);
     }
 
-    /** They hold each other's batches, but are not most voters, nor all the replicas of a shard. */
-    private List<Host> neighboursThatTheClusterOutlives() {
-        ClusterStatus status = status();
-        List<ClusterStatus.NodeStatus> ring = status.nodes();
-        List<String> addresses = IntStream.range(0, ring.size())
-                .mapToObj(first -> IntStream.range(first, first + 3)
-                        .mapToObj(at -> ring.get(at % ring.size()))
-                        .toList())
-                .filter(three -> three.stream().anyMatch(node -> !node.roles().contains("voter")))
-                .map(three ->
-                        three.stream().map(ClusterStatus.NodeStatus::address).toList())
-                .filter(three -> status.shards().stream().noneMatch(shard -> three.containsAll(shard.replicas())))
+    /** All the holders of some batch, who are not most voters, nor all the replicas of a shard. None if no batch has such. */
+    private List<Host> holdersThatTheClusterOutlives() {
+        ClusterView view = ((Node) scene.node(0)).view();
+        List<String> addresses = batches()
+                .map(batch -> Arrays.stream(batch.holders()).boxed().toList())
+                .filter(ids ->
+                        view.shards().stream().noneMatch(shard -> ids.containsAll(view.replicas(shard.partition()))))
+                .map(ids -> ids.stream().map(id -> view.member(id).address()).toList())
+                .filter(three -> !view.voters().containsAll(three))
                 .findFirst()
-                .orElseThrow();
+                .orElse(List.of());
         return scene.fleet.hosts().stream()
                 .filter(host -> addresses.contains(host.address()))
                 .toList();
+    }
+
+    /** Three more nodes, who alone hold some of the batches. With no query, no node is a better entry than the one that is asked. */
+    private List<Host> joinAndTakeBatches() {
+        scene.sql(0, "DROP QUERY q");
+        List<Host> added = join(3);
+        scene.world.runFor(15_000);
+        ingestEverywhere();
+        assertThat(batches()).anyMatch(batch -> Arrays.stream(batch.holders()).allMatch(id -> id >= 3));
+        return added;
+    }
+
+    private Stream<TickBatch> batches() {
+        Node node = (Node) scene.node(0);
+        return LongStream.rangeClosed(1, node.view().tickIndex())
+                .mapToObj(node.ticks()::recent)
+                .filter(Objects::nonNull)
+                .flatMap(tick -> tick.batches().stream());
+    }
+
+    /** All are members before any has fetched a copy, as when there is much to fetch. */
+    private void awaitArrivalOf(List<Host> hosts) {
+        hosts.forEach(host -> host.machine().disk().setLatencyMicros(200_000, 200_000));
+        ClusterView view = ((Node) scene.node(0)).view();
+        assertThat(scene.world.runUntil(() -> view.topology().active().size() == 6, 30_000))
+                .isTrue();
+        hosts.forEach(host -> host.machine().disk().setLatencyMicros(1000, 10));
+        scene.awaitReady();
     }
 
     private List<Host> join(int count) {

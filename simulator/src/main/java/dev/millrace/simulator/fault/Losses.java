@@ -127,7 +127,7 @@ final class Losses {
         mended = false;
         addHosts();
         // Meanwhile, some batches come to be held by the newcomers alone.
-        operator.whenReady(() -> fleet.world().after(dice.between(0, 5000), this::shrinkAndGrow));
+        operator.whenReady(() -> fleet.world().after(dice.between(0, 15_000), this::shrinkAndGrow));
     }
 
     /** Either the oldest or the newest leave. */
