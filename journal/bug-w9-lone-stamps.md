@@ -34,6 +34,6 @@ a hold of its own key early, and a hold that it begins waits for the key's next 
 | A stall past the hold's bound counted as a pause | No pause runs while the stream's rows are delayed |
 | 12 wrong rows outweighed 30 meters that sent 5 rows a request | The rows against a jump add up across requests |
 
-**Tests.** `DataClockTest`, `MeasuredAlarmTest` and `ReportedTimeFaultsTest`.
+**Tests.** `DataClockTest`, `MeasuredAlarmTest` and `ReportedTimeFaultsTest`. What is left is in `SmallWrongValuesTest`.
 
 **Cost.** The windows that a far later row closes come 2 s later. An entry node sorts each request whose stamps span over a minute, where that was a day.

@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Clock faults that leave no mark, and corners in which a value is slightly wrong. */
@@ -46,15 +47,7 @@ final class SmallWrongValuesTest {
     @Test
     void aStepOfUnder100MsMarksTheWindowThatItStretches() {
         Desk desk = new Desk(ON_CLOCK + count("q", "TUMBLE(s, accepted_at, INTERVAL '200 ms')"));
-        desk.world.every(
-                10,
-                () -> desk.fleet.call(
-                        "ingest",
-                        desk.fleet.hosts().get(0),
-                        node -> node.ingest(
-                                "s", RecordFormat.NDJSON, Bytes.of("{}".getBytes(StandardCharsets.UTF_8)), null),
-                        ack -> {},
-                        error -> {}));
+        desk.world.every(10, () -> sendThrough(desk.fleet.hosts().get(0), desk));
         desk.world.runFor(2_000);
         long steppedAt = desk.now();
         desk.fleet.hosts().forEach(host -> host.machine().setClockErrorMs(-90));
@@ -132,6 +125,56 @@ final class SmallWrongValuesTest {
         assertThat(status.arithmeticFaults().size() == 101
                         || status.problems().stream().anyMatch(problem -> problem.contains("101")))
                 .isTrue();
+    }
+
+    @KnownBug("W9")
+    @Test
+    void aWrongStampJustBeforeAPauseSpoilsNothing() {
+        Desk desk = new Desk(ON_DATA + countPer("1 s"));
+        desk.send(LongStream.range(HISTORY, HISTORY + 100).toArray());
+        desk.send(HISTORY + 20 * ReportedTimeFaultsTest.HOUR);
+        desk.world.runFor(5_000);
+
+        assertThat(desk.send(HISTORY + 100).late()).isZero();
+    }
+
+    @KnownBug("W9")
+    @Test
+    void aHoldThatAWrongStampBeginsEndsWithNoFurtherReading() {
+        Desk desk = new Desk(ON_DATA + "CREATE ALARM a ON s PER kw RAISE WHEN kw > 1 FOR 5 SECONDS");
+        desk.send(HISTORY);
+        desk.send(null, "{\"ts\":" + (HISTORY + 365 * ReportedTimeFaultsTest.DAY) + ",\"kw\":2}");
+        desk.send(HISTORY + 30_000);
+
+        assertThat(desk.raised("a").get(0).keys().rowCount()).isEqualTo(1);
+    }
+
+    @KnownBug("W2")
+    @Test
+    void aWindowThatClosesAsANodeStallsIsMarked() {
+        Desk desk = new Desk(ON_CLOCK + count("q", "TUMBLE(s, accepted_at, INTERVAL '200 ms')"));
+        String leader = status(desk).leader();
+        Host entry = desk.fleet.hosts().stream()
+                .filter(host -> !host.address().equals(leader))
+                .findFirst()
+                .orElseThrow();
+        desk.world.every(10, () -> sendThrough(entry, desk));
+        desk.world.runFor(1_900 - desk.now() % 1_000);
+        long pausedAt = desk.now();
+        entry.machine().pause();
+        desk.world.runFor(2_000);
+        entry.machine().resume();
+        desk.world.runFor(1_000);
+
+        assertThat(Desk.only(ResultLine.Window.class, desk.follow(new Cursor("q", pausedAt))))
+                .first()
+                .matches(ResultLine.Window::gap);
+    }
+
+    private static void sendThrough(Host entry, Desk desk) {
+        Bytes row = Bytes.of("{}".getBytes(StandardCharsets.UTF_8));
+        desk.fleet.call(
+                "ingest", entry, node -> node.ingest("s", RecordFormat.NDJSON, row, null), ack -> {}, error -> {});
     }
 
     private static ClusterStatus status(Desk desk) {
