@@ -17,6 +17,9 @@ Delivery then hid everything from that date, and no replica made those windows a
 **Tests.** `Final` fails on any window that ends at or after its query's stop. `ForkTest.givingUpADroppedQuery...` and the two after it stage a drop
 just after a split, after a power cut, and after the loss of the only replica that kept up.
 
+**An independent review found** that the first fix hung an upgrade from 0.1.0. Its heavy lanes count as forks but have no `Fork`, so their results waited for a reach that was never raised.
+No kept folder had a heavy query. `ShardMapTest` covers it now, as does `python3 -m promises upgrade`.
+
 **Ways not taken.**
 
 | Idea | Why not |

@@ -136,11 +136,11 @@ public final class ShardMap {
         long through = view.time();
         for (Stay stay : at(query, Stay.STILL_THERE)) {
             Fork fork = fork(stay.shard());
-            if (fork != null) {
-                if (!fork.parent().isForked() && fork.splitAt() > view.time() - REACH_TOLD_WITHIN_MS) {
-                    return OptionalLong.empty();
-                }
-                through = Math.min(through, fitsThrough(fork.shard()));
+            if (fork != null && !fork.parent().isForked() && fork.splitAt() > view.time() - REACH_TOLD_WITHIN_MS) {
+                return OptionalLong.empty();
+            }
+            if (stay.shard().isForked()) {
+                through = Math.min(through, fitsThrough(stay.shard()));
             }
         }
         return OptionalLong.of(Math.max(through, query.registration().startsAt()));
@@ -149,7 +149,9 @@ public final class ShardMap {
     /** Whether the view would change by it. */
     public boolean isNews(Reach reach) {
         Fork fork = fork(reach.fork());
-        return fork != null && stageOf(fork) != Fork.Stage.RETIRED && reach.time() > reachOf(reach.fork());
+        // The shards of release 0.1.0's heavy lanes run as forks do, though no split made them.
+        boolean isAtWork = fork == null ? reach.fork().lane().isHeavy() : stageOf(fork) != Fork.Stage.RETIRED;
+        return isAtWork && reach.time() > reachOf(reach.fork());
     }
 
     /** Whether a child would find a checkpoint to start from. */
