@@ -31,7 +31,7 @@ it is the last hope.
 `RegrowthTest` has the three stories. The simulator's new fault `RESHAPE` adds up to four nodes at once, drains up to four at once, and adds more.
 
 At first two of those tests passed without the fix. Simulated nodes join some milliseconds apart, and the first had fetched its copies before the others
-displaced the stand-ins. The tests now slow the newcomers' disks. For the same reason `RESHAPE` did not find this bug in 46 seeds with the fix taken out.
+displaced the stand-ins. The tests now pause each newcomer until all are in. For the same reason `RESHAPE` did not find this bug in 46 seeds with the fix taken out.
 
 ## The cost
 

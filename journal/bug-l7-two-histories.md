@@ -46,5 +46,8 @@ At first a node with the lost end on its disk had to be emptied. In the test tha
 ## The cost
 
 Every node encodes each tick once more, and a proposal is about 14 bytes longer. A voter with a slow disk hears of ticks as late as Raft feeds it.
+So does one behind a full link, where Raft waits for each reply and the tree does not. It then learns later that the shards are behind, and lets more in. In a simulated
+flood of three nodes on links of 1 MB/s, ten seeds took about 260 requests in place of 220, and the last results came up to 12 s after the flood in place of 5.6.
+
 A voter that loses only its link to the leader stands still for 0.8 s. If it is the last survivor while it follows the tree, the checkpoints of
 that time are void, and their shards [start empty](bug-l10-no-way-on-after-a-lost-shard.md).

@@ -18,6 +18,7 @@ import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Operator;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -133,11 +134,18 @@ class RegrowthTest {
 
     /** All are members before any has fetched a copy, as when there is much to fetch. */
     private void awaitArrivalOf(List<Host> hosts) {
-        hosts.forEach(host -> host.machine().disk().setLatencyMicros(200_000, 200_000));
         ClusterView view = ((Node) scene.node(0)).view();
-        assertThat(scene.world.runUntil(() -> view.topology().active().size() == 6, 30_000))
-                .isTrue();
-        hosts.forEach(host -> host.machine().disk().setLatencyMicros(1000, 10));
+        List<Host> awaited = new ArrayList<>(hosts);
+        Predicate<Host> isIn = host -> view.topology().active().stream()
+                .anyMatch(member -> member.address().equals(host.address()));
+        while (!awaited.isEmpty()) {
+            assertThat(scene.world.runUntil(() -> awaited.stream().anyMatch(isIn), 30_000))
+                    .isTrue();
+            awaited.stream().filter(isIn).forEach(host -> host.machine().pause());
+            awaited.removeIf(isIn);
+        }
+        scene.world.runFor(100);
+        hosts.forEach(host -> host.machine().resume());
         scene.awaitReady();
     }
 
