@@ -38,9 +38,12 @@ class KnownIssuesTest {
 
     private static void addMarks(Path folder, Set<String> marked) throws IOException {
         try (Stream<Path> files = Files.walk(folder)) {
-            for (Path file : files.filter(each -> each.toString().matches(".*\\.(java|js)")).toList()) {
+            for (Path file : files.filter(each -> each.toString().matches(".*\\.(java|js)"))
+                    .toList()) {
                 String test = file.getFileName().toString().replace(".java", "");
-                MARK.matcher(Files.readString(file)).results().forEach(mark -> marked.add(mark.group(1) + " in " + test));
+                MARK.matcher(Files.readString(file))
+                        .results()
+                        .forEach(mark -> marked.add(mark.group(1) + " in " + test));
             }
         }
     }

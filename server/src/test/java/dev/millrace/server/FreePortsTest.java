@@ -1,0 +1,20 @@
+package dev.millrace.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class FreePortsTest {
+    /** Linux's default. Other systems start higher. */
+    private static final int FIRST_OUTGOING_PORT = 32_768;
+
+    @Test
+    void noOutgoingConnectionAndNoOtherCallerIsGivenTheSamePorts() throws IOException {
+        int first = FreePorts.address().port();
+        int second = FreePorts.address().port();
+
+        assertThat(Math.max(first, second) + 1).isLessThan(FIRST_OUTGOING_PORT);
+        assertThat(Math.abs(first - second)).isGreaterThan(1);
+    }
+}
