@@ -107,7 +107,9 @@ describe("the pages", { concurrency: true }, () => {
     await cluster.sql("DROP QUERY Exact; CREATE QUERY Exact AS SELECT kw AS anew FROM s WHERE kw = 1");
     await sees(page, "#results th", "anew");
     await sees(page, "#result-state", /^Live/);
+    assert.equal(await page.locator("[autofocus]").count(), 0);
     await page.click("#query-drop");
+    assert.equal(await page.locator(":focus").textContent(), "Keep it");
     await page.click("#drop-confirm");
     await sees(page, "#result-state", "has been dropped");
   });
