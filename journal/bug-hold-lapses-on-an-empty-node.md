@@ -5,8 +5,15 @@
 still waited in that node. 19 rows that were sent on time were late, in unmarked windows, and two windows on `accepted_at` lacked their mark. It broke P22 and P23.
 
 ## Cause
-Not found. It is of [W2's kind](bug-w2-own-delay-unmarked.md): the cluster's own delay changes a result with no mark.
+It is of [W2's kind](bug-w2-own-delay-unmarked.md). The node reported to the leader, and was admitted, 3.4 s before the tick that admitted it reached its own view.
+In between, `SilenceWatch` no longer took it for silent, and its own `HoldUps` got no sign through. So nothing renewed the hold, which ran out after its 2.5 s of grace.
 
-## Fix and test
-None has been tried. One run on f50e4ecc that was aimed at it (seed 8215) did not show it. The next step is a simulation that sends rows through a node
-from the moment it listens on an empty disk, under `NotOurDelay`.
+The empty disk was a wrong lead, and only made the wait long. 64 simulations of wiped, slow and paused restarts showed nothing, and nor did a real run (seed 8215).
+Delaying the ticks to a node that has just been admitted does show it: 60 late rows, and two short windows with no mark.
+
+## Test
+`HeldUpRowsTest.aNodeThatReportsBeforeItHasSeenItsOwnStartIsWaitedFor`, which is expected to fail.
+
+## Fix to try
+`SilenceWatch` can go on waiting for a member whose report says that it is not yet `admitted`. That is the leader's decision, so no replay changes.
+It needs a bound, and adding a new node should mark nothing.

@@ -15,6 +15,7 @@ import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.world.Machine;
+import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
@@ -320,6 +321,23 @@ final class HeldUpRowsTest {
 
         assertThat(lateRows).isZero();
         assertThat(windows("q")).hasSize(1);
+    }
+
+    @KnownBug("W2")
+    @Test
+    void aNodeThatReportsBeforeItHasSeenItsOwnStartIsWaitedFor() {
+        begin(ReportedTimeFaultsTest.ON_CLOCK + RULES, Integer.MAX_VALUE);
+        List<String> all = desk.fleet.hosts().stream().map(Host::address).toList();
+        long oldStart = desk.view(1).members().get(0).startId();
+        suffer(Trouble.ENTRY_KILLED, 1_000);
+        desk.world.runUntil(() -> desk.view(1).members().get(0).startId() != oldStart, 5_000);
+        // The tick that admits it is slow to come, as behind a large snapshot.
+        desk.world.network().partitionOneWay(all.subList(1, 3), all.subList(0, 1));
+        desk.world.runFor(7_000);
+        desk.world.network().heal();
+        desk.world.runFor(12_000);
+
+        assertThat(windows("q")).hasSizeGreaterThan(8).allMatch(window -> isWhole(window) || window.gap());
     }
 
     @Test
