@@ -45,6 +45,20 @@ class SimulationTest {
                 .forEach(seed -> Simulation.runWithout(Set.of(Allowance.UNCOUNTED_STEPS), seed, line -> {}));
     }
 
+    /** These seeds draw a share for windows of under 0.5 MB. */
+    @Test
+    @KnownBug("K29")
+    void windowsKeepToTheirShareOfATinyMemory() {
+        LongStream.of(482, 502, 571).forEach(seed -> Simulation.run(seed, line -> {}));
+    }
+
+    /** This seed has no room for a step of 0.5 MB. */
+    @Test
+    @KnownBug("K29")
+    void anOrdinaryQueryIsNotStoppedOnATinyMemory() {
+        Simulation.run(443, line -> {});
+    }
+
     @Execution(ExecutionMode.CONCURRENT)
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
