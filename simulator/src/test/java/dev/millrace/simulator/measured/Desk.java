@@ -7,6 +7,7 @@ import dev.millrace.cluster.access.NodeApi;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
+import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.DerivedStream;
 import dev.millrace.cluster.view.QueryInfo;
@@ -20,6 +21,7 @@ import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Fleet;
+import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Operator;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.world.Machine;
@@ -84,6 +86,18 @@ final class Desk {
     Ack send(String stream, @Nullable ProducerNumber number, String ndjson) {
         Bytes body = Bytes.of(ndjson.getBytes(StandardCharsets.UTF_8));
         return await(nextNode().ingest(stream, RecordFormat.NDJSON, body, number));
+    }
+
+    /** Sends a row of NULLs, and does not wait for the reply. */
+    void sendThrough(Host entry) {
+        Bytes row = Bytes.of("{}".getBytes(StandardCharsets.UTF_8));
+        fleet.call("ingest", entry, node -> node.ingest("s", RecordFormat.NDJSON, row, null), ack -> {}, error -> {});
+    }
+
+    /** Once every node has reported. */
+    ClusterStatus status() {
+        world.runFor(3_000);
+        return await(Objects.requireNonNull(fleet.hosts().get(0).node()).status());
     }
 
     /** With no names, of all alarms. */

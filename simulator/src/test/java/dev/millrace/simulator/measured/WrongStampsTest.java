@@ -1,0 +1,35 @@
+package dev.millrace.simulator.measured;
+
+import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.HISTORY;
+import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.ON_DATA;
+import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.countPer;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.testkit.KnownBug;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** One row has a stamp that is far ahead of all the others. */
+final class WrongStampsTest {
+    @KnownBug("W9")
+    @Test
+    void aWrongStampJustBeforeAPauseSpoilsNothing() {
+        Desk desk = new Desk(ON_DATA + countPer("1 s"));
+        desk.send(LongStream.range(HISTORY, HISTORY + 100).toArray());
+        desk.send(HISTORY + 20 * ReportedTimeFaultsTest.HOUR);
+        desk.world.runFor(5_000);
+
+        assertThat(desk.send(HISTORY + 100).late()).isZero();
+    }
+
+    @KnownBug("W9")
+    @Test
+    void aHoldThatAWrongStampBeginsEndsWithNoFurtherReading() {
+        Desk desk = new Desk(ON_DATA + "CREATE ALARM a ON s PER kw RAISE WHEN kw > 1 FOR 5 SECONDS");
+        desk.send(HISTORY);
+        desk.send(null, "{\"ts\":" + (HISTORY + 365 * ReportedTimeFaultsTest.DAY) + ",\"kw\":2}");
+        desk.send(HISTORY + 30_000);
+
+        assertThat(desk.raised("a").get(0).keys().rowCount()).isEqualTo(1);
+    }
+}
