@@ -7,6 +7,8 @@ package dev.millrace.engine.time;
 public enum Edition {
     /** The rules of release 0.2.0. Before them come those of 0.1.0. */
     SECOND,
-    /** The rules of release 0.3.0. */
-    THIRD
+    /** The rules of release 0.3.0 with data format 3. */
+    THIRD,
+    /** The rules of release 0.3.0 with data format 4. */
+    FOURTH
 }
