@@ -9,7 +9,7 @@ The server tests' `FreePorts` asked the system for a port, closed it, and handed
 so any client on the machine could take it, or the one after it, in the half second that a JVM needs to start. Every test that uses `FreePorts` was exposed.
 
 ## Fix
-`FreePorts` takes pairs in turn from 31,000 to 32,599, below that range, as the command line's tests already did. No test's assertions changed.
+`FreePorts` takes ports in turn from 10,000 to 19,999, below that range, for all tests and for the benchmark. No test's assertions changed.
 
 ## Test
 `FreePortsTest` fails with the old choice.
@@ -17,4 +17,4 @@ so any client on the machine could take it, or the one after it, in the half sec
 ## Cost
 None in the product.
 
-A node's warm-up picks its throwaway ports the old way (`Machine.freeAddresses`). It binds them at once in the same process, and a clash there only fails the warm-up, so it was left.
+A node's warm-up picks its throwaway ports the old way (`Machine.freeAddresses`). It binds them at once in the same process, and a clash there only fails the warm-up. Ports below that range could be those of a real node that is about to start, so it was left.

@@ -6,6 +6,7 @@ import dev.millrace.cli.local.LocalCluster;
 import dev.millrace.cli.local.LocalNode;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.client.TableWriter;
+import dev.millrace.server.runtime.FreePorts;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -17,7 +18,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -39,7 +39,7 @@ class CommandsTest {
 
     @Test
     void aClusterTakesRecordsAndKeepsThemThroughAKillAndAStop() throws Exception {
-        int port = freePorts(6);
+        int port = FreePorts.inARow(6);
         String url = "--url=http://127.0.0.1:" + port;
         LocalCluster cluster = new LocalCluster(dir, 3, port, null, List.of());
         assertThat(succeed("cluster", "start", "--dir=" + dir, "--port=" + port))
@@ -112,7 +112,7 @@ class CommandsTest {
 
     @Test
     void historyIsReplayedInItsOwnTimeAndLateRowsAreReadBack() throws IOException {
-        int port = freePorts(2);
+        int port = FreePorts.inARow(2);
         String url = "--url=http://127.0.0.1:" + port;
         succeed("cluster", "start", "--dir=" + dir, "--nodes=1", "--port=" + port);
         succeed("sql", url, """
@@ -160,7 +160,7 @@ class CommandsTest {
 
     @Test
     void commandsThatActReportAsJson() {
-        int port = freePorts(2);
+        int port = FreePorts.inARow(2);
         String address = "127.0.0.1:" + port;
         Path keys = dir.resolve("security");
         String credentials = "\"ca\":\"%s/ca.pem\",\"token_file\":\"%s/admin.token\"}".formatted(keys, keys);
@@ -198,7 +198,7 @@ class CommandsTest {
         }
         Files.writeString(dir.resolve("node-0"), "");
         assertFails(
-                run("cluster", "start", "--dir=" + dir, "--nodes=1", "--port=" + freePorts(2)),
+                run("cluster", "start", "--dir=" + dir, "--nodes=1", "--port=" + FreePorts.inARow(2)),
                 1,
                 "node 0 exited: cannot write to the data folder");
         assertFails(run("cluster", "start", "--dir=" + dir, "--router=nope"), 1, "nope");
@@ -229,22 +229,5 @@ class CommandsTest {
         StringWriter err = new StringWriter();
         int code = Millrace.run(new PrintWriter(out, true), new PrintWriter(err, true), arguments);
         return new Outcome(code, out.toString(), err.toString());
-    }
-
-    /** Looks below the range that the system hands out, where no outgoing connection takes a stopped node's port. */
-    static int freePorts(int count) {
-        int from = 20_000 + 10 * (int) (ProcessHandle.current().pid() % 1000);
-        return IntStream.iterate(from, first -> first + count)
-                .filter(first -> IntStream.range(first, first + count).allMatch(CommandsTest::isFree))
-                .findFirst()
-                .orElseThrow();
-    }
-
-    private static boolean isFree(int port) {
-        try (ServerSocket probe = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return probe.isBound();
-        } catch (IOException e) {
-            return false;
-        }
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cli.local.LocalCluster;
 import dev.millrace.client.MillraceClient;
+import dev.millrace.server.runtime.FreePorts;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -55,7 +56,7 @@ class ConnectorBenchmark {
     @BeforeAll
     static void start() throws Exception {
         System.setProperty("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
-        port = Integer.getInteger("port", CommandsTest.freePorts(8));
+        port = Integer.getInteger("port", FreePorts.inARow(8));
         assertThat(launch("cluster", "start", "--dir=" + dir.resolve("cluster"), "--port=" + port)
                         .waitFor())
                 .isZero();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Named.named;
 
 import dev.millrace.cli.local.LocalCluster;
+import dev.millrace.server.runtime.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,7 +57,7 @@ class CookbookTest {
     @Timeout(300)
     void queriesOverQueriesGiveTheSameOnAClusterThatLosesANode() throws IOException {
         List<String> sections = sections();
-        int port = CommandsTest.freePorts(6);
+        int port = FreePorts.inARow(6);
         String urls = IntStream.range(0, 3)
                 .mapToObj(node -> "http://127.0.0.1:" + (port + 2 * node))
                 .collect(Collectors.joining(",", "--url=", ""));

@@ -1,10 +1,10 @@
 package dev.millrace.cli;
 
-import static dev.millrace.cli.CommandsTest.freePorts;
 import static dev.millrace.cli.CommandsTest.succeed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.millrace.server.runtime.FreePorts;
 import java.io.File;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -28,7 +28,7 @@ class ExamplesTest {
 
     @BeforeAll
     static void startNode() {
-        port = freePorts(2);
+        port = FreePorts.inARow(2);
         succeed("cluster", "start", "--dir=" + dir, "--nodes=1", "--port=" + port);
     }
 

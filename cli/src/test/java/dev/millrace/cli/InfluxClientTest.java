@@ -15,6 +15,7 @@ import dev.millrace.cli.local.LocalCluster;
 import dev.millrace.cli.local.LocalNode;
 import dev.millrace.client.ClientOptions;
 import dev.millrace.client.MillraceClient;
+import dev.millrace.server.runtime.FreePorts;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -55,7 +56,7 @@ class InfluxClientTest {
 
     @BeforeAll
     static void start() {
-        cluster = new LocalCluster(dir, 3, CommandsTest.freePorts(6), null, List.of());
+        cluster = new LocalCluster(dir, 3, FreePorts.inARow(6), null, List.of());
         cluster.secure();
         cluster.start();
         client = MillraceClient.connect(

@@ -1,12 +1,12 @@
 package dev.millrace.cli;
 
 import static dev.millrace.cli.CommandsTest.assertFails;
-import static dev.millrace.cli.CommandsTest.freePorts;
 import static dev.millrace.cli.CommandsTest.run;
 import static dev.millrace.cli.CommandsTest.succeed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.client.MillraceClient;
+import dev.millrace.server.runtime.FreePorts;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -35,7 +35,7 @@ class IngestAsRunTest {
 
     @BeforeAll
     static void startNode() {
-        int port = freePorts(2);
+        int port = FreePorts.inARow(2);
         url = "--url=http://127.0.0.1:" + port;
         succeed("cluster", "start", "--dir=" + dir, "--nodes=1", "--port=" + port);
     }

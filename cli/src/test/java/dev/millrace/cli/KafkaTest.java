@@ -11,6 +11,7 @@ import dev.millrace.records.Condition;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.text.RejectedRows;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.server.runtime.FreePorts;
 import dev.millrace.testkit.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -73,7 +74,7 @@ class KafkaTest {
     @BeforeAll
     static void start() throws Exception {
         System.setProperty("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
-        int port = CommandsTest.freePorts(8);
+        int port = FreePorts.inARow(8);
         broker = new KafkaBroker(dir, port + 6);
         cluster = new LocalCluster(dir.resolve("cluster"), 3, port, null, List.of());
         cluster.start();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.millrace.cli.security.Keyring;
+import dev.millrace.server.runtime.FreePorts;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -26,7 +27,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 /** Real nodes, and the ways in which PostgreSQL's own clients reach them. */
 record PostgresCluster(Path dir, int port, boolean secure) {
     static PostgresCluster start(Path dir, int nodes, boolean secure) {
-        PostgresCluster cluster = new PostgresCluster(dir, CommandsTest.freePorts(2 * nodes), secure);
+        PostgresCluster cluster = new PostgresCluster(dir, FreePorts.inARow(2 * nodes), secure);
         List<String> command = new ArrayList<>(
                 List.of("cluster", "start", "--dir=" + dir, "--nodes=" + nodes, "--port=" + cluster.port));
         if (secure) {

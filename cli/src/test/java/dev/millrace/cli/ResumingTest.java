@@ -1,7 +1,6 @@
 package dev.millrace.cli;
 
 import static dev.millrace.cli.CommandsTest.assertFails;
-import static dev.millrace.cli.CommandsTest.freePorts;
 import static dev.millrace.cli.CommandsTest.run;
 import static dev.millrace.cli.CommandsTest.succeed;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +15,7 @@ import dev.millrace.client.Window;
 import dev.millrace.records.Condition;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.server.runtime.FreePorts;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.net.URI;
@@ -51,7 +51,7 @@ class ResumingTest {
 
     @BeforeAll
     static void startNode() {
-        int port = freePorts(2);
+        int port = FreePorts.inARow(2);
         address = "http://127.0.0.1:" + port;
         url = "--url=" + address;
         succeed("cluster", "start", "--dir=" + dir, "--nodes=1", "--port=" + port);

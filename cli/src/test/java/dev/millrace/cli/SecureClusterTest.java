@@ -14,6 +14,7 @@ import dev.millrace.client.Cursor;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.client.Subscription;
 import dev.millrace.client.Window;
+import dev.millrace.server.runtime.FreePorts;
 import dev.millrace.server.security.NodeFiles;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -53,7 +54,7 @@ class SecureClusterTest {
 
     @BeforeAll
     static void startNodes() {
-        port = CommandsTest.freePorts(6);
+        port = FreePorts.inARow(6);
         keys = new Keyring(dir.resolve("security"));
         assertThat(succeed("cluster", "start", "--dir=" + dir, "--port=" + port, "--secure"))
                 .contains("https://");

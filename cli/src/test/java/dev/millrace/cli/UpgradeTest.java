@@ -1,7 +1,6 @@
 package dev.millrace.cli;
 
 import static dev.millrace.cli.CommandsTest.assertFails;
-import static dev.millrace.cli.CommandsTest.freePorts;
 import static dev.millrace.cli.CommandsTest.run;
 import static dev.millrace.cli.CommandsTest.succeed;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import dev.millrace.client.Producer;
 import dev.millrace.client.Subscription;
 import dev.millrace.cluster.storage.SealedFile;
 import dev.millrace.server.runtime.FileDisk;
+import dev.millrace.server.runtime.FreePorts;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -45,7 +45,7 @@ class UpgradeTest {
 
     @Test
     void aRollingRestartReplacesEveryProcessWhileRecordsFlow() throws Exception {
-        LocalCluster cluster = new LocalCluster(dir, 3, freePorts(6), null, List.of());
+        LocalCluster cluster = new LocalCluster(dir, 3, FreePorts.inARow(6), null, List.of());
         cluster.start();
         List<LocalNode> before = cluster.nodes();
         List<Long> seen = new CopyOnWriteArrayList<>();
@@ -78,7 +78,7 @@ class UpgradeTest {
         byte[] mark = Files.readAllBytes(folder.resolve("format"));
 
         assertFails(
-                run("cluster", "start", "--dir=" + dir, "--nodes=1", "--port=" + freePorts(2)),
+                run("cluster", "start", "--dir=" + dir, "--nodes=1", "--port=" + FreePorts.inARow(2)),
                 1,
                 "has format version 999, and this release reads up to version");
 
@@ -90,7 +90,7 @@ class UpgradeTest {
 
     @Test
     void aLaterReleasesNodeIsRefusedWithTheReasonInTheLog() throws IOException {
-        int port = freePorts(2);
+        int port = FreePorts.inARow(2);
         succeed("cluster", "start", "--dir=" + dir, "--nodes=1", "--port=" + port);
 
         try (Socket peer = new Socket(InetAddress.getLoopbackAddress(), port + 1)) {

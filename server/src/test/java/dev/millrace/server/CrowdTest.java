@@ -3,6 +3,7 @@ package dev.millrace.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.server.runtime.Address;
+import dev.millrace.server.runtime.FreePorts;
 import dev.millrace.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;

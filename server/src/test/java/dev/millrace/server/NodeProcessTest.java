@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.millrace.cluster.routing.Routers;
 import dev.millrace.server.runtime.Address;
+import dev.millrace.server.runtime.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

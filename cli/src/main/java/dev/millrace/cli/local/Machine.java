@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.millrace.cli.CommandFailure;
 import dev.millrace.server.runtime.Address;
+import dev.millrace.server.runtime.FreePorts;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
@@ -93,7 +94,7 @@ public final class Machine {
     static Optional<InetSocketAddress> busyPort(Address node) {
         long giveUpAt = System.nanoTime() + PORT_PATIENCE.toNanos();
         for (InetSocketAddress socket : List.of(node.httpSocket(), node.peerSocket())) {
-            while (!isFree(socket)) {
+            while (!FreePorts.isFree(socket)) {
                 if (System.nanoTime() > giveUpAt) {
                     return Optional.of(socket);
                 }
@@ -115,29 +116,19 @@ public final class Machine {
         }
     }
 
-    /** Addresses for nodes. Both ports of each are free just now. */
+    /** For nodes that listen at once. The system chooses them, so that no real node that is about to start loses its port. */
     static List<Address> freeAddresses(String host, int count) throws IOException {
         List<Address> found = new ArrayList<>();
         while (found.size() < count) {
             try (ServerSocket any = new ServerSocket(0, 1, InetAddress.getByName(host))) {
                 Address address = new Address(host, any.getLocalPort());
-                if (isFree(address.peerSocket())
+                if (FreePorts.isFree(address.peerSocket())
                         && found.stream().allMatch(other -> Math.abs(other.port() - address.port()) > 1)) {
                     found.add(address);
                 }
             }
         }
         return found;
-    }
-
-    public static boolean isFree(InetSocketAddress socket) {
-        try (ServerSocket probe = new ServerSocket()) {
-            probe.setReuseAddress(true);
-            probe.bind(socket);
-            return true;
-        } catch (IOException e) {
-            return false;
-        }
     }
 
     private static long freeThreads() throws IOException {

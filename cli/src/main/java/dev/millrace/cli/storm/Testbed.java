@@ -11,28 +11,20 @@ import dev.millrace.cli.local.LocalCluster;
 import dev.millrace.cli.local.Machine;
 import dev.millrace.client.Credentials;
 import dev.millrace.records.MillraceException;
+import dev.millrace.server.runtime.FreePorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A run's folder and cluster. Closing it stops the nodes and deletes the folder, and so does Ctrl-C. */
 final class Testbed implements AutoCloseable {
-    /** Below the ports that systems hand to outgoing connections. */
-    private static final int FIRST_PORT = 10_000;
-
-    private static final int PORTS = 6000;
-    private static final int PORT_TRIES = 100;
     private static final int WARM_UP_NODES = 3;
     private static final long UNWIND_SECONDS = 3;
 
@@ -59,7 +51,7 @@ final class Testbed implements AutoCloseable {
 
     void startCluster(
             int nodes, @Nullable Integer port, @Nullable String cpus, boolean coreEach, List<String> nodeOptions) {
-        int firstPort = port != null ? port : freePorts(2 * nodes);
+        int firstPort = port != null ? port : FreePorts.inARow(2 * nodes);
         observer.say("Starting %d nodes from port %d in %s".formatted(nodes, firstPort, folder));
         LocalCluster local = new LocalCluster(folder.resolve("cluster"), nodes, firstPort, cpus, nodeOptions);
         if (coreEach) {
@@ -92,7 +84,7 @@ final class Testbed implements AutoCloseable {
     void warmDriver(Settings small) {
         Machine.makeRoomForSockets();
         LocalCluster local = new LocalCluster(
-                folder.resolve("warm-up-cluster"), WARM_UP_NODES, freePorts(2 * WARM_UP_NODES), null, List.of());
+                folder.resolve("warm-up-cluster"), WARM_UP_NODES, FreePorts.inARow(2 * WARM_UP_NODES), null, List.of());
         local.expectShortLife();
         cluster = new OwnCluster(local, new Signals());
         try {
@@ -166,17 +158,5 @@ final class Testbed implements AutoCloseable {
         } catch (IOException e) {
             throw new CommandFailure("cannot delete " + e.getMessage());
         }
-    }
-
-    private static int freePorts(int count) {
-        return ThreadLocalRandom.current()
-                .ints(PORT_TRIES, FIRST_PORT, FIRST_PORT + PORTS)
-                .filter(first -> IntStream.range(first, first + count).allMatch(Testbed::isFree))
-                .findFirst()
-                .orElseThrow(() -> new CommandFailure("cannot find " + count + " free ports in a row"));
-    }
-
-    private static boolean isFree(int port) {
-        return Machine.isFree(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
     }
 }

@@ -3,6 +3,7 @@ package dev.millrace.cli.local;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.client.MillraceClient;
+import dev.millrace.server.runtime.FreePorts;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.ArrayList;
@@ -54,7 +55,7 @@ class ThrowawayClusterTest {
     private void assertNothingIsLeft() {
         assertThat(urls)
                 .hasSize(3)
-                .allMatch(url -> Machine.isFree(new InetSocketAddress(url.getHost(), url.getPort())));
+                .allMatch(url -> FreePorts.isFree(new InetSocketAddress(url.getHost(), url.getPort())));
         String ownFolder = "millrace-warm-up-" + ProcessHandle.current().pid() + "-";
         assertThat(FileUtils.getTempDirectory().list()).noneMatch(name -> name.startsWith(ownFolder));
     }

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.records.Ack;
-import dev.millrace.server.FreePorts;
 import dev.millrace.server.runtime.Address;
+import dev.millrace.server.runtime.FreePorts;
 import dev.millrace.server.runtime.Sockets;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;

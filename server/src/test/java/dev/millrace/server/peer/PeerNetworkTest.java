@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.records.wire.Bytes;
-import dev.millrace.server.FreePorts;
 import dev.millrace.server.runtime.Address;
+import dev.millrace.server.runtime.FreePorts;
 import dev.millrace.server.runtime.NettyLoop;
 import dev.millrace.server.runtime.Sockets;
 import dev.millrace.server.runtime.StartFailure;

@@ -1,8 +1,7 @@
-package dev.millrace.server;
+package dev.millrace.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
 class FreePortsTest {
@@ -10,7 +9,7 @@ class FreePortsTest {
     private static final int FIRST_OUTGOING_PORT = 32_768;
 
     @Test
-    void noOutgoingConnectionAndNoOtherCallerIsGivenTheSamePorts() throws IOException {
+    void noOutgoingConnectionAndNoOtherCallerIsGivenTheSamePorts() {
         int first = FreePorts.address().port();
         int second = FreePorts.address().port();
 

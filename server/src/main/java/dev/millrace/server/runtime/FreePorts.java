@@ -1,0 +1,54 @@
+package dev.millrace.server.runtime;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/** Loopback ports for nodes that will listen only some time after they are chosen. */
+public final class FreePorts {
+    /** The range ends below the one that the system hands out, where an outgoing connection could take a port meanwhile. */
+    private static final int FIRST = 10_000;
+
+    private static final int END = 20_000;
+    private static final int TRIES = 100;
+
+    /** Guarded by the class. It starts at random, so that processes seldom meet. */
+    private static int next = ThreadLocalRandom.current().nextInt(FIRST, END);
+
+    private FreePorts() {}
+
+    /**
+     * The first of so many ports in a row that are free just now. Successive calls give different ones.
+     *
+     * @throws StartFailure if there are none
+     */
+    public static synchronized int inARow(int count) {
+        for (int tries = 0; tries < TRIES; tries++) {
+            int first = next + count <= END ? next : FIRST;
+            next = first + count;
+            if (IntStream.range(first, first + count)
+                    .allMatch(port -> isFree(new InetSocketAddress(InetAddress.getLoopbackAddress(), port)))) {
+                return first;
+            }
+        }
+        throw new StartFailure("cannot find " + count + " free ports in a row");
+    }
+
+    /** An address whose two ports are free just now. */
+    public static Address address() {
+        return new Address("127.0.0.1", inARow(2));
+    }
+
+    public static boolean isFree(InetSocketAddress socket) {
+        try (ServerSocket probe = new ServerSocket()) {
+            probe.setReuseAddress(true);
+            probe.bind(socket);
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+}
