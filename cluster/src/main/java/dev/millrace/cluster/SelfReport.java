@@ -40,6 +40,7 @@ final class SelfReport {
                 parts.log.history().syncedThrough(),
                 environment.cpuCount(),
                 parts.timedProducers.recent(),
+                parts.log.holdUps().untoldMs(),
                 health);
     }
 

@@ -80,6 +80,7 @@ public final class Controllers implements Control {
         envelopes.forEach(pace::onSubmission);
         for (NodeReport report : nodeReports) {
             reports.add(report);
+            silenceWatch.onReport(report);
             if (report.address().equals(messenger.address())) {
                 List<String> others = new ArrayList<>(view.voters());
                 others.remove(report.address());

@@ -18,14 +18,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The leader's watch for the delays that no entry node can report: ticks that stopped, and nodes that fell silent. The view
- * lists those that it has stopped waiting for, so that the next leader does not wait again.
+ * The leader's watch for the delays that no entry node can report: ticks that stopped, nodes that fell silent, and nodes that only their
+ * reports get through from. The view lists those that it has stopped waiting for, so that the next leader does not wait again.
  */
 final class SilenceWatch {
     /** A firewall can refuse connections too. By now a node that runs behind one has answered every request that it held. */
@@ -53,6 +54,9 @@ final class SilenceWatch {
     /** By id, when each absent member that has refused connections was last seen to. */
     private final Map<Integer, Long> refusedAt = new HashMap<>();
 
+    /** The nodes, members or not, whose last reports told of rows that are held up, and for how long then. */
+    private final Map<String, Long> untoldMs = new TreeMap<>();
+
     private long lookedAt;
     private long reportPeriodMs;
     private boolean isNewLeader;
@@ -71,6 +75,15 @@ final class SilenceWatch {
     void onLeaderChanged() {
         isNewLeader = true;
         refusedAt.clear();
+        untoldMs.clear();
+    }
+
+    void onReport(NodeReport report) {
+        if (report.untoldMs() > 0) {
+            untoldMs.put(report.address(), report.untoldMs());
+        } else {
+            untoldMs.remove(report.address());
+        }
     }
 
     /** For each proposal. The previous tick's time is 0 if there was none. */
@@ -82,6 +95,7 @@ final class SilenceWatch {
             overdueMs = Math.max(overdueMs, Patience.MOST_MS);
         }
         isNewLeader = false;
+        overdueMs = Math.max(overdueMs, longestUntoldMs());
         boolean pastBound = false;
         if (time - lookedAt >= LOOK_GAP_MS) {
             lookedAt = time;
@@ -119,6 +133,15 @@ final class SilenceWatch {
         if (overdueMs > Patience.LEAST_MS || pastBound) {
             decide.accept(new Decision.AllHeldUp(overdueMs, pastBound));
         }
+    }
+
+    /** The rows are taken to be waiting until the next report says otherwise, or is overdue. */
+    private long longestUntoldMs() {
+        untoldMs.keySet().removeIf(address -> reports.silenceMs(address) > reportPeriodMs + Patience.MOST_MS);
+        return untoldMs.entrySet().stream()
+                .mapToLong(node -> node.getValue() + reports.silenceMs(node.getKey()))
+                .max()
+                .orElse(0);
     }
 
     /** A node that starts again takes connections seconds before it reports or reads them. It is waited for anew, up to the bound. */

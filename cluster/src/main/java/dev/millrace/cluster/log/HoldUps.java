@@ -9,6 +9,8 @@ import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -63,6 +65,10 @@ public final class HoldUps {
     /** The streams that this node's requests have named only in their bodies, as line protocol's do. */
     private final Set<Integer> namedInBodies = new TreeSet<>();
 
+    /** When each sign that has no outcome yet was submitted, oldest first. */
+    private final Deque<Long> signsUnderWay = new ArrayDeque<>();
+
+    private boolean isLookingUp;
     private long checkedAtMs;
 
     /** When the loop's timers last ran on time. Whatever came since may have waited unseen from then. */
@@ -89,6 +95,7 @@ public final class HoldUps {
     public void watch(@Nullable String streamName, long bodyBytes, CompletableFuture<?> reply) {
         StreamInfo stream = streamName == null ? null : ticks.view().catalog().findStream(streamName);
         if (streamName != null && !mayExist(stream)) {
+            watchLookUp(streamName, bodyBytes, reply);
             return;
         }
         long nowMs = clock.steadyMs();
@@ -107,6 +114,22 @@ public final class HoldUps {
         });
     }
 
+    /**
+     * For this node's reports, which leave even when its signs cannot: it has yet to see its own start, its view is too old to name the
+     * right stream, or a sign has had no receipt. How long rows have then been held up, or 0.
+     */
+    public long untoldMs() {
+        long nowMs = clock.steadyMs();
+        boolean isOutOfTouch = ticks.self() == null || ticks.silenceMs() > Patience.STALL_MS;
+        if (!signsUnderWay.isEmpty() && nowMs - signsUnderWay.element() > Patience.STALL_MS) {
+            return Patience.MOST_MS + 1;
+        }
+        long sinceMs = Math.min(
+                signsUnderWay.isEmpty() ? Long.MAX_VALUE : signsUnderWay.element(),
+                unanswered.isEmpty() ? Long.MAX_VALUE : unanswered.iterator().next().sinceMs);
+        return isOutOfTouch && sinceMs <= nowMs ? Math.max(1, nowMs - sinceMs) : 0;
+    }
+
     /** A request has landed that only a hold kept from being late, so its producer has more to catch up with. */
     void onCatchingUp(int streamId) {
         tell(new Topic(streamId, false), 0);
@@ -115,6 +138,23 @@ public final class HoldUps {
     /** A node that has yet to join cannot tell which stream a name means. */
     private boolean mayExist(@Nullable StreamInfo stream) {
         return stream != null || ticks.self() == null;
+    }
+
+    /** The name may be newer than the view. Only the wait to find out counts, so that a wrong name marks nothing in a healthy cluster. */
+    private void watchLookUp(String streamName, long bodyBytes, CompletableFuture<?> reply) {
+        if (isLookingUp) {
+            return;
+        }
+        isLookingUp = true;
+        CompletableFuture<Boolean> fresh = new CompletableFuture<>();
+        watch(null, 0, fresh);
+        fresh.whenComplete((done, failure) -> {
+            isLookingUp = false;
+            if (ticks.view().catalog().findStream(streamName) != null) {
+                watch(streamName, bodyBytes, reply);
+            }
+        });
+        ticks.afterFreshTick(() -> fresh.complete(true), fresh::completeExceptionally);
     }
 
     private void onRefusal(@Nullable Integer streamId, MillraceException refusal) {
@@ -150,12 +190,14 @@ public final class HoldUps {
     }
 
     private void tell(Topic topic, long retryAfterMs) {
-        long throughMs = clock.steadyMs() + retryAfterMs;
+        long nowMs = clock.steadyMs();
+        long throughMs = nowMs + retryAfterMs;
         Long told = toldThroughMs.get(topic);
         if (told == null || throughMs >= told + TELLING_GAP_MS) {
             toldThroughMs.put(topic, throughMs);
             Submission.HeldUp sign = new Submission.HeldUp(topic.streamId, retryAfterMs);
-            ticks.submit(topic.isStall ? new Submission.Stalled(sign) : sign, outcome -> {});
+            signsUnderWay.add(nowMs);
+            ticks.submit(topic.isStall ? new Submission.Stalled(sign) : sign, outcome -> signsUnderWay.remove(nowMs));
         }
     }
 }

@@ -15,6 +15,7 @@ import java.util.List;
  * @param wallMs its clock, less the step that it does not yet believe
  * @param historySynced its disk has every kept tick through this index
  * @param senders those that have lately sent it rows
+ * @param untoldMs how long rows have been held up in it while its submissions could not say so, or 0
  */
 public record NodeReport(
         String address,
@@ -28,6 +29,7 @@ public record NodeReport(
 
         int cores,
         List<Stranded.Sender> senders,
+        long untoldMs,
         Health health) {
 
     /**

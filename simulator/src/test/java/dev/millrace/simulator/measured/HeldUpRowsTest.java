@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.cluster.Node;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.sequencer.HoldRule;
 import dev.millrace.cluster.status.Vitals;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Spells;
@@ -15,7 +16,6 @@ import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.world.Machine;
-import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
@@ -323,21 +323,80 @@ final class HeldUpRowsTest {
         assertThat(windows("q")).hasSize(1);
     }
 
-    @KnownBug("W2")
-    @Test
-    void aNodeThatReportsBeforeItHasSeenItsOwnStartIsWaitedFor() {
-        begin(ReportedTimeFaultsTest.ON_CLOCK + RULES, Integer.MAX_VALUE);
+    @ParameterizedTest
+    @CsvSource({"2, 7000", "0.4, 7000", "2, 40000"})
+    void aNodeThatReportsBeforeItHasSeenItsOwnStartIsWaitedFor(String delaySeconds, long forMs) {
+        begin(ReportedTimeFaultsTest.ON_CLOCK.replace("'2'", "'" + delaySeconds + "'") + RULES, Integer.MAX_VALUE);
         List<String> all = desk.fleet.hosts().stream().map(Host::address).toList();
         long oldStart = desk.view(1).members().get(0).startId();
         suffer(Trouble.ENTRY_KILLED, 1_000);
         desk.world.runUntil(() -> desk.view(1).members().get(0).startId() != oldStart, 5_000);
         // The tick that admits it is slow to come, as behind a large snapshot.
         desk.world.network().partitionOneWay(all.subList(1, 3), all.subList(0, 1));
-        desk.world.runFor(7_000);
+        desk.world.runFor(forMs);
         desk.world.network().heal();
         desk.world.runFor(12_000);
 
         assertThat(windows("q")).hasSizeGreaterThan(8).allMatch(window -> isWhole(window) || window.gap());
+        if (forMs < HoldRule.BOUND_MS) {
+            assertThat(lateRows).isZero();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewNodeThatHasYetToSeeItsStartHoldsOnlyIfRowsWaitInIt(boolean getsRows) {
+        desk = new Desk(ReportedTimeFaultsTest.ON_CLOCK + RULES);
+        List<String> old = desk.fleet.hosts().stream().map(Host::address).toList();
+        long heldUntil = desk.view(0).spells(0).holds().lastUntil();
+        String added = desk.fleet.addHost().address();
+        Host host = desk.fleet.hosts().get(3);
+        assertThat(desk.world.runUntil(() -> host.node() != null && desk.view(3).time() > 0, 5_000))
+                .isTrue();
+        desk.world.network().partitionOneWay(old, List.of(added));
+        desk.world.runFor(3_000);
+        assertThat(((Node) host.node()).ticks().self()).isNull();
+        assertThat(desk.view(0).member(added)).isNotNull();
+        if (getsRows) {
+            send(3, List.of(desk.now() - 1_000), nextNumber++, () -> {});
+        }
+        desk.world.runFor(7_000);
+        desk.world.network().heal();
+        desk.world.runFor(8_000);
+
+        assertThat(lateRows).isZero();
+        assertThat(windows("q")).hasSize(getsRows ? 1 : 0);
+        assertThat(desk.view(0).spells(0).holds().lastUntil() > heldUntil).isEqualTo(getsRows);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CREATE STREAM other (kw INT)", "CREATE STREAM s (kw INT)"})
+    void aNodeWhoseViewLacksTheStreamIsWaitedFor(String before) {
+        desk = new Desk(before);
+        desk.fleet.addHost();
+        desk.world.runFor(5_000);
+        List<String> all = desk.fleet.hosts().stream().map(Host::address).toList();
+        desk.world.network().partitionOneWay(all.subList(0, 3), all.subList(3, 4));
+        desk.await(desk.fleet.hosts().get(0).node().sql("DROP STREAM IF EXISTS s", null));
+        desk.await(desk.fleet.hosts().get(0).node().sql(ReportedTimeFaultsTest.ON_CLOCK + RULES, null));
+        desk.world.runFor(6_000);
+        send(3, List.of(desk.now()), nextNumber++, () -> {});
+        desk.world.runFor(7_000);
+        desk.world.network().heal();
+        desk.world.runFor(8_000);
+
+        assertThat(lateRows).isZero();
+        assertThat(windows("q")).hasSize(1);
+    }
+
+    @Test
+    void rowsForAStreamThatDoesNotExistHoldNothing() {
+        desk = new Desk(ReportedTimeFaultsTest.ON_CLOCK.replace(" s ", " other "));
+        long heldUntil = desk.view(0).spells(0).holds().lastUntil();
+        desk.world.every(10, () -> desk.sendThrough(desk.fleet.hosts().get(1)));
+        desk.world.runFor(5_000);
+
+        assertThat(desk.view(0).spells(0).holds().lastUntil()).isEqualTo(heldUntil);
     }
 
     @Test
