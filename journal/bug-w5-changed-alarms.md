@@ -11,16 +11,26 @@ Four causes. The tests are in `ChangedAlarmsTest`.
 
 An independent review found that the next window could then swallow a raise: it was read first, and the clear came after. The clear now comes first.
 
-Still open: a key that says nothing of the joined row, or mixes it with the record in one expression, is not followed. Two `@KnownBug("W5")` tests show it.
+## Keys that do not come from the row alone
+
+`PER kw` and `PER m.feeder + kw` stayed raised when the table was emptied, though no reading could ever clear them. So did an alarm with no `PER`, a key that names half of a table's key, and
+`PER id WHERE kw > m.rating`, whose deleted row no condition on the key alone could see. Only keys with a part that one row decides were followed.
+
+`JoinDemands` now derives what a record's row must hold for it to reach a key, and `KeyCondition` and `JoinedKey` test that as before. A plan that needs it has a third `REASON`, so a stored plan
+keeps its meaning. A mixed key such as `m.name || phase` cannot be inverted, so it is refused. `UnreachableKeysTest` has 21 forms, each on records, windows and silence, across a restart.
+
+A filter such as `m.in_service OR feeder_id = 5` is taken to be passable, as it is for some record.
 
 ## Considered and dropped
 
 - Refusing `PER m.feeder`, or giving a notice. It is the usual way to watch a feeder.
+- Remembering which rows each key was heard from, and clearing it when those leave. A window's reading does not say which rows it had, and a sample would clear a feeder whose other meters are still in service.
+  While any row passes, the key's next record can still come, as for a meter that has fallen silent.
 - Scanning the table for each key in doubt. An alarm on windows asks about every key of every window.
 - Giving the cleared row at once. No window end is free for it: each is either behind `progress` or still to come.
 
 ## Cost
 
 An alarm whose key comes from a table, and does not name the row, counts the table's rows by key: 32 bytes for each different key, and one pass over the
-table after each start. It gains a `reason` column. Alarms from before 0.3.0 keep their columns and results, so they must be created again to gain this.
+table after each start. It gains a `reason` column, as does one whose key says nothing of the row. Each change of the table has it test all its keys. Alarms from before 0.3.0 keep their columns and results, so they must be created again to gain this.
 An alarm with `INCREASE` or `TIME_WEIGHTED_AVG` makes its joins in a subquery and cannot follow them, so a new one with such a key is refused.

@@ -47,6 +47,15 @@ final class JoinedRows {
 
     /** The positions of those among one block of keys that a record could have at this time. */
     BitSet admit(List<Key> block, Tables tables, long time) {
+        BitSet admitted = given(block, tables, time);
+        if (key.unlessNull() >= 0) {
+            ColumnVector part = keys.decode(block).column(key.unlessNull());
+            IntStream.range(0, block.size()).filter(part::isNull).forEach(admitted::set);
+        }
+        return admitted;
+    }
+
+    private BitSet given(List<Key> block, Tables tables, long time) {
         Table table = Objects.requireNonNull(tables.byName().get(key.table()));
         List<Integer> namingParts =
                 table.schema().key().stream().map(key::partThatIs).toList();

@@ -75,7 +75,6 @@ final class WindowAlarm extends ConditionAlarm {
         this.log = log;
         marks = log.marksOf(query.streamId());
         this.buffer = buffer;
-        this.filter = filter;
         grid = WindowGrid.of(plan);
         shape = new WindowReading(windows, rule.keyCount());
         completeFrom = query.completeFrom();
@@ -84,6 +83,8 @@ final class WindowAlarm extends ConditionAlarm {
         readsBounds = Stream.of(rule.raise().condition(), rule.clear().condition())
                 .anyMatch(condition -> shape.reads(condition, Part.START) || shape.reads(condition, Part.END));
         keepsQuietKeys = raiseCounts && emptyWindowMayRaise();
+        // With no key, it watches for a lack of rows in the whole stream, whatever the tables hold.
+        this.filter = keepsQuietKeys && rule.keyCount() == 0 ? null : filter;
         if (keepsQuietKeys && rule.keyCount() == 0 && windows.timing().watermark() == null) {
             keep(new Key(new byte[0]));
             wakesAfter = query.startsAt();

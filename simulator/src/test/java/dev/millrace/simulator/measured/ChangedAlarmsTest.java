@@ -8,7 +8,6 @@ import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.simulator.world.Machine;
-import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -190,13 +189,11 @@ INSERT INTO feeders VALUES (17, 'north'), (18, 'south');"""
                 .hasMessageContaining("select it in a subquery");
     }
 
-    @KnownBug("W5")
     @Test
     void aKeyThatSaysNothingOfTheJoinedRowIsClearedWhenTheTableIsEmptied() {
         assertClearedWithTheLastRow("kw");
     }
 
-    @KnownBug("W5")
     @Test
     void soIsOneThatMixesTheRowWithTheRecord() {
         assertClearedWithTheLastRow("m.feeder + kw");

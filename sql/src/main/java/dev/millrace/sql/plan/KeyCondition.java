@@ -18,14 +18,17 @@ import org.jspecify.annotations.Nullable;
 public record KeyCondition(Expr condition, List<TableLookup> lookups) {
     /** Null if no table can shut a key out. An alarm with EXPECTING takes its keys from that alone. */
     public static @Nullable KeyCondition of(QueryPlan plan) {
-        if (!(plan instanceof QueryPlan.Alarm alarm)
-                || alarm.rule().keyCount() == 0
-                || AlarmRule.Roster.of(plan) != null) {
+        if (!(plan instanceof QueryPlan.Alarm alarm) || AlarmRule.Roster.of(plan) != null) {
             return null;
+        } else if (alarm.followsJoinDemands()) {
+            return new JoinDemands(alarm).condition();
         }
-        List<Expr> keys = keysOf(alarm);
+        return alarm.rule().keyCount() == 0 ? null : of(keysOf(alarm), conjunctsOf(alarm));
+    }
+
+    static @Nullable KeyCondition of(List<Expr> keys, List<Expr> conjuncts) {
         List<Expr> demands = new ArrayList<>();
-        conjunctsOf(alarm).stream()
+        conjuncts.stream()
                 .map(conjunct -> overKeys(conjunct, keys, -1))
                 .filter(Objects::nonNull)
                 .forEach(demands::add);
@@ -72,7 +75,10 @@ public record KeyCondition(Expr condition, List<TableLookup> lookups) {
     }
 
     static List<Expr> conjunctsOf(QueryPlan.Alarm alarm) {
-        Expr filter = RowScope.unwrap(alarm.filter());
+        return conjunctsOf(RowScope.unwrap(alarm.filter()));
+    }
+
+    static List<Expr> conjunctsOf(Expr filter) {
         return filter instanceof Expr.Call call && call.operator() == Operator.AND ? call.operands() : List.of(filter);
     }
 
@@ -132,7 +138,7 @@ public record KeyCondition(Expr condition, List<TableLookup> lookups) {
                 test(Operator.AND, test(Operator.IS_NULL, one), test(Operator.IS_NULL, other)));
     }
 
-    private static Expr test(Operator operator, Expr... operands) {
+    static Expr test(Operator operator, Expr... operands) {
         return new Expr.Call(operator, List.of(operands), ColumnType.BOOLEAN);
     }
 }

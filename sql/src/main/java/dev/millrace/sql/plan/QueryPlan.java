@@ -88,11 +88,21 @@ public sealed interface QueryPlan
 
         /** Those that it follows. An alarm from before release 0.3.0 follows none, and a later one says so with a second reason. */
         public List<JoinedKey> joinedKeys() {
+            if (followsJoinDemands()) {
+                return new JoinDemands(this).joinedKeys();
+            }
+            return reasonCount() > 1 ? JoinedKey.of(this) : List.of();
+        }
+
+        /** One that does says so with a third reason. */
+        boolean followsJoinDemands() {
+            return reasonCount() > 2;
+        }
+
+        /** A NULL that the rule reads is never an output, so only the planner's marks are counted. */
+        private int reasonCount() {
             return Collections.frequency(
-                                    outputs().subList(rule.keyCount(), outputs().size()), REASON)
-                            > 1
-                    ? JoinedKey.of(this)
-                    : List.of();
+                    outputs().subList(rule.keyCount(), outputs().size()), REASON);
         }
 
         /** Whether the other differs only in its conditions, holds and reported expressions, so that it can go on with these keys. */

@@ -8,6 +8,7 @@ import dev.millrace.records.Watermark;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.JoinDemands;
 import dev.millrace.sql.plan.JoinedKey;
 import dev.millrace.sql.plan.KeyCondition;
 import dev.millrace.sql.plan.Literals;
@@ -78,12 +79,27 @@ final class AlarmPlanner {
         CHANGE_COLUMNS.forEach(names::addReserved);
         Expr filter = from.bindFilter(alarm.where, alarm.start);
         AlarmRule rule = alarm.silence != null ? planSilence() : planConditions();
-        boolean hasJoinedKeys = !JoinedKey.of(planOf(filter, rule)).isEmpty();
-        if (hasJoinedKeys || KeyCondition.of(planOf(filter, rule)) != null) {
-            reading.addAll(Collections.nCopies(hasJoinedKeys ? 2 : 1, QueryPlan.Alarm.REASON));
+        int reasons = reasonCountOf(planOf(filter, rule));
+        if (reasons > 0) {
+            reading.addAll(Collections.nCopies(reasons, QueryPlan.Alarm.REASON));
             addName(names.unused("reason"), alarm.start);
         }
         return planOf(filter, rule);
+    }
+
+    /** The fewest that will do, so that an alarm which needs no more than a stored one has the same plan, and can replace it. */
+    private int reasonCountOf(QueryPlan.Alarm plan) {
+        JoinDemands demands = new JoinDemands(plan);
+        demands.firstUnfollowablePart().ifPresent(part -> {
+            throw SqlErrors.bad(
+                    alarm.keys.get(part).start,
+                    "this key mixes a joined row with other values, so it could stay raised after the row has gone;"
+                            + " give PER each of them as a key of its own");
+        });
+        if (demands.addAnything()) {
+            return 3;
+        }
+        return !JoinedKey.of(plan).isEmpty() ? 2 : KeyCondition.of(plan) != null ? 1 : 0;
     }
 
     private QueryPlan.Alarm planOf(Expr filter, AlarmRule rule) {
