@@ -5,16 +5,22 @@
 A broker that is killed can leave a transaction open in one of the two topics, after it was committed in the other. The connector stopped and told the operator to abort it. After that the
 cursors and the results disagreed, and it went on: past rows that were aborted, or over rows whose cursors were.
 
-Each transaction now also records where its rows end in each partition. At a start the connector reads on from there, and stops if that row is not committed, or if a later one of its queries is.
+Each transaction now also records where its rows end in each partition. At a start the connector reads on from there, and stops if that row is not committed. Later rows of its queries are [compared with the cluster's](bug-kafka-row-without-its-cursor.md).
 The test is `KafkaTest.aTransactionThatWasAbortedInOneTopicStopsTheExport`. It costs one more round trip to the broker in each transaction, since the offsets are known only once the rows are written.
 
 Searching the results by the cursors' timestamps needs no new entry, but would read days of rows for a query that has been quiet.
 
-## Still open: cursors that are deleted before the first result
+## Cursors that are deleted before the first result
 
-An empty topic of results with no cursors is also what a first start finds, so a connector that began "from now" begins again, and misses what came between.
-`cursorsThatAreDeletedBeforeTheFirstResultStopTheExport` shows it. Each third place for a marker has a price that was judged worse so far:
+An empty topic of results with no cursors is also what a first start finds, so a connector that began "from now" began again, and missed what came between. It was on the first list of known bugs.
+
+The transactional id tells the two apart. The first writer of all stores the cursors' first entry outside any transaction, before it takes that id. So if Kafka knows the id and that entry is missing,
+the cursors were lost, and the connector stops unless it has `--from-start`. A start with neither topic is a first start. The grant to write under an id includes describing it.
+The test is `KafkaTest.cursorsThatAreDeletedBeforeTheFirstResultStopTheExport`.
+
+Kafka forgets an id that has been unused for `transactional.id.expiration.ms`, a week by default, and brokers before 3.0 cannot be asked. Nothing then tells it from a first start. The other places for a marker were worse:
 
 - An aborted message in the results would be seen by every consumer that has Kafka's default isolation.
 - A position in the cluster needs the role `ingest`, which this connector does not have.
-- The transactional id's epoch needs another grant, and Kafka forgets it after a week. That would cover most cases, and is the next thing to try.
+
+It costs one `--forget` to someone who deletes both topics and creates one of them again by hand within that week.

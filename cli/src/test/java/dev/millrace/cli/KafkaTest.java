@@ -12,7 +12,6 @@ import dev.millrace.records.EncodedRows;
 import dev.millrace.records.text.RejectedRows;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.server.runtime.FreePorts;
-import dev.millrace.testkit.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -37,6 +36,7 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -52,6 +52,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The connectors as processes, between a real broker and a real cluster. */
 @Timeout(300)
@@ -573,8 +574,80 @@ class KafkaTest {
         assertThat(run("out", name, "--topic=" + name).code()).isZero();
     }
 
+    /** The rows are copied from another export. The third is in the middle of a window, and the fourth at its end. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void rowsThatWereCommittedWithoutTheirCursorsAreNotWrittenAgain(int committed) throws Exception {
+        String name = "torn_" + committed;
+        List<String> rows = beginExportOfSixRows(name);
+        send(name, 0, name, rows.subList(0, committed).toArray(String[]::new));
+
+        for (int start = 0; start < 2; start++) {
+            assertThat(run("out", name, "--topic=" + name).code()).isZero();
+            assertThat(messagesOf(name)).isEqualTo(rows);
+        }
+    }
+
     @Test
-    @KnownBug(value = "K26", seconds = 120)
+    void uncountedRowsAreFoundInAPartitionThatWasAdded() throws Exception {
+        List<String> rows = beginExportOfSixRows("widened");
+        addPartitions("widened", 2);
+        send("widened", 1, "widened", rows.get(0), rows.get(1));
+
+        assertThat(run("out", "widened", "--topic=widened").code()).isZero();
+        assertThat(messagesOf("widened")).containsExactlyInAnyOrderElementsOf(rows);
+    }
+
+    @Test
+    void uncountedRowsWithAHoleAmongThemStopTheExport() throws Exception {
+        List<String> rows = beginExportOfSixRows("holey");
+        send("holey", 0, "holey", rows.get(0), rows.get(2), rows.get(3));
+
+        assertFails(run("out", "holey", "--topic=holey"), "is not the next result of holey");
+        assertThat(messagesOf("holey")).hasSize(3);
+    }
+
+    /** Leaves a cursor before three windows of two rows each, and gives those rows. The query and the topic have this name. */
+    private List<String> beginExportOfSixRows(String name) throws Exception {
+        client.sql("CREATE STREAM %1$s_in (id BIGINT); CREATE QUERY %1$s AS SELECT id FROM %1$s_in".formatted(name));
+        createTopics(1, name);
+        connector("out", name, "--topic=" + name).awaitOutput("Writing to");
+        stopConnectors();
+        for (int id = 0; id < 6; id += 2) {
+            String body = "{\"id\": %d}\n{\"id\": %d}".formatted(id, id + 1);
+            Path file = Files.writeString(dir.resolve(name + ".ndjson"), body);
+            String url = "--url=" + cluster.nodes().get(0).url();
+            assertThat(CommandsTest.run("ingest", name + "_in", file.toString(), url)
+                            .code())
+                    .isZero();
+        }
+        client.sql("DROP QUERY " + name);
+        assertThat(run("out", name, "--topic=" + name + "_whole", "--from-start")
+                        .code())
+                .isZero();
+        List<String> rows = messagesOf(name + "_whole");
+        assertThat(rows).hasSize(6);
+        return rows;
+    }
+
+    /** All that is committed, once every transaction has been ended. */
+    private List<String> messagesOf(String topic) throws Exception {
+        List<String> values = new ArrayList<>();
+        try (KafkaConsumer<String, String> consumer = broker.consumer(topic)) {
+            var latest = consumer.assignment().stream()
+                    .collect(Collectors.toMap(Function.identity(), partition -> OffsetSpec.latest()));
+            var ends = admin.listOffsets(latest).all().get();
+            await(() -> {
+                consumer.poll(Duration.ofMillis(50)).forEach(message -> values.add(message.value()));
+                return ends.entrySet().stream()
+                        .allMatch(end -> consumer.position(end.getKey())
+                                >= end.getValue().offset());
+            });
+        }
+        return values;
+    }
+
+    @Test
     void cursorsThatAreDeletedBeforeTheFirstResultStopTheExport() throws Exception {
         client.sql("CREATE STREAM early (id BIGINT); CREATE QUERY all_early AS SELECT id FROM early");
         connector("out", "all_early", "--topic=early").awaitOutput("Writing to");
@@ -582,9 +655,19 @@ class KafkaTest {
         deleteTopic("early.millrace-cursors");
         client.producer("early").append(1L).join();
         client.sql("DROP QUERY all_early");
+        assertFails(run("out", "all_early", "--topic=early"), "does not say where it began");
+        // The first refusal has created the cursors' topic again.
+        assertFails(run("out", "all_early", "--topic=early"), "does not say where it began");
+
+        assertThat(run("out", "all_early", "--topic=early", "--from-start").code())
+                .isZero();
+        assertThat(messagesOf("early")).hasSize(1);
+
+        deleteTopic("early");
+        deleteTopic("early.millrace-cursors");
         assertThat(run("out", "all_early", "--topic=early").code())
-                .as("the exit code of a connector that has skipped a result")
-                .isOne();
+                .as("a start with neither topic")
+                .isZero();
     }
 
     /** One stamp in fifty goes to partition 0. */

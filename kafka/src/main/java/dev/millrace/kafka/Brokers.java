@@ -17,6 +17,7 @@ import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
 
 /** Makes Kafka's clients. The user's settings override the defaults, but not those that exactly once depends on. */
 public final class Brokers {
@@ -66,7 +67,8 @@ public final class Brokers {
         return new KafkaConsumer<>(all, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     }
 
-    KafkaProducer<byte[], byte[]> producer(String transactionalId) {
+    /** Without an id, it writes outside any transaction. */
+    KafkaProducer<byte[], byte[]> producer(@Nullable String transactionalId) {
         Map<String, Object> all = new HashMap<>(settings);
         all.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
         all.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, true);

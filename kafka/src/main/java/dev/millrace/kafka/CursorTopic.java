@@ -3,7 +3,9 @@ package dev.millrace.kafka;
 import dev.millrace.records.Name;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class CursorTopic {
+    private static final String SUFFIX = ".millrace-cursors";
     private static final String QUERY = "query:";
     private static final String RESULTS = "results";
     private static final String ENDS = "ends";
@@ -68,11 +71,16 @@ final class CursorTopic {
     CursorTopic(Admin admin, String resultsTopic) {
         this.admin = admin;
         this.resultsTopic = resultsTopic;
-        partition = new TopicPartition(resultsTopic + ".millrace-cursors", 0);
+        partition = new TopicPartition(resultsTopic + SUFFIX, 0);
         createMissing();
         resultsId = Topics.describe(admin, resultsTopic).topicId();
         id = Topics.describe(admin, partition.topic()).topicId();
         check();
+    }
+
+    static boolean eitherExists(Admin admin, String resultsTopic) {
+        Set<String> existing = Brokers.await(admin.listTopics().names());
+        return existing.contains(resultsTopic) || existing.contains(resultsTopic + SUFFIX);
     }
 
     /** A cluster takes a query's name in any case, so a cursor must too. */
@@ -124,8 +132,12 @@ final class CursorTopic {
         }
     }
 
-    /** By {@link #keyOf}. Call it after {@link #awaitEarlierTransactions}. */
-    Map<String, Long> read(KafkaConsumer<byte[], byte[]> consumer) {
+    /**
+     * By {@link #keyOf}. Call it after {@link #awaitEarlierTransactions}.
+     *
+     * @param fromStart whether a query that has no cursor would be written from its start
+     */
+    Map<String, Long> read(KafkaConsumer<byte[], byte[]> consumer, boolean fromStart) {
         Map<String, Long> cursors = new HashMap<>();
         // Asked first, since a rival may write its first cursors and results while this reads.
         boolean hadResults = hasResults();
@@ -155,14 +167,34 @@ final class CursorTopic {
             throw lost(resultsTopic + " has had messages, but " + partition.topic()
                     + " does not say which. If it was deleted, going on would skip or repeat results");
         }
+        if (anchor == null && !predatesAnchors && !fromStart) {
+            throw lost(
+                    "an export to " + resultsTopic + " has been started before, but " + partition.topic()
+                            + " does not say where it began. If it was deleted, beginning now would skip the results since then");
+        }
         if (anchor != null && !anchor.equals(resultsId.toString())) {
             throw lost(resultsTopic + " was deleted and created again, so it lacks the results up to the cursors");
         }
-        String difference = ends.difference(consumer, settled, cursors.keySet());
-        if (difference != null) {
-            throw lost(difference);
-        }
         return cursors;
+    }
+
+    /** The committed rows that lie after those cursors. Call it after {@link #read}, and store {@link #endsAfter} only with their own. */
+    Collection<UncountedRows> readUncounted(KafkaConsumer<byte[], byte[]> consumer, Map<String, Long> cursors) {
+        Map<String, UncountedRows> byKey = new LinkedHashMap<>();
+        ends.readOn(consumer, settled, row -> {
+            String query = row.key() == null ? "" : new String(row.key(), StandardCharsets.UTF_8);
+            Long cursor = cursors.get(keyOf(query));
+            if (cursor != null) {
+                byKey.computeIfAbsent(keyOf(query), key -> new UncountedRows(query, cursor))
+                        .add(row);
+            }
+        });
+        return byKey.values();
+    }
+
+    /** Whether neither topic has ever had a message. */
+    boolean isUnused() {
+        return endOffset() == 0 && !hasResults();
     }
 
     /** Names the topic that tells of lost results, and creates it if need be. Consumers of results expect only rows. */
@@ -193,7 +225,9 @@ final class CursorTopic {
     /** Says where the results end, once these rows have been written. */
     ProducerRecord<byte[], byte[]> endsAfter(List<RecordMetadata> written) {
         ends.beginAt(settled);
-        written.stream().filter(row -> row.topic().equals(resultsTopic)).forEach(ends::note);
+        written.stream()
+                .filter(row -> row.topic().equals(resultsTopic))
+                .forEach(row -> ends.note(row.partition(), row.offset()));
         return record(ENDS, ends.text());
     }
 
@@ -208,7 +242,7 @@ final class CursorTopic {
         return record;
     }
 
-    private static ConnectorFailure lost(String cause) {
+    static ConnectorFailure lost(String cause) {
         return new ConnectorFailure(cause + ". Run once with --forget and all its queries. Then start with"
                 + " --from-start to write all that the cluster has kept, or without to begin now");
     }

@@ -9,12 +9,10 @@ import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -24,7 +22,8 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.errors.TransactionalIdNotFoundException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 
 /**
  * Writes queries' results to a topic, exactly once for consumers that read only what is committed. Each transaction holds
@@ -40,6 +39,7 @@ public final class QueryExport {
     private final String topic;
     private final List<String> queries;
     private final Consumer<String> log;
+    private boolean foundNoTopics;
     private boolean hasWritten;
     private boolean hasStoredCursors;
 
@@ -67,10 +67,9 @@ public final class QueryExport {
                 .map(now -> fromStart ? Cursor.fromStart(now.query()) : now)
                 .toList();
         asWriter((cursors, producer) -> {
-            List<Cursor> resumed = resume(beginnings, cursors);
-            commit(
-                    producer,
-                    Stream.concat(
+            List<Cursor> resumed = resume(beginnings, recoverCursors(cursors, producer, fromStart));
+            new Transaction(producer)
+                    .commitWith(Stream.concat(
                             Stream.of(cursors.anchor(), cursors.endsAfter(List.of())),
                             resumed.stream()
                                     .map(at ->
@@ -83,9 +82,8 @@ public final class QueryExport {
 
     /** Drops the queries' cursors, so that each begins anew on the next run. */
     public void forget() {
-        asWriter((cursors, producer) -> commit(
-                producer,
-                Stream.concat(
+        asWriter((cursors, producer) -> new Transaction(producer)
+                .commitWith(Stream.concat(
                         Stream.of(cursors.anchor(), cursors.endsAfter(List.of())),
                         queries.stream().map(query -> cursors.entry(query, null)))));
     }
@@ -94,11 +92,14 @@ public final class QueryExport {
         Attempts.untilDone(
                 () -> {
                     try (Admin admin = brokers.admin()) {
+                        foundNoTopics |= !CursorTopic.eitherExists(admin, topic);
                         CursorTopic cursors = new CursorTopic(admin, topic);
                         if (hasWritten) {
                             standBy(cursors);
+                        } else {
+                            anchorIfFirst(admin, cursors);
                         }
-                        KafkaProducer<byte[], byte[]> producer = brokers.producer("millrace-" + topic);
+                        KafkaProducer<byte[], byte[]> producer = brokers.producer(transactionalId());
                         try {
                             producer.initTransactions();
                             hasWritten = true;
@@ -110,6 +111,35 @@ public final class QueryExport {
                     }
                 },
                 log);
+    }
+
+    /**
+     * Until there is a result, only the transactional id tells deleted cursors from a first start. So the first writer of all anchors
+     * them before it takes that id, and cursors that are found without an anchor have been lost.
+     */
+    private void anchorIfFirst(Admin admin, CursorTopic cursors) {
+        if (cursors.isUnused() && (foundNoTopics || !hasHadWriter(admin))) {
+            KafkaProducer<byte[], byte[]> producer = brokers.producer(null);
+            try {
+                Brokers.await(producer.send(cursors.anchor()));
+            } finally {
+                producer.close(Duration.ZERO);
+            }
+        }
+    }
+
+    /** Brokers before Kafka 3.0 cannot say. */
+    private boolean hasHadWriter(Admin admin) {
+        try {
+            Brokers.await(admin.describeTransactions(List.of(transactionalId())).description(transactionalId()));
+            return true;
+        } catch (TransactionalIdNotFoundException | UnsupportedVersionException e) {
+            return false;
+        }
+    }
+
+    private String transactionalId() {
+        return "millrace-" + topic;
     }
 
     /** Kafka's errors do not always tell a newer writer from a timeout, so this looks for one after any failure. */
@@ -124,22 +154,34 @@ public final class QueryExport {
         }
     }
 
-    private List<Cursor> resume(List<Cursor> beginnings, CursorTopic cursors) {
+    /** Gives the cursors by their keys, having moved them past any rows that were committed without them. */
+    private Map<String, Long> recoverCursors(
+            CursorTopic cursors, KafkaProducer<byte[], byte[]> producer, boolean fromStart) {
         try (KafkaConsumer<byte[], byte[]> consumer = brokers.consumer(1)) {
-            Map<String, Long> stored = cursors.read(consumer);
-            if (hasStoredCursors && !queries.stream().map(CursorTopic::keyOf).allMatch(stored::containsKey)) {
-                throw new ConnectorFailure(
-                        "a cursor for " + topic
-                                + " was removed while this was running, so what has been written is unknown. Start again to treat that query as new");
-            }
-            return beginnings.stream()
-                    .map(first -> Cursor.after(
-                            first.query(),
-                            stored.getOrDefault(
-                                    CursorTopic.keyOf(first.query()),
-                                    first.after().getAsLong())))
+            Map<String, Long> stored = cursors.read(consumer, fromStart);
+            List<WindowMessages> remainders = cursors.readUncounted(consumer, stored).stream()
+                    .flatMap(rows -> rows.remainders(client, log).stream())
                     .toList();
+            if (!remainders.isEmpty()) {
+                write(remainders, cursors, producer);
+                remainders.forEach(window -> stored.put(CursorTopic.keyOf(window.query()), window.end()));
+            }
+            return stored;
         }
+    }
+
+    private List<Cursor> resume(List<Cursor> beginnings, Map<String, Long> stored) {
+        if (hasStoredCursors && !queries.stream().map(CursorTopic::keyOf).allMatch(stored::containsKey)) {
+            throw new ConnectorFailure(
+                    "a cursor for " + topic
+                            + " was removed while this was running, so what has been written is unknown. Start again to treat that query as new");
+        }
+        return beginnings.stream()
+                .map(first -> Cursor.after(
+                        first.query(),
+                        stored.getOrDefault(
+                                CursorTopic.keyOf(first.query()), first.after().getAsLong())))
+                .toList();
     }
 
     /** A query that has been dropped has no present, so it gets the end of its results. */
@@ -200,44 +242,22 @@ public final class QueryExport {
 
     private void write(List<WindowMessages> windows, CursorTopic cursors, KafkaProducer<byte[], byte[]> producer) {
         if (windows.isEmpty()) {
-            commit(producer, Stream.of(cursors.signOfLife()));
+            new Transaction(producer).commitWith(Stream.of(cursors.signOfLife()));
             return;
         }
         String losses = windows.stream().anyMatch(WindowMessages::isLoss) ? cursors.lossTopic() : topic;
         Map<String, Long> reached = new LinkedHashMap<>();
-        List<Future<RecordMetadata>> lastRows = new ArrayList<>();
-        producer.beginTransaction();
-        for (WindowMessages window : windows) {
-            reached.put(window.query(), window.end());
-            List<Future<RecordMetadata>> rows = recordsOf(window, window.isLoss() ? losses : topic)
-                    .map(producer::send)
-                    .toList();
-            lastRows.addAll(rows.subList(Math.max(0, rows.size() - 1), rows.size()));
-        }
-        producer.flush();
-        ProducerRecord<byte[], byte[]> ends =
-                cursors.endsAfter(lastRows.stream().map(Brokers::await).toList());
-        finish(
-                producer,
-                Stream.concat(
-                        reached.entrySet().stream().map(end -> cursors.entry(end.getKey(), end.getValue())),
-                        Stream.of(ends)));
+        windows.forEach(window -> reached.put(window.query(), window.end()));
+        Transaction transaction = new Transaction(producer);
+        ProducerRecord<byte[], byte[]> ends = cursors.endsAfter(transaction.write(
+                windows.stream().flatMap(window -> recordsOf(window, window.isLoss() ? losses : topic))));
+        transaction.commitWith(Stream.concat(
+                reached.entrySet().stream().map(end -> cursors.entry(end.getKey(), end.getValue())), Stream.of(ends)));
     }
 
     /** The key keeps a query's rows in one partition, and so in order. */
     private static Stream<ProducerRecord<byte[], byte[]>> recordsOf(WindowMessages window, String topic) {
         byte[] key = window.query().getBytes(StandardCharsets.UTF_8);
         return window.values().stream().map(value -> new ProducerRecord<>(topic, key, value));
-    }
-
-    private static void commit(KafkaProducer<byte[], byte[]> producer, Stream<ProducerRecord<byte[], byte[]>> records) {
-        producer.beginTransaction();
-        finish(producer, records);
-    }
-
-    @SuppressWarnings("FutureReturnValueIgnored") // If a send fails, so does the commit.
-    private static void finish(KafkaProducer<byte[], byte[]> producer, Stream<ProducerRecord<byte[], byte[]>> records) {
-        records.forEachOrdered(record -> producer.send(record));
-        producer.commitTransaction();
     }
 }

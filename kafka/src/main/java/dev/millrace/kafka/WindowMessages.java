@@ -44,6 +44,13 @@ record WindowMessages(String query, long end, List<byte[]> values, long bytes, b
         return new WindowMessages(query, to, List.of(text.toByteArray()), text.size() + OVERHEAD_BYTES, true);
     }
 
+    WindowMessages withoutFirst(int count) {
+        List<byte[]> rest = List.copyOf(values.subList(count, values.size()));
+        long restBytes =
+                rest.stream().mapToLong(value -> value.length + OVERHEAD_BYTES).sum();
+        return new WindowMessages(query, end, rest, restBytes, isLoss);
+    }
+
     private static void write(Window window, int row, JsonGenerator json) throws IOException {
         WindowJson.startWindow(window.query(), window.start(), window.end(), window.partial(), window.gap(), json);
         json.writeObjectFieldStart("row");

@@ -1,0 +1,35 @@
+package dev.millrace.kafka;
+
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+
+/**
+ * Asks for a commit only once the brokers have every message.
+ *
+ * <p>Kafka's producer promises that itself, but its sending thread looks for unsent messages first, and for a commit after. If both
+ * come between those looks, it commits without the messages.
+ */
+final class Transaction {
+    private final Producer<byte[], byte[]> producer;
+
+    Transaction(Producer<byte[], byte[]> producer) {
+        this.producer = producer;
+        producer.beginTransaction();
+    }
+
+    /** Waits for the brokers, and says where they have put each message. */
+    List<RecordMetadata> write(Stream<ProducerRecord<byte[], byte[]>> messages) {
+        List<Future<RecordMetadata>> sent = messages.map(producer::send).toList();
+        producer.flush();
+        return sent.stream().map(Brokers::await).toList();
+    }
+
+    void commitWith(Stream<ProducerRecord<byte[], byte[]>> messages) {
+        write(messages);
+        producer.commitTransaction();
+    }
+}
