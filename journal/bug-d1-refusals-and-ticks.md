@@ -27,7 +27,17 @@ With 7,000 connections to each of three one-core nodes, accepted requests had a 
 | 21,000 to the leader | 0.2.0 | 263 | 663 | 1 |
 | | **The thread and the request's cost** | 274 | 852 | 0 |
 
-So elections are rarer, but the p99 is some 200 to 300 ms higher than 0.2.0's under this load. The parser's threads have a low priority, and now yield to two threads in place of one.
+So elections were rarer, but the p99 was some 200 to 300 ms higher than 0.2.0's under this load. The parser's threads have a low priority, and now yield to two threads in place of one.
+
+**Spreading the retries.** Every refused producer was told to come back after the same 120 ms, so half of all requests were refusals, and those that got in had waited behind them in the sockets.
+`RetryTimes` now gives each a later time than the last, by 0.4 ms divided by the cores, up to 2 s. `RetryTimesTest` shows the spread. On a quiet machine, with 7,000 connections to each node, three runs each in turn:
+
+| Build | Refused, thousands | Accepted, thousands | Median, ms | p99, ms | Elections |
+|---|---|---|---|---|---|
+| Before | 586, 585, 641 | 538, 537, 604 | 366, 354, 329 | 896, 1,062, 830 | 0, 0, 0 |
+| **Spread** | 196, 199, 193 | 711, 766, 791 | 180, 175, 177 | 695, 496, 480 | 0, 2, 0 |
+
+The cost is that a refused producer in a crowd waits up to 2 s. The cause of the two elections is not known. `CrowdTest`'s producers ignore `retry_after_ms`, so it still fails.
 
 **Tried, and left out.** Refusing for a second whenever a stand-in had waited 200 ms among the sockets. Without the request's cost it hardly ever fired, as the wait was for the parser. With it,
 one run gave a p99 of 666 ms, and another 819 ms and an election.

@@ -41,8 +41,6 @@ public final class Admission implements Ticks.Listener {
     /** The leader's next word on the shards. */
     private static final long BEHIND_RETRY_MS = 250;
 
-    private static final long MOST_RETRY_MS = 2000;
-
     /** The rest of the requests' memory is for those that wait, and for parsing. */
     private static final int CREDIT_SHARE = 4;
 
@@ -69,9 +67,7 @@ public final class Admission implements Ticks.Listener {
     private final FadingSum peakClusterRows = new FadingSum(PEAK_MEMORY_MS);
 
     /** The highest priority first. */
-    private final List<Rank> ranks = Stream.of(Priority.HIGH, Priority.NORMAL, Priority.LOW)
-            .map(Rank::new)
-            .toList();
+    private final List<Rank> ranks;
 
     /** A clock that runs only while requests are finishing. */
     private long progressMs;
@@ -90,6 +86,9 @@ public final class Admission implements Ticks.Listener {
         this.memory = memory;
         credit = new Credit(memory.limitBytes() / CREDIT_SHARE);
         finishedAtMs = clock.steadyMs();
+        ranks = Stream.of(Priority.HIGH, Priority.NORMAL, Priority.LOW)
+                .map(priority -> new Rank(priority, new RetryTimes(cores)))
+                .toList();
     }
 
     @Override
@@ -245,7 +244,7 @@ public final class Admission implements Ticks.Listener {
 
     /** By then, what is under way now will have finished. */
     private long retryAfterMs() {
-        return Math.min(MOST_RETRY_MS, Math.round(credit.targetMs((double) paceMs())));
+        return Math.round(credit.targetMs((double) paceMs()));
     }
 
     private MillraceException refusal(Rank rank, String why, long retryAfterMs) {
@@ -253,7 +252,7 @@ public final class Admission implements Ticks.Listener {
         return new MillraceException(
                 ErrorCode.OVERLOADED,
                 rank.priority == Priority.LOW ? why + ", and this stream has low priority" : why,
-                retryAfterMs);
+                rank.retries.nextWaitMs(clock.steadyMs(), retryAfterMs));
     }
 
     /** A started request's credit and memory. Call one of its methods, once. */
@@ -298,10 +297,12 @@ public final class Admission implements Ticks.Listener {
 
     private static final class Rank {
         final Priority priority;
+        final RetryTimes retries;
         final Line<Waiter> line = new Line<>(waiter -> waiter.producer);
         long overloadedUntilMs = Long.MIN_VALUE;
 
-        Rank(Priority priority) {
+        Rank(Priority priority, RetryTimes retries) {
+            this.retries = retries;
             this.priority = priority;
         }
     }
