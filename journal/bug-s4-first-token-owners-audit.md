@@ -8,5 +8,14 @@
 
 **Tests.** `aWordThatReachedOnlyRaftIsAuditedToo`, `AccessTest.aRevokedFirstTokenStaysRevokedOnAnEmptyNode` and `aQueryThatTakesTheNameOfAnothersReaderIsItsAuthors`.
 
-**Still open.** A user can push its own entries out of the audit record, by making some 100,000 more. Any order of forgetting can be gamed so. Refusing changes while young entries would be lost was weighed, and
-not done: it would stop a program that writes a table by SQL about once a second. The record needs to be kept on disk, outside the replicated state. The gap does show in the entries' numbers.
+## A user's own entries
+
+The first list of known bugs had this too: any 100,000 changes pushed out all that their user had done before. That needed no ill will. A program that writes a table by SQL once a second lost, within two days,
+the record of its user's tokens and drops. Each action of each user now has its own share, and the largest share loses its oldest entry. `AuditLogTest.norItsOwnRarerDeeds` fails without that.
+
+**Still open.** Some 100,000 changes of one kind push out that user's older ones of the same kind (`AccessTest.aUserCannotPushItsOwnDeedsOutOfTheAuditRecord`). The gap shows in the entries' numbers. A record of bounded size
+must forget or refuse, so only these were left:
+
+- **Refusing changes** while young entries would be lost. It would stop that same program, and could refuse a revocation.
+- **A file on each voter.** It must be in the disk account, so it only raises the count: 2,500 requests that name 40,000 queries each fill 1 GiB.
+- **Writing what leaves to the node's log.** This was written and taken out again. That log is outside the disk account, so a user could have filled the disk through it.

@@ -22,8 +22,8 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Who changed what, as part of the voters' replicated state. When it is full, the user who has the most loses the oldest, so
- * a busy user cannot push out what the others did.
+ * Who changed what, as part of the voters' replicated state. When it is full, the commonest action of one user loses its oldest entry, so
+ * a busy user pushes out neither what the others did nor its own rarer deeds.
  */
 public final class AuditLog {
     private static final int PAGE_CHARS = 256 << 10;
@@ -36,7 +36,7 @@ public final class AuditLog {
     }
 
     private final NavigableMap<Long, AuditEntry> entries = new TreeMap<>();
-    private final Map<String, Share> sharesByUser = new TreeMap<>();
+    private final Map<String, Share> shares = new TreeMap<>();
     private long chars;
 
     /** The view must have taken the changes. */
@@ -91,7 +91,7 @@ public final class AuditLog {
 
     public void restore(List<AuditEntry> saved) {
         entries.clear();
-        sharesByUser.clear();
+        shares.clear();
         chars = 0;
         saved.forEach(this::keep);
     }
@@ -103,13 +103,13 @@ public final class AuditLog {
     /** Room is made first, so the newest entry is always kept, and the numbers go on from it. */
     private void append(AuditEntry entry) {
         while (chars > Limits.AUDIT_CHARS) {
-            forgetOldestOf(Collections.max(sharesByUser.values(), Comparator.comparingLong(share -> share.chars)));
+            forgetOldestOf(Collections.max(shares.values(), Comparator.comparingLong(share -> share.chars)));
         }
         keep(entry);
     }
 
     private void keep(AuditEntry entry) {
-        Share share = sharesByUser.computeIfAbsent(entry.user(), user -> new Share());
+        Share share = shares.computeIfAbsent(shareOf(entry), key -> new Share());
         share.entries.add(entry);
         share.chars += entry.chars();
         entries.put(entry.number(), entry);
@@ -122,8 +122,12 @@ public final class AuditLog {
         entries.remove(oldest.number());
         chars -= oldest.chars();
         if (share.entries.isEmpty()) {
-            sharesByUser.remove(oldest.user());
+            shares.remove(shareOf(oldest));
         }
+    }
+
+    private static String shareOf(AuditEntry entry) {
+        return entry.action() + " " + entry.user();
     }
 
     private static Deed describe(Change change, ClusterView view) {

@@ -6,6 +6,7 @@ import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Role;
+import dev.millrace.cluster.view.Token;
 import dev.millrace.records.Limits;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,17 @@ class AuditLogTest {
         assertThat(kept.stream().mapToLong(AuditEntry::chars).sum())
                 .isBetween(Limits.AUDIT_CHARS - 100L, Limits.AUDIT_CHARS + 100L);
         assertThat(log.page(3).get(0)).isEqualTo(kept.get(3));
+    }
+
+    @Test
+    void norItsOwnRarerDeeds() {
+        AuditLog log = new AuditLog();
+        Caller busy = new Caller("busy", "busy", List.of(Role.ADMIN));
+        log.add(busy, List.of(new Change.TokenChanged(Token.first(Token.hashOf("secret")))), view);
+        act(log, "busy", MORE_THAN_FIT);
+
+        assertThat(log.page(0).get(0).action()).isEqualTo("create_token");
+        assertThat(log.page(1).get(0).number()).isGreaterThan(1);
     }
 
     @Test
