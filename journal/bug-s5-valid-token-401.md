@@ -7,4 +7,5 @@ a node whose token file was newer than the cluster's log, after `accept-loss`, a
 
 **Fix.** A token is called unknown in one place only, after a fresh tick. A node that has been admitted goes by its view.
 
-**Test.** `AccessTest.aFirstTokenIsGoodAtEveryMomentOfAStart`. The race needs two threads, and the simulator has one, so this test passes without the fix too. The fix rests on reading.
+**Test.** `TokenGateTest` delivers the node's first tick at each reading of the clock in turn, which is where another thread's tick could show. With the old decision it gets 401.
+`AccessTest.aFirstTokenIsGoodAtEveryMomentOfAStart` covers a whole start, but has one thread, and passes without the fix too.
