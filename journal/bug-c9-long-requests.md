@@ -12,3 +12,6 @@
 **A way not taken.** Dropping ahead and then applying the request itself, as a cascade does, would answer each `IF EXISTS` with "does not exist".
 
 **Cost.** The queries of one long list get different `ends_at`. `CREATE` and orders to alarms wait while it is under way.
+
+**Still open.** A list that mixes `DROP QUERY` with other statements goes in one tick, and holds up results for 2.8 s with 100,000 (`BulkWorkTest.soDoesOneThatEndsInAnotherStatement`). Results are late, and right.
+In instalments, a name that the list drops and creates again would have no query in between, and would miss records.

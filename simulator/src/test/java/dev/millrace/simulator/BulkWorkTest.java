@@ -10,6 +10,7 @@ import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
@@ -36,12 +37,19 @@ final class BulkWorkTest {
         List<StatementResult> results = scene.await(reply);
 
         assertThat(results).hasSize(QUERIES + 1);
-        assertThat(results.subList(0, QUERIES).stream()
-                        .collect(Collectors.groupingBy(
-                                result -> Objects.requireNonNull(result.endsAt()), Collectors.counting()))
-                        .values())
-                .allMatch(inOneTick -> inOneTick <= 500);
+        assertInInstalments(results);
         assertThat(catalog.liveQueryCount()).isEqualTo(1);
+    }
+
+    @KnownBug("C9")
+    @Test
+    void soDoesOneThatEndsInAnotherStatement() {
+        scene.sql(0, repeat("CREATE QUERY p%d AS SELECT id FROM s WHERE id = 1", QUERIES));
+
+        List<StatementResult> results =
+                scene.await(scene.node(0).sql(repeat("DROP QUERY p%d", QUERIES) + "; CREATE QUERY later AS SELECT id FROM s", null));
+
+        assertInInstalments(results);
     }
 
     @Test
@@ -96,6 +104,14 @@ final class BulkWorkTest {
         scene.world.runFor(3000);
 
         assertThat(scene.windows().count()).isEqualTo(windows - 1);
+    }
+
+    private static void assertInInstalments(List<StatementResult> results) {
+        assertThat(results.subList(0, QUERIES).stream()
+                        .collect(Collectors.groupingBy(
+                                result -> Objects.requireNonNull(result.endsAt()), Collectors.counting()))
+                        .values())
+                .allMatch(inOneTick -> inOneTick <= 500);
     }
 
     private static String repeat(String statement, int count) {
