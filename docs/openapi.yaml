@@ -533,6 +533,9 @@ components:
           type: array
           items: {type: object}
           description: "For each `query` that had any: the `count` of overflows and divisions by zero, which gave NULL"
+        left_out:
+          type: object
+          description: "Those three lists have at most 100 entries each. Under each one's name, how many more there are"
         problems: {$ref: "#/components/schemas/Texts"}
     Token:
       type: object

@@ -12,6 +12,5 @@ All are open. Each has a test in `SmallWrongValuesTest`, but for `now()`, which 
 | A fault in a join key is not counted | A shared lookup has no owner |
 | `now()` with no `FROM` is the node's clock | Such a statement asks the cluster nothing, and `SELECT 1` must work without it |
 | A cursor that is level with a data watermark gets no `ends_at` | It is also where the next query starts, so each resume would repeat the line |
-| `status` names only 100 heavy, stopped or faulting queries, and does not say so | Not begun |
 
 Nodes that start two days fast take four days to come back. Those windows are marked, and `accepted_at` may not fall, so that stays.

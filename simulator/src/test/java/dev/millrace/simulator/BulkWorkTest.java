@@ -46,8 +46,8 @@ final class BulkWorkTest {
     void soDoesOneThatEndsInAnotherStatement() {
         scene.sql(0, repeat("CREATE QUERY p%d AS SELECT id FROM s WHERE id = 1", QUERIES));
 
-        List<StatementResult> results =
-                scene.await(scene.node(0).sql(repeat("DROP QUERY p%d", QUERIES) + "; CREATE QUERY later AS SELECT id FROM s", null));
+        List<StatementResult> results = scene.await(scene.node(0)
+                .sql(repeat("DROP QUERY p%d", QUERIES) + "; CREATE QUERY later AS SELECT id FROM s", null));
 
         assertInInstalments(results);
     }

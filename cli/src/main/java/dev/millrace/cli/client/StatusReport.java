@@ -29,11 +29,21 @@ record StatusReport(Map<String, Object> status, PrintWriter out) {
                 List.of("HEAVY QUERY", "SHARD", "MOVING", "COST", "LAG MS"),
                 Json.objects(
                         status, "heavy_queries", query -> cells(query, "query", "shard", "moving", "cost", "lag_ms")));
+        tellOfTheRest("heavy_queries");
         section(
                 List.of("QUERY", "ARITHMETIC FAULTS"),
                 Json.objects(status, "arithmetic_faults", query -> cells(query, "query", "count")));
+        tellOfTheRest("arithmetic_faults");
         List<?> problems = Json.field(status, "problems", List.class);
         section(List.of("PROBLEMS"), problems.stream().map(List::<Object>of).toList());
+    }
+
+    private void tellOfTheRest(String list) {
+        if (status.get("left_out") instanceof Map<?, ?> leftOut
+                && leftOut.get(list) instanceof Long count
+                && count > 0) {
+            out.println("And " + count + " more.");
+        }
     }
 
     private void section(List<String> headings, List<List<Object>> rows) {

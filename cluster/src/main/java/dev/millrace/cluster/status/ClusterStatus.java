@@ -26,7 +26,11 @@ public record ClusterStatus(
         List<HeavyQuery> heavyQueries,
         List<QueryFaults> arithmeticFaults,
         List<StoppedQuery> stoppedQueries,
-        List<String> problems) {
+        List<String> problems,
+        LeftOut leftOut) {
+
+    /** How many further entries each list of queries would have, if it had no limit. */
+    public record LeftOut(int heavyQueries, int arithmeticFaults, int stoppedQueries) {}
 
     /**
      * One node of the cluster.

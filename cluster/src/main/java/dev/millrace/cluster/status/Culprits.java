@@ -13,7 +13,6 @@ import java.util.stream.Collectors;
 
 /** Names the queries that have been split off, those that cannot keep up, and those that are holding the log back. */
 final class Culprits {
-    private static final int MOST_LISTED = 100;
     private static final int MOST_PROBLEMS = 10;
     private static final int MOST_NAMED_IN_PROBLEM = 5;
     private static final long BEHIND_MS = 2000;
@@ -33,7 +32,6 @@ final class Culprits {
                 .filter(ShardId::isForked)
                 .flatMap(shard -> describeQueries(shard).stream())
                 .sorted(Comparator.comparingLong(ClusterStatus.HeavyQuery::cost).reversed())
-                .limit(MOST_LISTED)
                 .toList();
     }
 

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class StatusService {
     private static final long LEADER_REPLY_WITHIN_MS = 2000;
     private static final long LEADER_CHECK_GAP_MS = 200;
-    private static final int MOST_FAULTY_QUERIES = 100;
+    private static final int MOST_LISTED = 100;
 
     record StatusRequest(String askedOf) {}
 
@@ -106,6 +106,9 @@ public final class StatusService {
                 && haveAllReplicasReported()
                 && control.isSettled()
                 && sequencer.areVotersRecorded();
+        List<ClusterStatus.HeavyQuery> heavy = culprits.heavyQueries();
+        List<ClusterStatus.QueryFaults> faults = arithmeticFaults();
+        List<ClusterStatus.StoppedQuery> stopped = StoppedQueries.list(view.catalog());
         return new ClusterStatus(
                 askedOf,
                 messenger.address(),
@@ -116,10 +119,19 @@ public final class StatusService {
                 view.catalog().liveQueryCount(),
                 nodes,
                 shards,
-                culprits.heavyQueries(),
-                arithmeticFaults(),
-                StoppedQueries.list(view.catalog()),
-                problems());
+                listed(heavy),
+                listed(faults),
+                listed(stopped),
+                problems(),
+                new ClusterStatus.LeftOut(leftOut(heavy), leftOut(faults), leftOut(stopped)));
+    }
+
+    private static <T> List<T> listed(List<T> all) {
+        return all.stream().limit(MOST_LISTED).toList();
+    }
+
+    private static int leftOut(List<?> all) {
+        return Math.max(0, all.size() - MOST_LISTED);
     }
 
     private ClusterStatus.NodeStatus describe(Member member) {
@@ -199,7 +211,7 @@ public final class StatusService {
             }
         });
         faults.sort(Comparator.comparingLong(ClusterStatus.QueryFaults::count).reversed());
-        return faults.stream().limit(MOST_FAULTY_QUERIES).toList();
+        return faults;
     }
 
     private List<String> problems() {

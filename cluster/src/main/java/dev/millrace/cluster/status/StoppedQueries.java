@@ -11,7 +11,6 @@ import java.util.Objects;
 
 /** Puts the catalog's stops into words, for status and the log. */
 final class StoppedQueries {
-    private static final int MOST_LISTED = 100;
     private static final int MOST_PROBLEMS = 10;
 
     private StoppedQueries() {}
@@ -22,7 +21,6 @@ final class StoppedQueries {
                 .map(stopped -> describe(stopped, catalog))
                 .sorted(Comparator.comparing((ClusterStatus.StoppedQuery query) -> query.endedAt() != null)
                         .thenComparingLong(query -> -query.stoppedAt()))
-                .limit(MOST_LISTED)
                 .toList();
     }
 

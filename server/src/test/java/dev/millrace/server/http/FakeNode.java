@@ -207,7 +207,8 @@ final class FakeNode implements Session, Gate {
                 List.of(),
                 List.of(),
                 List.of(),
-                List.of("p")));
+                List.of("p"),
+                new ClusterStatus.LeftOut(0, 0, 0)));
     }
 
     @Override

@@ -87,7 +87,8 @@ final class TokenGateTest {
         private final List<Listener> listeners = new ArrayList<>();
 
         void tick(List<Change> changes) {
-            Tick tick = new Tick(view.tickIndex() + 1, Math.max(view.time() + 1, world.wallMs()), List.of(), changes, List.of());
+            Tick tick = new Tick(
+                    view.tickIndex() + 1, Math.max(view.time() + 1, world.wallMs()), List.of(), changes, List.of());
             view.apply(tick);
             listeners.forEach(listener -> listener.onTick(tick));
         }

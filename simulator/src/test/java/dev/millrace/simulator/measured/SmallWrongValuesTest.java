@@ -27,7 +27,6 @@ final class SmallWrongValuesTest {
                 .hasSize(1);
     }
 
-    @KnownBug("W13")
     @Test
     void statusTellsOfTheQueriesThatItLeavesOut() {
         Desk desk = new Desk(ON_DATA
@@ -37,8 +36,7 @@ final class SmallWrongValuesTest {
         desk.send(HISTORY);
 
         ClusterStatus status = desk.status();
-        assertThat(status.arithmeticFaults().size() == 101
-                        || status.problems().stream().anyMatch(problem -> problem.contains("101")))
-                .isTrue();
+        assertThat(status.arithmeticFaults()).hasSize(100);
+        assertThat(status.leftOut()).isEqualTo(new ClusterStatus.LeftOut(0, 1, 0));
     }
 }
