@@ -16,9 +16,14 @@ one fall missed a dropout soon after a true reset, so it keeps four.
 
 An independent review found that a fault value of 4,294,967,295 was billed, and the return from it taken for a reset. Such a leap, and the fall after it, are now unknown.
 
-**Still open.** A key whose very first reading is a dropout to 0 is billed its whole register. Calling every first rise from 0 unknown would give NULL for each new meter, and for
-each register that starts at 0, and the readings that could tell them apart come after the step is final. A dropout that returns by two jumps, each under half the fall, also counts as a reset.
+**A first reading of 0.** The first list of known bugs kept this case: 0, 9100, 9101 billed 9,101. A first reading of 20, or of a fault value, did the same. Calling every first rise
+from 0 unknown would give NULL for each new meter. The engine cannot wait for the next reading either, since a step is final once its 200 ms have closed. But the window above can. So
+`Steps` gives such a step negated, and the query counts it only beside a sure step of its order. The mark is decided below, so a new meter's first window has it either way.
+
+That needed the step, and not the base, so new plans have `QueryPlan.Sequence.Steps`. Plans of data format 3 keep `Look.BASE` and their results.
+
+**A limit.** A dropout that returns by two jumps, each under half the fall, counts as a reset, since a reset gives the same readings.
 
 **Test.** `MetersTest`, and the simulator's `SerialCounter`.
 
-**Cost.** About 20 more bytes a key, and one more aggregate. A counter that truly loses under 10% counts nothing until it has regained it.
+**Cost.** About 20 more bytes a key, and two more aggregates. A register that starts at 0 marks its first window, which is NULL if it has no other step. A counter that truly loses under 10% counts nothing until it has regained it.

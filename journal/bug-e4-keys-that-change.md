@@ -11,10 +11,23 @@ A `FILTER` on the time or a table had the same fault, and now picks among the st
 
 An independent review showed that a key from a table spoils that mean in the same way, so it is refused too.
 
-**Still open.** A `WHERE` on a table picks readings, so a meter that leaves it and comes back is billed for its absence. Only `FILTER` picks steps. Nor is a column of another query's results known to change. A key that is a plain column of the stream still names the counter, since nothing tells a tariff column from a second register of the same meter.
-Refusing two such keys would refuse `GROUP BY feeder_id, meter_id`, and guessing from the values would take like meters for one. It needs a way to say which keys
-name the meter.
+## Columns that change, and `WHERE`
 
-**Test.** `MetersTest.aKeyThatChangesForAMeterLosesNoStepAndCountsNoneTwice`.
+The first list of known bugs kept two cases. A meter that left a `WHERE` and came back was billed for its absence, and a tariff that is a column of the stream, or of results, counted steps twice.
 
-**Cost.** None in running. A few texts that gave wrong sums are refused.
+**Cause.** The `WHERE` ran before the sequence, which so never saw the readings in between. And nothing in a schema tells a tariff from a second register of the same meter.
+
+**Fix.** `Picks` sorts conditions by what they read. Those on the time or the meter's row in a table now run after the steps are taken, which gives the exact energy. For the rest the
+values decide, in `Neighbours`: one counter's readings under another key lie within the step that spans them. Such a step is unknown if the other readings are in another group. If they were
+left out it is only marked, since `WHERE quality = 'good'` wants just that step.
+
+**Dropped.** Refusing two plain keys is sound, but refuses `GROUP BY feeder_id, meter_id`, which 0.2.0 allows. Judging by one step alone would take two meters of a large feeder for one now
+and then, so the evidence adds up. Marking each step that is longer than usual would keep the filter cheap, but would mark every meter that reports at uneven times.
+
+**Limits.** A lone key is taken to name the meter. A filter inside another query hides its readings for good. Two meters that share a key, report at different times and stay within a step
+of each other give NULL.
+
+**Test.** `MetersTest`.
+
+**Cost.** A few texts that gave wrong sums are refused, and so are more than four plain keys. A query with such a condition sorts all of the stream's records, and with one on a table
+or the time it keeps every meter's counter. With n keys, a record takes 2^n - 2 more lookups. None of this was timed.

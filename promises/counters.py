@@ -19,12 +19,16 @@ class Counter:
     falls: list = field(default_factory=list)
 
     def step_to(self, reading):
-        """None if it cannot be known."""
+        """None if it cannot be known, and negated if it is unproven."""
+        has_risen = self.largest > 0
         if reading >= self.peak:
             step = self._rise(reading)
         else:
             step = 0 if _is_dip(self.peak, reading) else self._fall(reading)
         self.total += step or 0
+        if step and not has_risen and 100 * (reading - step) <= reading:
+            self.largest = 0
+            return -step
         return step
 
     def _rise(self, reading):
@@ -59,6 +63,13 @@ class Counter:
             fall.lowest = min(fall.lowest, reading)
         self.falls.append(_Fall(top, reading, self.total))
         return reading if 2 * reading < top and (100 * reading <= top or reading <= 2 * self.largest) else None
+
+
+def total_of(steps):
+    """The INCREASE of one window."""
+    if not steps or None in steps or -min(steps) > 10 * max(steps):
+        return None
+    return sum(map(abs, steps))
 
 
 def _is_dip(peak, reading):

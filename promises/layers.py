@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import Callable
 
-from .counters import Counter
+from .counters import Counter, total_of
 
 DELAY_MS = 2000
 # The clause that gives a stream each clock.
@@ -159,8 +159,7 @@ def _swings(known):
 
 def _energy(known):
     def increase(rows):
-        steps = [row["step"] for row in rows if row["previous"]]
-        return sum(steps) if steps and None not in steps else None
+        return total_of([row["step"] for row in rows if row["previous"]])
 
     def with_steps(rows):
         counters = {}

@@ -40,6 +40,8 @@ public final class AlarmMaker {
         KeyFormat keys = readingsFor(plan.source(), plan.keyCount()).keys;
         if (plan.addition() instanceof QueryPlan.Sequence.Lookbacks lookbacks) {
             return new Lookbacks(plan, lookbacks, query.completeFrom(), keys, log.marksOf(query.streamId()));
+        } else if (plan.addition() instanceof QueryPlan.Sequence.Steps steps) {
+            return new Steps(plan, steps, query.completeFrom(), keys, log.marksOf(query.streamId()));
         }
         return plan.addition() instanceof QueryPlan.Sequence.Sessions sessions
                 ? new Sessions(plan, sessions.gapMs(), query.completeFrom(), keys, log.marksOf(query.streamId()))

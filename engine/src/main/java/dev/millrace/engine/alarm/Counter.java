@@ -5,6 +5,7 @@ import dev.millrace.records.ColumnVector;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.sql.plan.QueryPlan.Sequence.Register;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -31,6 +32,13 @@ final class Counter {
      * @param counted the steps since then
      */
     private record Fall(long from, double to, double counted) {}
+
+    enum Step {
+        SURE,
+        /** It is measured from about 0, and the counter has made no step to judge it by. So it may be the whole register. */
+        UNPROVEN,
+        UNKNOWN
+    }
 
     private final boolean isDouble;
     /** The oldest, which is the deepest, comes first. */
@@ -61,10 +69,44 @@ final class Counter {
         return peak == 0 && largestStep == 0 && falls.isEmpty();
     }
 
-    /** Writes the base of a later reading. Returns false if its step cannot be known, and the base is then above every reading. */
-    boolean take(ColumnVector readings, int row, ByteWriter out) {
+    /** Takes a later reading. */
+    Step advance(ColumnVector readings, int row) {
         long reading = readingOf(readings, row);
-        boolean isKnown = isBelow(reading, peak) ? fall(reading) : rise(reading);
+        boolean hadStep = largestStep > 0;
+        if (!moveTo(reading) || (isDouble ? Double.isInfinite(sizeOf(reading) - sizeOf(base)) : reading - base < 0)) {
+            return Step.UNKNOWN;
+        } else if (hadStep || !isBelow(base, reading) || Math.abs(base()) > NEAR_ZERO * sizeOf(reading)) {
+            return Step.SURE;
+        }
+        largestStep = 0;
+        return Step.UNPROVEN;
+    }
+
+    /** Of the last step, unless that was unknown. */
+    double base() {
+        return sizeOf(base);
+    }
+
+    double largestStep() {
+        return largestStep;
+    }
+
+    /** Writes the step to the reading that it has just taken, as a {@link Register} gives it. */
+    void writeStep(Step step, ColumnVector readings, int row, ByteWriter out) {
+        int sign = step == Step.UNPROVEN ? -1 : 1;
+        if (isDouble) {
+            out.putByte(ResultValues.DOUBLE)
+                    .putDouble(
+                            step == Step.UNKNOWN ? Register.UNKNOWN_DOUBLE : sign * (readings.doubles[row] - base()));
+        } else {
+            out.putByte(ResultValues.INTEGER)
+                    .putSigned(step == Step.UNKNOWN ? Register.UNKNOWN_INTEGER : sign * (readings.longs[row] - base));
+        }
+    }
+
+    /** For plans of data format 3. Writes the base of a later reading. Returns false if its step cannot be known, and the base is then above every reading. */
+    boolean take(ColumnVector readings, int row, ByteWriter out) {
+        boolean isKnown = moveTo(readingOf(readings, row));
         if (isDouble) {
             out.putByte(ResultValues.DOUBLE).putDouble(isKnown ? sizeOf(base) : Double.MAX_VALUE);
         } else {
@@ -87,6 +129,10 @@ final class Counter {
         for (long left = in.getUnsigned(); left > 0; left--) {
             falls.add(new Fall(in.getLong(), in.getDouble(), in.getDouble()));
         }
+    }
+
+    private boolean moveTo(long reading) {
+        return isBelow(reading, peak) ? fall(reading) : rise(reading);
     }
 
     private boolean rise(long reading) {

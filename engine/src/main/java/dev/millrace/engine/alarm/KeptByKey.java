@@ -20,6 +20,10 @@ abstract class KeptByKey extends Sequence {
         return kept.getOrDefault(key, otherwise);
     }
 
+    final boolean has(Key key) {
+        return kept.containsKey(key);
+    }
+
     final void keep(Key key, byte[] values) {
         byte[] old = kept.put(key, values);
         keptBytes += values.length + (old == null ? BYTES_BESIDE_A_KEY + key.bytes.length : -old.length);

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>kept for a key = for each lookback: 0 if it has no record yet, or else 1 + its stamp | the value, or the counter</pre>
  */
-final class Lookbacks extends KeptByKey {
+class Lookbacks extends KeptByKey {
     private final List<Lookback> lookbacks;
     private final byte[] none;
     private final Counter integers = new Counter(ColumnType.BIGINT);
@@ -56,7 +56,7 @@ final class Lookbacks extends KeptByKey {
             long since = in.getUnsigned() - 1;
             if (!isSkipped) {
                 next.putUnsigned(stamp + 1);
-                markIf(since < 0 ? stamp < newKeysFrom : since < wholeFrom);
+                markIf(mayLackPast(since, stamp));
             }
             markIf(gaps.overlap(
                     since < 0 || (isSkipped && lookback.look() == Look.BASE) ? stamp : since, readings.end()));
@@ -73,7 +73,18 @@ final class Lookbacks extends KeptByKey {
             }
         }
         given.addAgain(row.view());
-        keep(key, next.view().toArray());
+        if (!lookbacks.isEmpty()) {
+            keep(key, next.view().toArray());
+        }
+    }
+
+    /** @param since the stamp of the key's previous record, or -1 */
+    final boolean mayLackPast(long since, long stamp) {
+        return since < 0 ? stamp < newKeysFrom : since < wholeFrom;
+    }
+
+    final Counter counterOf(ColumnVector values) {
+        return values.type == ColumnType.DOUBLE ? doubles : integers;
     }
 
     private void giveValue(@Nullable ByteReader in, Bytes before) {
@@ -87,7 +98,7 @@ final class Lookbacks extends KeptByKey {
     }
 
     private void takeCounter(@Nullable ByteReader in, long stamp, ColumnVector values, int position) {
-        Counter counter = values.type == ColumnType.DOUBLE ? doubles : integers;
+        Counter counter = counterOf(values);
         if (in != null) {
             counter.read(in);
         }
@@ -106,7 +117,7 @@ final class Lookbacks extends KeptByKey {
         counter.write(next);
     }
 
-    private void markIf(boolean isInDoubt) {
+    final void markIf(boolean isInDoubt) {
         if (isInDoubt) {
             given.markGap();
         }

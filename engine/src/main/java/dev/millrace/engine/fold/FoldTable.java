@@ -8,6 +8,7 @@ import dev.millrace.records.ColumnVector;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Operator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -176,7 +177,10 @@ abstract class FoldTable {
         List<Expr> exprs = template.shape.columns();
         ColumnVector[] columns = new ColumnVector[exprs.size()];
         for (int column = 0; column < columns.length; column++) {
-            columns[column] = evaluate(exprs.get(column), block, rows, entries, count, work);
+            Expr expr = exprs.get(column);
+            columns[column] = expr instanceof Expr.Call call && call.operator() == Operator.OFFSET
+                    ? block.offsetsOf(rows, count)
+                    : evaluate(expr, block, rows, entries, count, work);
         }
         return columns;
     }

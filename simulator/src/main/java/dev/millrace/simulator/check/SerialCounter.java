@@ -1,6 +1,7 @@
 package dev.millrace.simulator.check;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,12 +24,24 @@ final class SerialCounter {
         peak = first;
     }
 
-    /** Null if the step cannot be known. */
+    /** Null if the step cannot be known, and negated if it is unproven. */
     @Nullable
     Long stepTo(long reading) {
+        boolean hasRisen = largestRise > 0;
         Long step = reading >= peak ? rise(reading) : 10 * (peak - reading) <= peak ? Long.valueOf(0) : fall(reading);
         total += step == null ? 0 : step;
+        if (step != null && step > 0 && !hasRisen && 100 * (reading - step) <= reading) {
+            largestRise = 0;
+            return -step;
+        }
         return step;
+    }
+
+    /** Of one window's known steps. It is 0 if an unproven one is out of proportion. */
+    static long totalOf(List<Long> steps) {
+        return -Collections.min(steps) <= 10 * Collections.max(steps)
+                ? steps.stream().mapToLong(Math::abs).sum()
+                : 0;
     }
 
     private @Nullable Long rise(long reading) {

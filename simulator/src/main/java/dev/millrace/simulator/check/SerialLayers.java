@@ -129,7 +129,7 @@ final class SerialLayers {
         input.forEach((end, rows) -> rows.forEach(row -> {
             SerialCounter counter = counters.putIfAbsent(row.k, new SerialCounter(row.n));
             Long step = counter == null ? Long.valueOf(0) : counter.stepTo(row.n);
-            if (step == null) {
+            if (step == null || step < 0) {
                 unknownSteps.add(end);
             }
             // Here ids counts the steps that cannot be known.
@@ -139,7 +139,12 @@ final class SerialLayers {
         out.replaceAll((end, steps) -> byKey(steps, Long::sum).stream()
                 .map(sum -> new Tally(
                         sum.k,
-                        sum.ids > 0 ? 0 : sum.n,
+                        sum.ids > 0
+                                ? 0
+                                : SerialCounter.totalOf(steps.stream()
+                                        .filter(step -> step.k == sum.k)
+                                        .map(step -> step.n)
+                                        .toList()),
                         Objects.requireNonNull(rowsByEnd.get(end)).stream()
                                 .filter(row -> row.k == sum.k)
                                 .reduce((best, row) -> row.n > best.n ? row : best)

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,6 +24,8 @@ final class MetersTest {
     private static final long MINUTE = 60_000;
     private static final String STREAM = "CREATE STREAM s (ts TIMESTAMP, k INT, v %s, WATERMARK FOR ts AS ts);";
     private static final String INTEGERS = STREAM.formatted("BIGINT");
+    private static final String WITH_TARIFFS =
+            "CREATE STREAM s (ts TIMESTAMP, k INT, tariff INT, v BIGINT, WATERMARK FOR ts AS ts);";
     private static final String FOURS = " FROM TUMBLE(s, ts, INTERVAL '4' MINUTE) ";
     private static final String USED = " AS SELECT INCREASE(v) AS used" + FOURS + "GROUP BY window_end, k";
     private static final String PREVIOUS = " AS SELECT v, LAG(v) OVER (PARTITION BY k ORDER BY ts) AS before FROM s";
@@ -45,6 +48,12 @@ final class MetersTest {
             a falling register            | BIGINT | -7000 -7001 -7002 -6999                           | 1
             past a double's digits        | BIGINT | 9007199254740993 9007199254740992 9007199254740995 | 2
             the ends of an INT            | INT    | 2147483646 2147483647 1500000000 1500000001 1500000002 | null!, 1
+            a first reading of 0          | DOUBLE | 0 0 9100.5 9101 0 9102                            | null!, 1.0
+            a first reading near 0        | BIGINT | 20 9100 9101 9102 9103                            | null!, 1
+            a first fault value           | BIGINT | 4294967295 9100 9101 9102 9103                    | null!, 1
+            a leap after a first 0        | BIGINT | 0 9100 9101 9102 9103 20000000                    | null!, null!
+            a new meter                   | BIGINT | 0 10 20 30 40                                     | 30!, 10
+            a reset of an idle meter      | DOUBLE | 9100 9100 5 10 15                                 | 10.0!, 5.0
             """)
     void aCounterIsNeverBilledItsLifetime(String name, String type, String readings, String windows) {
         Desk desk = new Desk(STREAM.formatted(type) + "CREATE QUERY q" + USED);
@@ -53,7 +62,6 @@ final class MetersTest {
     }
 
     @Test
-    @KnownBug("E4")
     void aFirstReadingThatIsADropoutIsNotBilledAsALifetime() {
         Desk desk = new Desk(INTEGERS + "CREATE QUERY q" + USED);
         send(desk, 0, "0 9100 9101 9102");
@@ -61,7 +69,6 @@ final class MetersTest {
     }
 
     @Test
-    @KnownBug("E4")
     void aMeterThatLeavesAFilterAndComesBackIsNotBilledForItsAbsence() {
         Desk desk = new Desk(INTEGERS
                 + "CREATE TABLE m (k INT PRIMARY KEY, feeder INT); INSERT INTO m VALUES (1, 17);"
@@ -143,11 +150,8 @@ final class MetersTest {
     }
 
     @Test
-    @KnownBug("E4")
     void aColumnOfTheStreamThatChangesForAMeterCountsNoStepTwice() {
-        Desk desk = new Desk(
-                "CREATE STREAM s (ts TIMESTAMP, k INT, tariff INT, v BIGINT, WATERMARK FOR ts AS ts); CREATE QUERY q"
-                        + USED + ", tariff");
+        Desk desk = new Desk(WITH_TARIFFS + "CREATE QUERY q" + USED + ", tariff");
         desk.send(
                 null,
                 IntStream.range(0, 4)
@@ -155,6 +159,60 @@ final class MetersTest {
                                 .formatted(T + at * MINUTE, at % 2, 100 + at))
                         .collect(Collectors.joining()));
         assertThat(shown(desk, "q")).isIn("1 2", "null null!");
+    }
+
+    /** A reading is its minute, meter, tariff and value. */
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+            a change and a return     | 0 1 0 100, 1 1 0 101, 4 1 1 104, 5 1 1 105, 8 1 0 108, 9 1 0 109     | 1, 1!, null!
+            a reset while away        | 0 1 0 9100, 1 1 0 9110, 4 1 1 5, 5 1 1 10, 8 1 0 15                  | 10, 5, null!
+            a dropout while away      | 0 1 0 100, 1 1 0 101, 4 1 1 104, 5 1 1 0, 6 1 1 0, 8 1 0 108         | 1, 0!, null!
+            both at each change       | 0 1 0 100, 1 1 0 101, 1 1 1 101, 4 1 1 104, 8 1 1 108, 8 1 0 108     | 1 null, 3, null 4!
+            two registers             | 0 1 0 100, 1 1 1 7000, 2 1 0 102, 3 1 1 7005, 4 1 0 104, 5 1 1 7010  | 2 5, 2 5
+            like meters               | 0 1 0 100, 0 2 0 100, 1 1 0 101, 1 2 0 101, 2 2 0 102, 3 1 0 103     | 3 2
+            """)
+    void keysThatMayBeOneMeterCountNoStepTwice(String name, String readings, String windows) {
+        Desk desk = new Desk(WITH_TARIFFS + "CREATE QUERY q" + USED + ", tariff HAVING COUNT(v) > 0");
+        sendWithTariffs(desk, readings);
+        assertThat(shown(desk, "q")).isEqualTo(windows);
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+            INCREASE(v) FROM FOURS WHERE tariff = 0 GROUP BY window_end, k                               | 1, 8!
+            INCREASE(v) FILTER (WHERE tariff = 0) FROM FOURS GROUP BY window_end, k                      | 1, null, 8!
+            INCREASE(v) FROM FOURS WHERE k = 1 AND tariff = 0 GROUP BY window_end                        | 1, 8!
+            INCREASE(v) FROM FOURS JOIN t USING (tariff) WHERE is_peak GROUP BY window_end, k            | 1, 8!
+            INCREASE(v) FROM FOURS WHERE k = 1 GROUP BY window_end, tariff                               | 1, 1!, null!
+            INCREASE(v) FROM FOURS WHERE EXTRACT(MINUTE FROM ts) NOT IN (4, 5) GROUP BY window_end, k    | 1, 4
+            INCREASE(v) FROM FOURS WHERE v NOT IN (104, 105) GROUP BY window_end, k                      | 1, 8
+            INCREASE(CASE WHEN tariff = 0 THEN v END) FROM FOURS GROUP BY window_end, k                  | 1, null, 8
+            INCREASE(v), MAX(LAG(v) OVER (PARTITION BY k ORDER BY ts)) FILTER (WHERE v = 108), COUNT(*) FROM FOURS WHERE EXTRACT(MINUTE FROM ts) NOT IN (4, 5) GROUP BY window_end, k | 1 null 2, 4 101 2
+            INCREASE(v) FROM TUMBLE(minutes, window_end, INTERVAL '4' MINUTE) GROUP BY window_end, k, tariff | 1, 1!, null!
+            """)
+    void aMeterIsNotBilledUnmarkedForItsTimeElsewhere(String query, String windows) {
+        Desk desk = new Desk(WITH_TARIFFS
+                + "CREATE TABLE t (tariff INT PRIMARY KEY, is_peak BOOLEAN); INSERT INTO t VALUES (0, TRUE), (1, FALSE);"
+                + "CREATE QUERY minutes AS SELECT k, tariff, MAX(v) AS v FROM TUMBLE(s, ts, INTERVAL '1' MINUTE)"
+                + " GROUP BY window_end, k, tariff; CREATE QUERY q AS SELECT "
+                + query.replace(" FROM FOURS ", FOURS));
+        sendWithTariffs(desk, "0 1 0 100, 1 1 0 101, 4 1 1 104, 5 1 1 105, 8 1 0 108, 9 1 0 109");
+        assertThat(shown(desk, "q")).isEqualTo(windows);
+    }
+
+    @Test
+    void whatAQueryLeavesOutDoesNotMarkIt() {
+        Desk desk = new Desk(WITH_TARIFFS + "CREATE QUERY q AS SELECT INCREASE(v)" + FOURS
+                + "WHERE tariff = 0 GROUP BY window_end, k");
+        sendWithTariffs(desk, "0 1 0 100, 0 3 1 0, 1 1 1 7000, 1 3 1 9100, 2 1 0 102, 3 1 1 4000, 4 1 0 104");
+        assertThat(shown(desk, "q")).isEqualTo("2, 2");
+    }
+
+    @Test
+    void tooManyKeysToTellMetersApartAreRefused() {
+        Desk desk = new Desk(INTEGERS);
+        assertThatThrownBy(() -> desk.sql("CREATE QUERY q" + USED + ", k + 1, k + 2, k + 3, k + 4"))
+                .hasMessageContaining("at most 4 keys");
     }
 
     @Test
@@ -233,6 +291,16 @@ final class MetersTest {
                 IntStream.range(0, values.length)
                         .mapToObj(at ->
                                 "{\"ts\":%d,\"k\":1,\"v\":%s}\n".formatted(T + (firstMinute + at) * MINUTE, values[at]))
+                        .collect(Collectors.joining()));
+    }
+
+    private static void sendWithTariffs(Desk desk, String readings) {
+        desk.send(
+                null,
+                Stream.of(readings.split(", ", -1))
+                        .map(reading -> reading.split(" ", -1))
+                        .map(parts -> "{\"ts\":%d,\"k\":%s,\"tariff\":%s,\"v\":%s}\n"
+                                .formatted(T + Long.parseLong(parts[0]) * MINUTE, parts[1], parts[2], parts[3]))
                         .collect(Collectors.joining()));
     }
 

@@ -72,8 +72,10 @@ public enum Operator {
     LAG_KNOWN,
     /** See {@link Scalar}. */
     FUNCTION,
-    /** As {@link #LAG}, for {@link QueryPlan.Sequence.Look#BASE}. */
-    COUNTER_BASE;
+    /** As {@link #LAG}, for the step of a {@link QueryPlan.Sequence.Register}. The operands are the reading and its FILTER. */
+    COUNTER_STEP,
+    /** The record's offset. It has no operands, and stands only as a whole key of a {@link QueryPlan.Sequence}'s source. */
+    OFFSET;
 
     /** Whether the operator is associative, and takes any number of operands. */
     public boolean isFlat() {

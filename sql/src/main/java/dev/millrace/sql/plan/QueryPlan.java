@@ -136,7 +136,7 @@ public sealed interface QueryPlan
      * @param source its rows are in order of time. Each has the key, the stamp, any other values, and how many records were just so
      */
     record Sequence(Windowed source, int keyCount, Addition addition) implements QueryPlan {
-        public sealed interface Addition permits Lags, Sessions, Lookbacks {}
+        public sealed interface Addition permits Lags, Sessions, Lookbacks, Steps {}
 
         /** Adds some of the values of the key's previous record. Only release 0.2.0 planned it. */
         public record Lags(List<Lag> lags) implements Addition {}
@@ -154,9 +154,36 @@ public sealed interface QueryPlan
          * @param joinsLate there were records before it started. The sequencer sets it
          */
         public record Lookbacks(List<Lookback> all, boolean isSummed, boolean readsResults, boolean joinsLate)
-                implements Addition {}
+                implements Addition {
+            Lookbacks joiningLate() {
+                return new Lookbacks(all, isSummed, readsResults, true);
+            }
+        }
 
         public record Lookback(int column, Look look) {}
+
+        /**
+         * Adds the step of each register, and then the lookbacks' values. A <em>test</em> is some columns that must all be TRUE.
+         *
+         * @param passes the test of the records that are given, and that the lookbacks see. Registers see the others too
+         * @param meters the sets of the key's columns, short of all, that may name a meter by themselves
+         */
+        public record Steps(
+                List<Register> registers, Lookbacks lookbacks, List<Integer> passes, List<List<Integer>> meters)
+                implements Addition {}
+
+        /**
+         * The counter of one INCREASE. Its step is NULL where there is none, and negated where it may be a lifetime's total.
+         *
+         * @param isOwn the test of the readings that it steps through. The others may or may not be of the same counter
+         * @param counts the test of the readings whose steps are given
+         */
+        public record Register(int column, List<Integer> isOwn, List<Integer> counts) {
+            /** Stands for a step that cannot be known. It is below any other. */
+            public static final long UNKNOWN_INTEGER = Long.MIN_VALUE;
+
+            public static final double UNKNOWN_DOUBLE = -Double.MAX_VALUE;
+        }
 
         /** Stored by position, so new ones go last. Each gives NULL for a key's first record. */
         public enum Look {
@@ -164,15 +191,22 @@ public sealed interface QueryPlan
             PREVIOUS,
             /** Its last value that was not NULL. */
             KNOWN,
-            /** What a counter's step to this reading is measured from. It is above the reading if the step cannot be known. */
+            /**
+             * What a counter's step to this reading is measured from. It is above the reading if the step cannot be known. Only plans of
+             * data format 3 have it.
+             */
             BASE
         }
 
         /** The same, on a stream that has had records. */
         public Sequence joiningLate() {
-            return addition instanceof Lookbacks early
-                    ? new Sequence(source, keyCount, new Lookbacks(early.all, early.isSummed, early.readsResults, true))
-                    : this;
+            if (addition instanceof Steps steps) {
+                return new Sequence(
+                        source,
+                        keyCount,
+                        new Steps(steps.registers, steps.lookbacks.joiningLate(), steps.passes, steps.meters));
+            }
+            return addition instanceof Lookbacks early ? new Sequence(source, keyCount, early.joiningLate()) : this;
         }
 
         @Override
@@ -188,12 +222,21 @@ public sealed interface QueryPlan
         @Override
         public List<ColumnType> resultTypes() {
             List<ColumnType> read = source.resultTypes();
-            Stream<ColumnType> added = addition instanceof Lags previous
-                    ? previous.lags.stream().map(lag -> read.get(lag.column))
-                    : addition instanceof Lookbacks earlier
-                            ? earlier.all.stream().map(lookback -> read.get(lookback.column))
-                            : Stream.of(ColumnType.TIMESTAMP, ColumnType.TIMESTAMP);
-            return Stream.concat(read.stream().limit(read.size() - 1L), added).toList();
+            return Stream.concat(read.stream().limit(read.size() - 1L), typesOf(addition, read))
+                    .toList();
+        }
+
+        private static Stream<ColumnType> typesOf(Addition added, List<ColumnType> read) {
+            if (added instanceof Lags previous) {
+                return previous.lags.stream().map(lag -> read.get(lag.column));
+            } else if (added instanceof Lookbacks earlier) {
+                return earlier.all.stream().map(lookback -> read.get(lookback.column));
+            } else if (added instanceof Steps steps) {
+                return Stream.concat(
+                        steps.registers.stream().map(register -> read.get(register.column)),
+                        typesOf(steps.lookbacks, read));
+            }
+            return Stream.of(ColumnType.TIMESTAMP, ColumnType.TIMESTAMP);
         }
     }
 

@@ -163,7 +163,12 @@ final class Layers {
                 Tokens.keyword(user),
                 user);
         Sequences parts = new Sequences(
-                whole.plan, watermark, series == null ? groupKeys : series.partition(groupKeys), sessionGapMs);
+                whole.plan,
+                whole.origin.columns(),
+                watermark,
+                series == null ? groupKeys : series.partition(groupKeys),
+                sessionGapMs,
+                user);
         QueryPlan.Sequence sequence = parts.sequence();
         List<String> names = IntStream.range(0, sequence.resultTypes().size())
                 .mapToObj(column -> "c" + column)

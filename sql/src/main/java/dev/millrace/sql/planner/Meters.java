@@ -47,11 +47,6 @@ final class Meters {
         return !joinedOn.isEmpty();
     }
 
-    /** Whether they come from the time and tables alone, and not from what a record holds. */
-    boolean areCircumstances() {
-        return own.isEmpty() && mixedIn.isEmpty();
-    }
-
     List<Expr> identity(Token function) {
         List<Expr> identity = own.isEmpty() ? List.copyOf(joinedOn) : List.copyOf(own);
         if (!identity.containsAll(joinedOn) || !identity.containsAll(mixedIn)) {

@@ -17,6 +17,7 @@ import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlParser;
 import dev.millrace.sql.syntax.Tokens;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,7 +43,9 @@ final class Sequences {
 
     private static final Set<String> USERS = Set.of("LAG", "INCREASE", "TIME_WEIGHTED_AVG", "SESSION");
     private static final Map<Operator, Look> LOOKS =
-            Map.of(Operator.LAG, Look.PREVIOUS, Operator.LAG_KNOWN, Look.KNOWN, Operator.COUNTER_BASE, Look.BASE);
+            Map.of(Operator.LAG, Look.PREVIOUS, Operator.LAG_KNOWN, Look.KNOWN);
+
+    private static final Expr OFFSET = new Expr.Call(Operator.OFFSET, List.of(), ColumnType.BIGINT);
 
     private final QueryPlan plan;
     private final Watermark watermark;
@@ -52,21 +55,45 @@ final class Sequences {
     /** The key, the stamp, and whatever else the plan reads of a record. */
     private final List<Expr> read = new ArrayList<>();
 
+    /** In the order of the columns that the sequence adds: the steps of counters, and then the rest. */
     private final List<Expr.Call> lags = new ArrayList<>();
 
-    Sequences(QueryPlan plan, Watermark watermark, List<Expr> partition, @Nullable Long sessionGapMs) {
+    /** Null unless it has INCREASE. */
+    private final @Nullable Picks picks;
+
+    private final QueryPlan.Sequence.Addition addition;
+
+    Sequences(
+            QueryPlan plan,
+            StreamColumns columns,
+            Watermark watermark,
+            List<Expr> partition,
+            @Nullable Long sessionGapMs,
+            Token place) {
         this.plan = plan;
         this.watermark = watermark;
         this.partition = partition;
         this.sessionGapMs = sessionGapMs;
+        Expr stamp = new Expr.Input(watermark.column(), ColumnType.TIMESTAMP);
         read.addAll(partition);
-        read.add(new Expr.Input(watermark.column(), ColumnType.TIMESTAMP));
+        read.add(stamp);
         if (plan.source() instanceof QueryPlan.Windowed windowed) {
             windowed.keys().forEach(this::gather);
             windowed.aggregates().forEach(aggregate -> gather(aggregate.argument()));
         } else {
             plan.outputs().forEach(this::gather);
         }
+        lags.sort(Comparator.comparing(lag -> !isStep(lag)));
+        List<Expr> counters = lags.stream()
+                .filter(Sequences::isStep)
+                .map(step -> step.operands().get(0))
+                .toList();
+        picks = counters.isEmpty()
+                ? null
+                : new Picks(columns, stamp, partition, counters, RowScope.unwrap(plan.filter()), place);
+        addition = sessionGapMs != null
+                ? new QueryPlan.Sequence.Sessions(sessionGapMs)
+                : picks == null ? lookbacks() : steps(picks, place);
     }
 
     static Watermark measured(@Nullable Watermark watermark, String user, Token place) {
@@ -84,7 +111,7 @@ final class Sequences {
     }
 
     static boolean isLag(Expr expr) {
-        return expr instanceof Expr.Call call && LOOKS.containsKey(call.operator());
+        return expr instanceof Expr.Call call && (LOOKS.containsKey(call.operator()) || isStep(call));
     }
 
     /** Whether the statement has a function or a window that is planned as a sequence. */
@@ -100,15 +127,12 @@ final class Sequences {
                 || (expr instanceof Expr.Call call && call.operands().stream().anyMatch(Sequences::hasLag));
     }
 
-    /** Each of its windows lies within one of the reader's. Records with one stamp go by their values, which is the order of the groups. */
+    /** Each of its windows lies within one of the reader's. Records with one stamp go by offset, and results by their rows' numbers. */
     QueryPlan.Sequence sequence() {
         Expr stamp = read.get(partition.size());
-        Expr rowNumber = new Expr.Input(Derivation.ROW_NUMBER, ColumnType.BIGINT);
-        List<Expr> keys = Stream.of(
-                        Stream.of(stamp), Stream.of(rowNumber).filter(number -> watermark.isDerived()), read.stream())
-                .flatMap(part -> part)
-                .distinct()
-                .toList();
+        Expr order = watermark.isDerived() ? new Expr.Input(Derivation.ROW_NUMBER, ColumnType.BIGINT) : OFFSET;
+        List<Expr> keys =
+                Stream.concat(Stream.of(stamp, order), read.stream()).distinct().toList();
         List<Expr> outputs = new ArrayList<>();
         read.forEach(value -> outputs.add(new Expr.Input(2 + keys.indexOf(value), value.type())));
         outputs.add(new Expr.Input(2 + keys.size(), ColumnType.BIGINT));
@@ -116,7 +140,7 @@ final class Sequences {
                 ? Cadence.commonGrain(STEP_MS, Cadence.of(plan).grainMs())
                 : STEP_MS;
         QueryPlan.Windowed source = new QueryPlan.Windowed(
-                RowScope.ON_TIME.wrap(RowScope.unwrap(plan.filter())),
+                RowScope.ON_TIME.wrap(picks == null ? RowScope.unwrap(plan.filter()) : picks.beforeSteps()),
                 stepMs,
                 stepMs,
                 Timing.PLAIN.on(watermark),
@@ -125,21 +149,58 @@ final class Sequences {
                 Literals.TRUE,
                 List.copyOf(outputs),
                 null);
-        return new QueryPlan.Sequence(
-                source,
-                partition.size(),
-                sessionGapMs != null
-                        ? new QueryPlan.Sequence.Sessions(sessionGapMs)
-                        : new QueryPlan.Sequence.Lookbacks(
-                                lags.stream()
-                                        .map(lag -> new QueryPlan.Sequence.Lookback(
-                                                read.indexOf(lag.operands().get(0)),
-                                                Objects.requireNonNull(LOOKS.get(lag.operator()))))
-                                        .toList(),
-                                plan.source() instanceof QueryPlan.Windowed windowed
-                                        && !windowed.aggregates().isEmpty(),
-                                watermark.isDerived(),
-                                false));
+        return new QueryPlan.Sequence(source, partition.size(), addition);
+    }
+
+    private QueryPlan.Sequence.Lookbacks lookbacks() {
+        return new QueryPlan.Sequence.Lookbacks(
+                lags.stream()
+                        .filter(lag -> !isStep(lag))
+                        .map(lag -> new QueryPlan.Sequence.Lookback(
+                                read.indexOf(lag.operands().get(0)), Objects.requireNonNull(LOOKS.get(lag.operator()))))
+                        .toList(),
+                plan.source() instanceof QueryPlan.Windowed windowed
+                        && !windowed.aggregates().isEmpty(),
+                watermark.isDerived(),
+                false);
+    }
+
+    private QueryPlan.Sequence.Steps steps(Picks sorted, Token place) {
+        Expr isOwn = sorted.ofWhere(Picks.Kind.EITHER);
+        List<QueryPlan.Sequence.Register> registers = new ArrayList<>();
+        for (Expr.Call step : lags.stream().filter(Sequences::isStep).toList()) {
+            Expr counter = step.operands().get(0);
+            Expr filter = step.operands().get(1);
+            Expr isReading = sorted.of(filter, Picks.Kind.READINGS);
+            registers.add(new QueryPlan.Sequence.Register(
+                    columnOf(
+                            isReading.equals(Literals.TRUE)
+                                    ? counter
+                                    : Calls.choose(List.of(isReading), List.of(counter, Types.BARE_NULL), place)),
+                    testOf(isOwn, sorted.of(filter, Picks.Kind.EITHER)),
+                    testOf(sorted.of(filter, Picks.Kind.STEPS))));
+        }
+        return new QueryPlan.Sequence.Steps(
+                List.copyOf(registers),
+                lookbacks(),
+                testOf(isOwn, sorted.ofWhere(Picks.Kind.STEPS)),
+                sorted.possibleMeters());
+    }
+
+    private List<Integer> testOf(Expr... conditions) {
+        return Stream.of(conditions)
+                .filter(condition -> !condition.equals(Literals.TRUE))
+                .map(this::columnOf)
+                .toList();
+    }
+
+    private int columnOf(Expr value) {
+        addIfNew(read, value);
+        return read.indexOf(value);
+    }
+
+    private static boolean isStep(Expr.Call call) {
+        return call.operator() == Operator.COUNTER_STEP;
     }
 
     QueryPlan reader() {
@@ -202,7 +263,9 @@ final class Sequences {
 
     private void gather(Expr expr) {
         if (expr instanceof Expr.Call call && isLag(call)) {
-            addIfNew(read, call.operands().get(0));
+            if (!isStep(call)) {
+                addIfNew(read, call.operands().get(0));
+            }
             addIfNew(lags, call);
         } else if (expr instanceof Expr.Input || TableLookup.of(expr) != null) {
             addIfNew(read, expr);

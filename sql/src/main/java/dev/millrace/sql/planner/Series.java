@@ -4,17 +4,16 @@ import dev.millrace.records.ColumnType;
 import dev.millrace.records.MillraceException;
 import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.Expr;
-import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.Operator;
+import dev.millrace.sql.plan.QueryPlan.Sequence.Register;
 import dev.millrace.sql.plan.Scalar;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.Tokens;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +22,9 @@ final class Series {
     private static final Expr ZERO = new Expr.DoubleLiteral(0);
     /** Any span of a stream's time then weighs less than 1, so that no product overflows. A power of two costs no digits. */
     private static final Expr WEIGHT_OF_A_MILLISECOND = new Expr.DoubleLiteral(0x1p-48);
+
+    /** A step that may be a lifetime's total is taken for use if it is at most so many times another in its window. */
+    private static final double ORDINARY_STEPS = 10;
 
     /** The first of them. */
     final Token place;
@@ -58,25 +60,31 @@ final class Series {
         return new Expr.Call(skipsNull ? Operator.LAG_KNOWN : Operator.LAG, List.of(value), value.type());
     }
 
-    /** Each step counts in the window of its later reading. One that cannot be known makes that window's value NULL. A filter on the time or a
-     * table picks among the steps, as such a key does, and any other picks among the readings.
+    /**
+     * Each step counts in the window of its later reading. One that cannot be known makes that window's value NULL. So does one that may
+     * be a lifetime's total, unless the window has a sure step of its order.
      */
     Expr increase(Expr written, Expr filter, Token at) {
-        Map<Boolean, List<Expr>> picksSteps = Join.conjunctsOf(filter).stream()
-                .collect(Collectors.partitioningBy(
-                        condition -> new Meters(List.of(condition), columns, stamp).areCircumstances()));
         Expr number = Types.requireNumber(written, "INCREASE", at);
-        Expr counter = onlyIfAll(
-                picksSteps.getOrDefault(false, List.of()), Types.cast(number, Types.widened(number.type())), at);
-        Expr base = onlyIfAll(picksSteps.getOrDefault(true, List.of()), earlier(Operator.COUNTER_BASE, counter), at);
-        Expr step = onlyIf(
-                Comparisons.compare(Operator.GREATER_OR_EQUAL, counter, base, at),
-                apply(Operator.SUBTRACT, counter, base),
+        ColumnType type = Types.widened(number.type());
+        Expr step = earlier(Operator.COUNTER_STEP, Types.cast(number, type), filter);
+        Expr unknown = type == ColumnType.DOUBLE
+                ? new Expr.DoubleLiteral(Register.UNKNOWN_DOUBLE)
+                : new Expr.LongLiteral(Register.UNKNOWN_INTEGER, type);
+        Expr least = total(Aggregate.Kind.MIN, step, type, at);
+        Expr isOrdinary = Comparisons.compare(
+                Operator.LESS_OR_EQUAL,
+                apply(Operator.DIVIDE, Types.cast(least, ColumnType.DOUBLE), new Expr.DoubleLiteral(-ORDINARY_STEPS)),
+                Types.cast(total(Aggregate.Kind.MAX, step, type, at), ColumnType.DOUBLE),
                 at);
-        Expr unknown = onlyIf(Comparisons.compare(Operator.LESS, counter, base, at), Literals.TRUE, at);
-        Expr areAllKnown = Comparisons.compare(
-                Operator.EQUAL, total(Aggregate.Kind.COUNT, unknown, ColumnType.BIGINT, at), Scalars.integer(0), at);
-        return onlyIf(areAllKnown, total(Aggregate.Kind.SUM, step, counter.type(), at), at);
+        Expr size = Functions.call("ABS", List.of(apply(Operator.NULLIF, step, unknown)), at);
+        return onlyIf(
+                Calls.connect(
+                        Operator.AND,
+                        List.of(Comparisons.compare(Operator.GREATER, least, unknown, at), isOrdinary),
+                        at),
+                total(Aggregate.Kind.SUM, size, type, at),
+                at);
     }
 
     /** Each value stands until the next, or the window's end. The one before the window stands from its start. */
@@ -155,20 +163,16 @@ final class Series {
         return earlier(Operator.LAG_KNOWN, value);
     }
 
-    private Expr earlier(Operator look, Expr value) {
-        if (Sequences.hasLag(value)) {
+    private Expr earlier(Operator look, Expr... operands) {
+        if (Stream.of(operands).anyMatch(Sequences::hasLag)) {
             throw SqlErrors.bad(place, "INCREASE and TIME_WEIGHTED_AVG cannot take a LAG; select it in a subquery");
         }
         goesByGroups = true;
-        return new Expr.Call(look, List.of(value), value.type());
+        return new Expr.Call(look, List.of(operands), operands[0].type());
     }
 
     private Expr total(Aggregate.Kind kind, Expr argument, ColumnType type, Token at) {
         return scope.aggregate(new Aggregate(kind, argument, type), at);
-    }
-
-    private static Expr onlyIfAll(List<Expr> conditions, Expr value, Token at) {
-        return conditions.isEmpty() ? value : onlyIf(Calls.connect(Operator.AND, conditions, at), value, at);
     }
 
     private static Expr onlyIf(Expr condition, Expr value, Token at) {

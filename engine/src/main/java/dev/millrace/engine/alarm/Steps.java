@@ -1,0 +1,162 @@
+package dev.millrace.engine.alarm;
+
+import dev.millrace.engine.alarm.Counter.Step;
+import dev.millrace.engine.alarm.Neighbours.Reading;
+import dev.millrace.engine.time.Stretches;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.ColumnVector;
+import dev.millrace.records.ResultValues;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.sql.plan.QueryPlan.Sequence.Register;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each record that passes with the steps of its counters, and then as {@link Lookbacks} does. A line also has the mark if a step
+ * that it gives is not sure, or seems to span use that belongs elsewhere.
+ *
+ * <pre>
+ * under 0 | register | key          1 + the stamp of its last reading | the counter
+ * under 1 | register | key          the readings that were left out, as neighbours
+ * under 2 | 0 | key                 what the lookbacks keep
+ * under 3 + n | register | columns  the neighbours of the possible meter n
+ * </pre>
+ */
+final class Steps extends Lookbacks {
+    private static final int COUNTER = 0;
+    private static final int LEFT_OUT = 1;
+    private static final int LOOKBACKS = 2;
+    private static final int FIRST_METER = 3;
+    private static final byte[] UNSEEN = {0};
+
+    private final QueryPlan.Sequence.Steps plan;
+    private final int[][] meters;
+    private final Neighbours neighbours;
+    private final ByteWriter bytes = new ByteWriter();
+
+    Steps(QueryPlan.Sequence whole, QueryPlan.Sequence.Steps plan, long completeFrom, KeyFormat keys, Stretches gaps) {
+        super(whole, plan.lookbacks(), completeFrom, keys, gaps);
+        this.plan = plan;
+        meters = plan.meters().stream()
+                .map(columns -> columns.stream().mapToInt(Integer::intValue).toArray())
+                .toArray(int[][]::new);
+        neighbours = new Neighbours(!plan.lookbacks().readsResults());
+    }
+
+    @Override
+    void take(Key key, long stamp, Readings readings, int position) {
+        boolean passes = holds(plan.passes(), readings, position);
+        for (int index = 0; index < plan.registers().size(); index++) {
+            Register register = plan.registers().get(index);
+            ColumnVector values = readings.batch.column(register.column());
+            boolean isGiven = passes && holds(register.counts(), readings, position);
+            Step step = null;
+            if (!values.isNull(position) && holds(register.isOwn(), readings, position)) {
+                step = takeOwn(key, index, stamp, readings, position, isGiven);
+            } else if (!values.isNull(position)) {
+                leaveOut(key, index, new Reading(~key.hashCode(), stamp, levelOf(values, position), 0));
+            }
+            if (step != null && isGiven) {
+                counterOf(values).writeStep(step, values, position, row);
+            } else {
+                row.putByte(ResultValues.NULL);
+            }
+        }
+        if (passes) {
+            markIf(gaps.overlap(stamp, readings.end()));
+            super.take(entry(Bytes.of(key.bytes), 0, LOOKBACKS), stamp, readings, position);
+        }
+    }
+
+    /** Null for the counter's first reading. */
+    private @Nullable Step takeOwn(
+            Key key, int register, long stamp, Readings readings, int position, boolean isGiven) {
+        ColumnVector values =
+                readings.batch.column(plan.registers().get(register).column());
+        Counter counter = counterOf(values);
+        Key own = entry(Bytes.of(key.bytes), register, COUNTER);
+        ByteReader in = new ByteReader(Bytes.of(keptFor(own, UNSEEN)));
+        long since = in.getUnsigned() - 1;
+        Step step = null;
+        if (since < 0) {
+            counter.begin(values, position);
+        } else {
+            counter.read(in);
+            step = counter.advance(values, position);
+        }
+        bytes.truncate(0);
+        counter.write(bytes.putUnsigned(stamp + 1));
+        keep(own, bytes.view().toArray());
+
+        Reading reading = new Reading(key.hashCode(), stamp, levelOf(values, position), counter.largestStep());
+        boolean hasBase = step != null && step != Step.UNKNOWN;
+        boolean isInDoubt = mayLackPast(since, stamp) || (since >= 0 && gaps.overlap(since, readings.end()));
+        isInDoubt |= hasBase && spansLeftOut(key, register, counter.base(), since, reading);
+        for (int meter = 0; meter < meters.length; meter++) {
+            Key shared =
+                    entry(readings.keys.encode(readings.batch, meters[meter], position), register, FIRST_METER + meter);
+            neighbours.read(keptFor(shared, Neighbours.NONE));
+            if (hasBase && neighbours.areWithin(counter.base(), since, reading)) {
+                step = Step.UNKNOWN;
+            }
+            isInDoubt |= since < 0 && neighbours.goOnIn(reading);
+            neighbours.add(reading);
+            keepNeighbours(shared);
+        }
+        markIf(isGiven && (isInDoubt || (step != null && step != Step.SURE)));
+        return step;
+    }
+
+    /** Nothing is kept for a meter that has never passed. */
+    private void leaveOut(Key key, int register, Reading reading) {
+        if (has(entry(Bytes.of(key.bytes), register, COUNTER))) {
+            Key leftOut = entry(Bytes.of(key.bytes), register, LEFT_OUT);
+            neighbours.read(keptFor(leftOut, Neighbours.NONE));
+            neighbours.add(reading);
+            keepNeighbours(leftOut);
+        }
+    }
+
+    private boolean spansLeftOut(Key key, int register, double base, long since, Reading reading) {
+        if (plan.registers().get(register).isOwn().isEmpty()) {
+            return false;
+        }
+        Key leftOut = entry(Bytes.of(key.bytes), register, LEFT_OUT);
+        if (!has(leftOut)) {
+            return false;
+        }
+        neighbours.read(keptFor(leftOut, Neighbours.NONE));
+        boolean spans = neighbours.areWithin(base, since, reading);
+        keepNeighbours(leftOut);
+        return spans;
+    }
+
+    private void keepNeighbours(Key entry) {
+        bytes.truncate(0);
+        neighbours.write(bytes);
+        keep(entry, bytes.view().toArray());
+    }
+
+    private Key entry(Bytes key, int register, int kind) {
+        bytes.truncate(0);
+        return new Key(
+                bytes.putByte(kind).putUnsigned(register).putRaw(key).view().toArray());
+    }
+
+    private static double levelOf(ColumnVector values, int position) {
+        return values.type == ColumnType.DOUBLE ? values.doubles[position] : (double) values.longs[position];
+    }
+
+    private static boolean holds(List<Integer> test, Readings readings, int position) {
+        for (int column : test) {
+            ColumnVector truths = readings.batch.column(column);
+            if (truths.isNull(position) || truths.longs[position] == 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+}
