@@ -21,5 +21,19 @@ then found two more cases: `NULLIF` of a date, and the captures.
 
 **After an independent review.** A date that becomes text has no time, and an interval that would become text is refused.
 
-**Still open.** A date or a local time becomes a plain `TIMESTAMP` in another query's results, since a stored plan has no place for the difference. So a reader's `d - 7` still goes back 7 ms.
-Refusing a number beside every `TIMESTAMP` would break the documented `ts - 500`. RE2 also divides `abcd` among `(a|ab)(c|bcd)(d*)` otherwise than PostgreSQL.
+## Dates in another query's results
+
+**How it showed.** A reader's `d - 7` went back 7 ms, and a local time from another query was taken for an instant. Both were on the first list of known bugs.
+
+**Cause.** A stored plan had no place for its columns' flavours.
+
+**Fix.** A registration holds its plan as bytes that nothing follows, so `StoredPlan` appends them. Readers, `SELECT` and actions on alarms all take them from there. They count in the
+checksum by which the sequencer knows that a reader was planned on the present query. An older plan has none, so `UnstoredFlavours` finds the columns that may be dates or local times, and
+SQL that depends on which is refused until it casts them.
+
+**Dropped.** Refusing a number beside every `TIMESTAMP` would break the documented `ts - 500`. A subquery stores no flavours: its name is made from its plan, and would have changed.
+
+**Test.** `PostgresAnswersTest.aColumnOfResultsKeepsWhatItsTypeMeans`, `KindsInResultsTest` and `UnstoredFlavoursTest`.
+
+**Cost.** Two bytes a plan, and one more for each column if any has a flavour. An alarm cannot be replaced by one that reports a date in place of a time. A rounded integer from an older query still
+divides as an integer.

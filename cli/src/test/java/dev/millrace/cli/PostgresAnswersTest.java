@@ -127,6 +127,38 @@ class PostgresAnswersTest {
     }
 
     @Test
+    void aColumnOfResultsKeepsWhatItsTypeMeans() throws IOException, SQLException {
+        String kinds =
+                "ts::date AS day, ts AT TIME ZONE 'Europe/Paris' AS wall, INTERVAL '2' DAY AS span, ROUND(n) AS whole";
+        String uses = "SELECT (day - 7)::text AS a, TO_CHAR(wall AT TIME ZONE 'Europe/Paris', 'HH24') AS b,"
+                + " TO_CHAR(day + span, 'DD') AS c, whole / 2 AS d FROM ";
+        execute(
+                jdbc,
+                "CREATE STREAM kinds (ts TIMESTAMP, n INT); CREATE QUERY each_row AS SELECT " + kinds + " FROM kinds;"
+                        + ("CREATE QUERY newest AS SELECT DISTINCT ON (n) n, " + kinds
+                                + " FROM kinds ORDER BY n, ts DESC;")
+                        + ("CREATE ALARM odd ON kinds PER n, ts::date AS began RAISE WHEN n > 0 REPORT "
+                                + kinds.replace("ts::date", "ts::date + 0")));
+        execute(jdbc, "CREATE QUERY passed_on AS SELECT * FROM each_row");
+        execute(jdbc, "CREATE QUERY of_rows AS " + uses + "passed_on; CREATE QUERY of_changes AS " + uses + "odd");
+        cluster.ingest("kinds", "ts,n\n2026-07-01T08:00:00Z,5\n");
+
+        for (String source : List.of("each_row", "passed_on", "newest", "odd", "raised(odd)")) {
+            assertThat(rows(jdbc, uses + source)).as(source).containsExactly("2026-06-24|08|03|2.5");
+        }
+        for (String reader : List.of("of_rows", "of_changes")) {
+            assertThat(rows(jdbc, "SELECT a, b, c, d FROM " + reader)).containsExactly("2026-06-24|08|03|2.5");
+        }
+        assertThatThrownBy(() -> execute(
+                        jdbc,
+                        "CREATE OR REPLACE ALARM odd ON kinds PER n, ts::date AS began RAISE WHEN n > 0 REPORT "
+                                + kinds.replace("ts::date", "ts + 0")))
+                .hasMessageContaining("same columns");
+        execute(jdbc, "CLEAR ALARM odd WHERE began + 1 = DATE '2026-07-02'");
+        assertThat(rows(jdbc, "SELECT n FROM raised(odd)")).isEmpty();
+    }
+
+    @Test
     void aJoinOfResultsGoesByTheEndThatItNames() throws IOException, SQLException {
         String minutes = " FROM TUMBLE(s, ts, INTERVAL '1' MINUTE) ";
         String chain = " AS SELECT kw, peak, n FROM total LEFT JOIN high ON high.window_end = total.window_end ";

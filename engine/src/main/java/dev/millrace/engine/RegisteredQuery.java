@@ -1,8 +1,7 @@
 package dev.millrace.engine;
 
-import dev.millrace.records.wire.Bytes;
-import dev.millrace.records.wire.Codec;
 import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.sql.plan.StoredPlan;
 import java.util.List;
 
 /**
@@ -89,6 +88,10 @@ public record RegisteredQuery(
     }
 
     public QueryPlan wholePlan() {
-        return Codec.of(QueryPlan.class).decode(Bytes.of(encodedPlan));
+        return storedPlan().plan();
+    }
+
+    public StoredPlan storedPlan() {
+        return StoredPlan.decode(encodedPlan);
     }
 }

@@ -6,7 +6,10 @@ import dev.millrace.records.Schema;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.AlarmAction;
 import dev.millrace.sql.plan.Derivation;
+import dev.millrace.sql.plan.Flavour;
 import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.sql.plan.ResultSchema;
+import dev.millrace.sql.plan.StoredPlan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,7 @@ public sealed interface Statement
      *
      * @param text without any OR REPLACE
      * @param schema the stream's, as the plan reads it
+     * @param flavours as in a {@link StoredPlan}
      */
     record CreateQuery(
             Name name,
@@ -51,8 +55,17 @@ public sealed interface Statement
             List<String> columnNames,
             long retentionMs,
             boolean replaces,
-            @Nullable Derived derived)
-            implements Statement {}
+            @Nullable Derived derived,
+            @Nullable List<Flavour> flavours)
+            implements Statement {
+        public StoredPlan stored() {
+            return new StoredPlan(plan, flavours);
+        }
+
+        public ResultSchema results() {
+            return ResultSchema.of(stored(), columnNames);
+        }
+    }
 
     /** How the stream of a query over results is made, and those of its inputs that the statement itself defines. */
     record Derived(Derivation derivation, List<CreateQuery> subqueries) {}

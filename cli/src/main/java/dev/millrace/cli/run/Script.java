@@ -8,7 +8,6 @@ import dev.millrace.sql.SqlCompiler;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.Derivation;
 import dev.millrace.sql.plan.QueryPlan;
-import dev.millrace.sql.plan.ResultSchema;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -80,8 +79,7 @@ final class Script {
             for (Derivation.Input input : query.derived().derivation().inputs()) {
                 Statement.CreateQuery read = (input.query().isInternal() ? all : queries)
                         .get(input.query().key());
-                if (read == null
-                        || ResultSchema.of(read.plan(), read.columnNames()).checksum() != input.checksum()) {
+                if (read == null || read.results().checksum() != input.checksum()) {
                     throw new CommandFailure("line " + query.line() + ": this reads "
                             + input.query().written() + ", which is later dropped or replaced");
                 }

@@ -6,7 +6,6 @@ import dev.millrace.engine.Engine;
 import dev.millrace.engine.Lane;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
-import dev.millrace.records.wire.Codec;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.Cadence;
 import dev.millrace.sql.plan.QueryPlan;
@@ -94,7 +93,7 @@ final class Definitions {
                 checksumOf(query.schema()),
                 Lane.of(plan),
                 Engine.partitionOf(plan, ClusterView.PARTITIONS),
-                Codec.of(QueryPlan.class).encode(plan).toArray(),
+                query.stored().encode(),
                 query.columnNames(),
                 Cadence.of(plan).sizeMs(),
                 Timing.of(plan).watermark() != null,

@@ -53,7 +53,7 @@ final class Known implements Cohorts {
         QueryInfo newest = newestOf(name);
         return newest == null || (newest.isDropped() && newest.ending() == QueryInfo.Ending.DROPPED)
                 ? null
-                : ResultSchema.of(newest.registration().wholePlan(), newest.columnNames());
+                : ResultSchema.of(newest.registration().storedPlan(), newest.columnNames());
     }
 
     @Override

@@ -6,18 +6,15 @@ import dev.millrace.cluster.view.DerivedStream;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.Name;
-import dev.millrace.records.wire.Bytes;
-import dev.millrace.records.wire.Codec;
 import dev.millrace.sql.plan.Derivation;
 import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.sql.plan.StoredPlan;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /** Tells each sequence in a {@link Draft} whether records came before it, so that a key's first step may be missing. */
 final class LateStarts {
-    private static final Codec<QueryPlan> PLANS = Codec.of(QueryPlan.class);
-
     private final ClusterView view;
     /** By the keys of the names of what the draft defines: whether any record lies under it. */
     private final Map<String, Boolean> ofStreams = new HashMap<>();
@@ -38,8 +35,8 @@ final class LateStarts {
         ofQueries.put(query.name().key(), isLate);
         if (isLate
                 && query.name().isInternal()
-                && PLANS.decode(Bytes.of(query.encodedPlan())) instanceof QueryPlan.Sequence sequence) {
-            return query.withPlan(PLANS.encode(sequence.joiningLate()).toArray());
+                && StoredPlan.decode(query.encodedPlan()).plan() instanceof QueryPlan.Sequence sequence) {
+            return query.withPlan(new StoredPlan(sequence.joiningLate(), null).encode());
         }
         return query;
     }

@@ -26,6 +26,7 @@ import dev.millrace.sql.plan.Derivation;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.ResultSchema;
+import dev.millrace.sql.plan.StoredPlan;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -173,7 +174,7 @@ final class QueryDrafts {
                     "no such alarm: " + handle.name().written());
         }
         QueryInfo alarm = existing.life().definition();
-        if (ResultSchema.of(alarm.registration().wholePlan(), alarm.columnNames())
+        if (ResultSchema.of(alarm.registration().storedPlan(), alarm.columnNames())
                         .checksum()
                 != handle.resultsChecksum()) {
             throw Draft.refusal(
@@ -252,7 +253,7 @@ final class QueryDrafts {
                     line,
                     what + " is being replaced; read it once the new definition has taken over");
         }
-        if (ResultSchema.of(query.registration().wholePlan(), query.columnNames())
+        if (ResultSchema.of(query.registration().storedPlan(), query.columnNames())
                         .checksum()
                 != input.checksum()) {
             throw Draft.refusal(ErrorCode.UNAVAILABLE, line, what + " changed meanwhile; nothing was applied");
@@ -331,6 +332,7 @@ final class QueryDrafts {
         if (!(registered.wholePlan() instanceof QueryPlan.Alarm before
                 && registered.withPlan(create.encodedPlan()).wholePlan() instanceof QueryPlan.Alarm after
                 && before.hasSameRowsAs(after)
+                && registered.storedPlan().hasFlavoursOf(StoredPlan.decode(create.encodedPlan()))
                 && registered.streamId() == stream.id()
                 && alarm.columnNames().equals(create.columnNames())
                 && alarm.retentionMs() == create.retentionMs())) {
@@ -341,7 +343,8 @@ final class QueryDrafts {
                             + " same columns; to start afresh, use DROP and CREATE");
         }
         touch(create.name().key(), new Standing(new Written<>(alarm, create.text()), null));
-        steps.accept(new Step(new Change.RuleReplaced(alarm.id(), time, create.encodedPlan()), create.text()));
+        byte[] barePlan = new StoredPlan(after, null).encode();
+        steps.accept(new Step(new Change.RuleReplaced(alarm.id(), time, barePlan), create.text()));
         return alarm;
     }
 

@@ -127,7 +127,8 @@ class WireFuzzTest {
                                     COLUMNS.stream()
                                             .map(column -> column.value().type())
                                             .toList(),
-                                    COLUMNS),
+                                    COLUMNS,
+                                    Collections.nCopies(COLUMNS.size(), Flavour.PLAIN)),
                             new ReadPlanner.Constants(values, SessionFacts.NONE, 0));
                 }
                 case "SET" -> new Settings(Map.of(), Caller.ANYONE, new Replies()).set(outline);

@@ -5,12 +5,10 @@ import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.ON_DATA;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.simulator.measured.Desk.Seen;
-import dev.millrace.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** Dates, local times and intervals that one query reads in another's results. */
 final class KindsInResultsTest {
-    @KnownBug("W13")
     @Test
     void aLocalTimeStaysOneThroughAnotherQuerysColumn() {
         Desk desk = new Desk(ON_DATA + "CREATE QUERY paris AS SELECT ts AT TIME ZONE 'Europe/Paris' AS wall FROM s;"

@@ -8,7 +8,6 @@ import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.simulator.fleet.Host;
-import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -83,7 +82,6 @@ final class MetersTest {
     }
 
     @Test
-    @KnownBug("E6")
     void aDateStaysOneThroughAnotherQuerysColumn() {
         Desk desk = new Desk(INTEGERS
                 + ("CREATE QUERY days AS SELECT MAX(ts::date) AS d" + FOURS + "GROUP BY window_end;")

@@ -1,6 +1,6 @@
 package dev.millrace.sql.plan;
 
-/** A type of PostgreSQL's that is held in one of ours, and that some operator treats otherwise. A plan knows nothing of it. */
+/** A type of PostgreSQL's that is held in one of ours, and that some operator treats otherwise. Only a {@link StoredPlan} keeps it, by position. */
 public enum Flavour {
     /** The value's own type says all. A TIMESTAMP is then an instant. */
     PLAIN,
@@ -13,5 +13,7 @@ public enum Flavour {
     /** An integer whose quotient has a fraction. */
     NUMERIC,
     /** An integer that was asked for in 64 bits, however small it is. */
-    WIDE
+    WIDE,
+    /** A TIMESTAMP that may be any of the three, from a query that was stored without its flavours. */
+    UNTOLD
 }

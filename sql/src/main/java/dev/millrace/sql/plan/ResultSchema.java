@@ -3,6 +3,7 @@ package dev.millrace.sql.plan;
 import dev.millrace.records.Column;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Name;
+import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Codec;
 import java.util.List;
 import java.util.function.Predicate;
@@ -14,11 +15,21 @@ import java.util.stream.IntStream;
  * @param columns none if it gives no results
  * @param endColumns those that hold the window's end
  * @param nullColumns those that are always NULL, and so fit any type
+ * @param flavours of each column
  */
-public record ResultSchema(List<Column> columns, Cadence cadence, List<Integer> endColumns, List<Integer> nullColumns) {
+public record ResultSchema(
+        List<Column> columns,
+        Cadence cadence,
+        List<Integer> endColumns,
+        List<Integer> nullColumns,
+        List<Flavour> flavours) {
     private static final Expr WINDOW_END = new Expr.Input(1, ColumnType.TIMESTAMP);
 
-    public static ResultSchema of(QueryPlan plan, List<String> columnNames) {
+    /** What release 0.2.0 took the checksum of. */
+    record Summed(List<Column> columns, Cadence cadence, List<Integer> endColumns, List<Integer> nullColumns) {}
+
+    public static ResultSchema of(StoredPlan stored, List<String> columnNames) {
+        QueryPlan plan = stored.plan();
         List<ColumnType> types = plan instanceof QueryPlan.Latest ? List.of() : plan.resultTypes();
         List<Expr> outputs = plan.source().equals(plan) ? plan.outputs() : List.of();
         return new ResultSchema(
@@ -27,17 +38,21 @@ public record ResultSchema(List<Column> columns, Cadence cadence, List<Integer> 
                         .toList(),
                 Cadence.of(plan),
                 plan instanceof QueryPlan.Windowed ? positions(outputs, WINDOW_END::equals) : List.of(),
-                positions(outputs, Expr.NullLiteral.class::isInstance));
+                positions(outputs, Expr.NullLiteral.class::isInstance),
+                IntStream.range(0, types.size()).mapToObj(stored::flavourOf).toList());
     }
 
-    /** The log holds it, so it leaves out which names are quoted, as release 0.2.0 did. */
+    /** The log holds it, so it leaves out which names are quoted, as release 0.2.0 did. Only flavours that were stored add to it. */
     public int checksum() {
         List<Column> unquoted = columns.stream()
                 .map(column -> new Column(Name.unquoted(column.name().written()), column.type()))
                 .toList();
-        return Codec.of(ResultSchema.class)
-                .encode(new ResultSchema(unquoted, cadence, endColumns, nullColumns))
-                .checksum();
+        ByteWriter out = new ByteWriter();
+        Codec.of(Summed.class).write(new Summed(unquoted, cadence, endColumns, nullColumns), out);
+        if (flavours.stream().anyMatch(flavour -> flavour != Flavour.PLAIN && flavour != Flavour.UNTOLD)) {
+            flavours.forEach(flavour -> out.putText(flavour.name()));
+        }
+        return out.view().checksum();
     }
 
     /** A result's column is named in any case, unless that could mean another of them. */

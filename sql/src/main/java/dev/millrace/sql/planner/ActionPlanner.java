@@ -13,6 +13,7 @@ import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlParser.HandleAlarmContext;
 import dev.millrace.sql.syntax.Tokens;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +33,16 @@ final class ActionPlanner {
                 .takeWhile(column -> !column.name().key().equals(AlarmPlanner.CHANGE_COLUMNS.get(0)))
                 .toList();
         budget.startStatement();
-        Expr condition = new FromClause(name, new StreamColumns(new Schema(keys, false)), budget)
-                .bindCondition(handle.where, Clause.WHERE);
+        FromClause from = new FromClause(name, new StreamColumns(new Schema(keys, false)), budget);
+        for (int key = 0; key < keys.size(); key++) {
+            from.scope
+                    .flavours()
+                    .note(
+                            results.flavours().get(key),
+                            Objects.requireNonNull(
+                                    from.columns.find(keys.get(key).name())));
+        }
+        Expr condition = from.bindCondition(handle.where, Clause.WHERE);
         if (readsPast(keys.size(), condition)) {
             throw SqlErrors.bad(handle.where.start, "this condition can read only the alarm's keys");
         }

@@ -8,6 +8,7 @@ import dev.millrace.records.Watermark;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Flavour;
 import dev.millrace.sql.plan.JoinDemands;
 import dev.millrace.sql.plan.JoinedKey;
 import dev.millrace.sql.plan.KeyCondition;
@@ -117,6 +118,19 @@ final class AlarmPlanner {
     /** Known once the alarm is planned. */
     List<String> columnNames() {
         return names.spellings();
+    }
+
+    List<Flavour> flavours() {
+        List<Flavour> all = new ArrayList<>(Collections.nCopies(columnNames().size(), Flavour.PLAIN));
+        for (int key = 0; key < keys.size(); key++) {
+            all.set(key, from.scope.flavours().of(keys.get(key)));
+        }
+        for (int value = 0; value < report.size(); value++) {
+            all.set(
+                    keys.size() + CHANGE_COLUMNS.size() + value,
+                    from.scope.flavours().of(report.get(value)));
+        }
+        return all;
     }
 
     @Nullable

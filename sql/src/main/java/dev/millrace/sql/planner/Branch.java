@@ -2,9 +2,7 @@ package dev.millrace.sql.planner;
 
 import dev.millrace.records.Name;
 import dev.millrace.sql.Statement;
-import dev.millrace.sql.plan.Flavour;
 import dev.millrace.sql.plan.ResultSchema;
-import java.util.List;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
@@ -13,9 +11,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param subquery its definition, unless it was given by name
  */
-record Branch(
-        Name query,
-        ResultSchema schema,
-        Statement.@Nullable CreateQuery subquery,
-        Token place,
-        List<Flavour> flavours) {}
+record Branch(Name query, ResultSchema schema, Statement.@Nullable CreateQuery subquery, Token place) {
+    /** Of its results as they are registered, which for a subquery is without their flavours. */
+    int checksum() {
+        return (subquery == null ? schema : subquery.results()).checksum();
+    }
+}

@@ -40,14 +40,7 @@ final class Derivations {
         this.budget = budget;
         inputs = new ArrayList<>(union);
         cadence = commonCadence(union);
-        ResultSchema united = unite(union);
-        columns.add(
-                qualifier,
-                united,
-                IntStream.range(0, united.columns().size())
-                        .mapToObj(column -> flavourOf(union, column, united))
-                        .toList(),
-                false);
+        columns.add(qualifier, unite(union), false);
     }
 
     void join(JoinContext join, Branch input, @Nullable Name qualifier) {
@@ -60,7 +53,7 @@ final class Derivations {
         List<Expr> shared = join.shared.stream()
                 .map(name -> known(columns.find(Tokens.name(name), name.start), name))
                 .toList();
-        columns.add(qualifier, input.schema(), input.flavours(), isOuter);
+        columns.add(qualifier, input.schema(), isOuter);
         inputs.add(input);
 
         List<Derivation.Key> keys = new ArrayList<>();
@@ -109,7 +102,7 @@ final class Derivations {
                 inputs.stream()
                         .map(input -> new Derivation.Input(
                                 input.query(),
-                                input.schema().checksum(),
+                                input.checksum(),
                                 input.schema().columns().size(),
                                 input.schema().cadence()))
                         .toList(),
@@ -200,15 +193,18 @@ final class Derivations {
             ends.retainAll(next.endColumns());
             nulls.retainAll(next.nullColumns());
         }
-        return new ResultSchema(columns, first.cadence(), ends, nulls);
+        List<Flavour> flavours = IntStream.range(0, columns.size())
+                .mapToObj(column -> flavourOf(union, column, columns.get(column).type()))
+                .toList();
+        return new ResultSchema(columns, first.cadence(), ends, nulls, flavours);
     }
 
-    private static Flavour flavourOf(List<Branch> union, int column, ResultSchema united) {
+    private static Flavour flavourOf(List<Branch> union, int column, ColumnType type) {
         return Flavours.common(
-                united.columns().get(column).type(),
+                type,
                 union.stream()
                         .filter(branch -> !branch.schema().nullColumns().contains(column))
-                        .map(branch -> branch.flavours().get(column))
+                        .map(branch -> branch.schema().flavours().get(column))
                         .toList());
     }
 

@@ -33,6 +33,11 @@ final class Flavours {
         return copy;
     }
 
+    /** For a column, before anything has been made of it. */
+    void note(Flavour flavour, Expr column) {
+        byExpr.put(column, flavour);
+    }
+
     /** For a value that is picked from among these. Text that is read as a time takes the others' flavour. */
     Expr likeAll(Expr picked, List<Expr> candidates) {
         List<Flavour> all = candidates.stream()
@@ -48,8 +53,12 @@ final class Flavours {
         if (type != ColumnType.TIMESTAMP) {
             return ofNumber(type, all);
         }
-        boolean hasZone = all.isEmpty() || all.contains(Flavour.PLAIN);
-        return hasZone ? Flavour.PLAIN : all.stream().allMatch(Flavour.DATE::equals) ? Flavour.DATE : Flavour.LOCAL;
+        if (all.isEmpty() || all.contains(Flavour.PLAIN)) {
+            return Flavour.PLAIN;
+        }
+        return all.contains(Flavour.UNTOLD)
+                ? Flavour.UNTOLD
+                : all.stream().allMatch(Flavour.DATE::equals) ? Flavour.DATE : Flavour.LOCAL;
     }
 
     /** For a call of a scalar function, whose name is in capitals. */
@@ -59,11 +68,9 @@ final class Flavours {
 
             case "ROUND", "TRUNC" -> Types.isInteger(call.type()) ? as(Flavour.NUMERIC, call) : call;
             case "DATE_TRUNC" ->
-                arguments.size() == 2 && of(arguments.get(1)) == Flavour.LOCAL ? as(Flavour.LOCAL, call) : call;
+                arguments.size() == 2 && mayBeLocal(arguments.get(1)) ? as(of(arguments.get(1)), call) : call;
             case "DATE_BIN" ->
-                arguments.stream().map(this::of).anyMatch(Flavour.LOCAL::equals)
-                        ? likeAll(call, arguments.subList(1, 3))
-                        : call;
+                arguments.stream().anyMatch(this::mayBeLocal) ? likeAll(call, arguments.subList(1, 3)) : call;
 
             default -> call;
         };
@@ -71,6 +78,7 @@ final class Flavours {
 
     /** A time with no zone is taken to be the zone's, and gives its instant. An instant gives what the zone's clocks show. */
     Expr atZone(Expr time, Expr zone, Token place) {
+        requireTold(time, place);
         return of(time) == Flavour.LOCAL
                 ? Calendar.fromLocal(time, zone, place)
                 : as(Flavour.LOCAL, Calendar.toLocal(time, zone, place));
@@ -78,11 +86,12 @@ final class Flavours {
 
     /** For a time that is another moved by an interval. */
     Expr movedFrom(Expr time, Expr moved) {
-        return of(time) == Flavour.LOCAL || of(time) == Flavour.DATE ? as(Flavour.LOCAL, moved) : moved;
+        return of(time) == Flavour.DATE ? as(Flavour.LOCAL, moved) : mayBeLocal(time) ? as(of(time), moved) : moved;
     }
 
     /** For a value that is about to become text. */
     Expr toShow(Expr value, Token place) {
+        requireTold(value, place);
         if (of(value) == Flavour.INTERVAL) {
             throw SqlErrors.bad(place, "an interval cannot become text; cast it to BIGINT for its milliseconds");
         }
@@ -103,6 +112,10 @@ final class Flavours {
     }
 
     Expr arithmetic(Operator operator, Expr left, Expr right, Token symbol) {
+        if (of(left) != Flavour.INTERVAL && of(right) != Flavour.INTERVAL) {
+            requireTold(left, symbol);
+            requireTold(right, symbol);
+        }
         if (of(left) == Flavour.DATE && of(right) == Flavour.DATE && operator == Operator.SUBTRACT) {
             return Calls.arithmetic(Operator.DIVIDE, Calls.arithmetic(operator, left, right, symbol), DAY_MS, symbol);
         } else if (of(left) == Flavour.DATE && isBareNumber(right)) {
@@ -121,6 +134,19 @@ final class Flavours {
         return as(ofTimes ? Flavour.INTERVAL : ofNumber(result.type(), sides), result);
     }
 
+    private boolean mayBeLocal(Expr time) {
+        return of(time) == Flavour.LOCAL || of(time) == Flavour.UNTOLD;
+    }
+
+    private void requireTold(Expr value, Token place) {
+        if (of(value) == Flavour.UNTOLD) {
+            throw SqlErrors.bad(
+                    place,
+                    "this time comes from a query of an earlier release, which did not keep whether it is a date, a local time or an"
+                            + " instant; cast it to DATE, TIMESTAMP or TIMESTAMPTZ");
+        }
+    }
+
     private Expr addDays(Operator operator, Expr date, Expr days, Token symbol) {
         if ((operator != Operator.ADD && operator != Operator.SUBTRACT)
                 || days.type() == ColumnType.DOUBLE
@@ -137,7 +163,7 @@ final class Flavours {
         return Types.isNumber(expr.type()) && of(expr) != Flavour.INTERVAL;
     }
 
-    /** An interval in a table, or in another query's results, is a BIGINT like any other. */
+    /** An interval in a table, or in the results of an earlier release's query, is a BIGINT like any other. */
     private static boolean mayBeMilliseconds(Expr number) {
         return number.type() == ColumnType.BIGINT
                 && (number instanceof Expr.Input

@@ -11,6 +11,7 @@ import dev.millrace.sql.plan.Flavour;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.ResultSchema;
+import dev.millrace.sql.plan.StoredPlan;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlParser.AlarmContext;
 import dev.millrace.sql.syntax.SqlParser.JoinContext;
@@ -65,7 +66,10 @@ final class Layers {
                     columnNames,
                     retentionMs,
                     replaces,
-                    origin.derived());
+                    origin.derived(),
+                    name.isInternal()
+                            ? null
+                            : flavours.stream().allMatch(Flavour.PLAIN::equals) ? List.of() : flavours);
         }
     }
 
@@ -128,7 +132,10 @@ final class Layers {
                             + " cannot be used in an alarm whose keys a table can take out; select it in a subquery, and join the table to that");
         }
         return inSequence(
-                new Planned(origin, planner.tables(), plan, planner.columnNames()), series, null, alarm.start);
+                new Planned(origin, planner.tables(), plan, planner.columnNames(), planner.flavours()),
+                series,
+                null,
+                alarm.start);
     }
 
     private Planned plan(SelectContext select) {
@@ -248,10 +255,9 @@ final class Layers {
         depthsBySubquery.put(name.key(), depth);
         return new Branch(
                 name,
-                ResultSchema.of(planned.plan(), planned.columnNames()),
+                ResultSchema.of(new StoredPlan(planned.plan(), planned.flavours()), planned.columnNames()),
                 planned.as(name, place.getLine(), "", retentionMs, true),
-                place,
-                planned.flavours());
+                place);
     }
 
     private Planned everythingIn(List<Branch> union, Token place) {
@@ -343,11 +349,6 @@ final class Layers {
             throw SqlErrors.bad(relation.start, QueryPlan.Latest.GIVES_NO_RESULTS);
         }
         // However it is spelt, its readers share one derived stream.
-        return List.of(new Branch(
-                new Name(name.key(), true),
-                results,
-                null,
-                relation.start,
-                Collections.nCopies(results.columns().size(), Flavour.PLAIN)));
+        return List.of(new Branch(new Name(name.key(), true), results, null, relation.start));
     }
 }

@@ -20,6 +20,7 @@ import dev.millrace.sql.syntax.StatementReader;
 import dev.millrace.sql.syntax.Tokens;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -34,9 +35,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans a SELECT over a query's results. The caller looks up what it reads, between parsing and planning. */
 public final class ReadPlanner {
-    /** What a SELECT reads: the types of the whole row, and what can be named, in the order that {@code *} gives. */
-    public record Input(List<ColumnType> types, List<Named> columns) {
-        public static final Input NONE = new Input(List.of(), List.of());
+    /** What a SELECT reads: the types of the whole row, and what can be named, in the order that {@code *} gives, with the flavour of each. */
+    public record Input(List<ColumnType> types, List<Named> columns, List<Flavour> flavours) {
+        public static final Input NONE = of(List.of());
 
         /** The rows of an answer or a table. */
         public static Input of(List<Column> columns) {
@@ -46,7 +47,8 @@ public final class ReadPlanner {
                             .mapToObj(index -> new Named(
                                     columns.get(index).name().written(),
                                     new Expr.Input(index, columns.get(index).type())))
-                            .toList());
+                            .toList(),
+                    Collections.nCopies(columns.size(), Flavour.PLAIN));
         }
 
         /** A batch cannot be encoded with no columns, so one stands in where there is no FROM. */
@@ -139,11 +141,12 @@ public final class ReadPlanner {
     /** Checks the statement against what it reads. A subquery must have been planned first. */
     public ReadPlan plan(Input input, Constants constants) {
         List<Named> columns = new ArrayList<>(input.columns());
-        for (int index = 0; inner != null && index < inner.outputFlavours.size(); index++) {
+        List<Flavour> ofColumns = inner != null ? inner.outputFlavours : input.flavours();
+        for (int index = 0; index < ofColumns.size(); index++) {
             Named column = columns.get(index);
-            columns.set(index, new Named(column.name(), flavours.as(inner.outputFlavours.get(index), column.value())));
+            columns.set(index, new Named(column.name(), flavours.as(ofColumns.get(index), column.value())));
         }
-        ReadBinder binder = new ReadBinder(read, new Input(input.types(), columns), constants, flavours);
+        ReadBinder binder = new ReadBinder(read, new Input(input.types(), columns, ofColumns), constants, flavours);
         ReadPlan plan = binder.plan();
         outputFlavours = binder.outputFlavours();
         return plan;

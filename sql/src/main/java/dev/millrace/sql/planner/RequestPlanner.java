@@ -223,7 +223,7 @@ public final class RequestPlanner {
             }
             return new Statement.RepeatQuery(name, statement.start.getLine(), text, String.valueOf(fault.getMessage()));
         }
-        resultsByKey.put(name.key(), () -> ResultSchema.of(query.plan(), query.columnNames()));
+        resultsByKey.put(name.key(), query::results);
         return query;
     }
 

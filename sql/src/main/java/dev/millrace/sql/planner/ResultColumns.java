@@ -8,7 +8,6 @@ import dev.millrace.records.Watermark;
 import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.Derivation;
 import dev.millrace.sql.plan.Expr;
-import dev.millrace.sql.plan.Flavour;
 import dev.millrace.sql.plan.Operator;
 import dev.millrace.sql.plan.ResultSchema;
 import dev.millrace.sql.syntax.SqlErrors;
@@ -53,7 +52,7 @@ final class ResultColumns implements Resolver {
     private final Set<Expr> repeats = new HashSet<>();
 
     /** @param mayBeMissing it is the right side of a LEFT JOIN */
-    void add(@Nullable Name qualifier, ResultSchema results, List<Flavour> ofColumns, boolean mayBeMissing) {
+    void add(@Nullable Name qualifier, ResultSchema results, boolean mayBeMissing) {
         int first = columns.size();
         Expr start = new Expr.Input(first, ColumnType.TIMESTAMP);
         // Each input has an object of its own, by which ON tells whose end it names.
@@ -72,7 +71,7 @@ final class ResultColumns implements Resolver {
             values.add(new Sources.Starred(
                     column.name(),
                     flavours.as(
-                            ofColumns.get(values.size()),
+                            results.flavours().get(values.size()),
                             results.endColumns().contains(values.size())
                                     ? end
                                     : new Expr.Input(columns.size(), column.type()))));

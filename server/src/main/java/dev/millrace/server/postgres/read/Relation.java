@@ -3,8 +3,10 @@ package dev.millrace.server.postgres.read;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Flavour;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.ReadPlan.Named;
+import dev.millrace.sql.plan.StoredPlan;
 import dev.millrace.sql.planner.ReadPlanner;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,25 +33,28 @@ public final class Relation {
         row.addOwn();
         row.addBuiltIn("partial", ColumnType.BOOLEAN);
         row.addBuiltIn("gap", ColumnType.BOOLEAN);
-        return new ReadPlanner.Input(row.types, row.columns);
+        return new ReadPlanner.Input(row.types, row.columns, row.flavours);
     }
 
     static ReadPlanner.Input ofRaised(QueryInfo alarm) {
         Builder row = new Builder(alarm);
         row.addOwn();
         row.addBuiltIn("as_of", ColumnType.TIMESTAMP);
-        return new ReadPlanner.Input(row.types, row.columns);
+        return new ReadPlanner.Input(row.types, row.columns, row.flavours);
     }
 
     private static final class Builder {
         final List<ColumnType> types = new ArrayList<>();
         final List<Named> columns = new ArrayList<>();
+        final List<Flavour> flavours = new ArrayList<>();
         private final List<String> names;
+        private final StoredPlan stored;
         private final QueryPlan plan;
 
         Builder(QueryInfo query) {
             names = query.columnNames();
-            plan = query.registration().wholePlan();
+            stored = query.registration().storedPlan();
+            plan = stored.plan();
         }
 
         void addOwn() {
@@ -57,6 +62,7 @@ public final class Relation {
             for (int index = 0; index < own.size(); index++) {
                 if (!repeatsBound(index)) {
                     columns.add(new Named(names.get(index), new Expr.Input(types.size(), own.get(index))));
+                    flavours.add(stored.flavourOf(index));
                 }
                 types.add(own.get(index));
             }
@@ -69,6 +75,7 @@ public final class Relation {
                 addBuiltIn("_" + name, type);
             } else {
                 columns.add(new Named(name, new Expr.Input(types.size(), type)));
+                flavours.add(Flavour.PLAIN);
                 types.add(type);
             }
         }
