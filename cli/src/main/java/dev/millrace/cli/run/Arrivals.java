@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * When a stream's rows are taken to arrive: at the file's own {@code accepted_at}, as a log that was read back has it, or else
- * at the time in one of the stream's columns. A row with neither arrives with its neighbour in the file.
+ * at the time in one of the stream's columns. A record with neither arrives with its neighbour in the file, and such a row of a table holds from the start.
  */
 final class Arrivals {
     static final long NO_TIME = -1;
@@ -31,8 +31,16 @@ final class Arrivals {
      *
      * @param first NO_TIME if none has a time
      * @param byLog whether any has an {@code accepted_at} of its own
+     * @param bottom when the row that was last in the file arrives
+     * @param headless the rows as they were, if the first is a record with no time
      */
-    record Sorted(List<Bytes> blocks, long first, long last, boolean byLog) {}
+    record Sorted(
+            List<Bytes> blocks,
+            long first,
+            long last,
+            boolean byLog,
+            long bottom,
+            @Nullable EncodedRows headless) {}
 
     final Script.Source source;
     final int timeColumn;
@@ -80,6 +88,15 @@ final class Arrivals {
 
     /** Rows of the same time keep their order. Any thread may call this. */
     Sorted sort(EncodedRows rows) {
+        return sort(rows, NO_TIME);
+    }
+
+    /** A file's parts are sorted side by side, so one that begins with no time must be put in its place afterwards. */
+    Sorted below(long above, Sorted part) {
+        return part.headless() == null || above == NO_TIME ? part : sort(part.headless(), above);
+    }
+
+    private Sorted sort(EncodedRows rows, long above) {
         List<ColumnBatch> batches = decode(rows);
         long[] times = new long[rows.rowCount()];
         boolean byLog = false;
@@ -89,10 +106,16 @@ final class Arrivals {
             byLog |= logged != NO_TIME;
             times[row] = logged != NO_TIME ? logged : timeIn(batch, timeColumn, row % ColumnBatch.MAX_ROWS);
         }
-        long previous =
-                Arrays.stream(times).filter(time -> time != NO_TIME).findFirst().orElse(NO_TIME);
+        boolean isTable = source.schema().isTable();
+        EncodedRows headless = !isTable && times.length > 0 && times[0] == NO_TIME ? rows : null;
+        long previous = above != NO_TIME
+                ? above
+                : Arrays.stream(times)
+                        .filter(time -> time != NO_TIME)
+                        .findFirst()
+                        .orElse(NO_TIME);
         for (int row = 0; row < times.length; row++) {
-            previous = times[row] == NO_TIME ? previous : times[row];
+            previous = times[row] == NO_TIME && !isTable ? previous : times[row];
             times[row] = previous;
             ColumnVector arrivals = batches.get(row / ColumnBatch.MAX_ROWS).column(arrivalColumn());
             arrivals.longs[row % ColumnBatch.MAX_ROWS] = previous;
@@ -101,8 +124,14 @@ final class Arrivals {
         int[] order = IntStream.range(0, times.length).toArray();
         IntArrays.mergeSort(order, (one, other) -> Long.compare(times[one], times[other]));
         return order.length == 0
-                ? new Sorted(List.of(), NO_TIME, NO_TIME, false)
-                : new Sorted(encode(batches, order), times[order[0]], times[order[order.length - 1]], byLog);
+                ? new Sorted(List.of(), NO_TIME, NO_TIME, false, above, null)
+                : new Sorted(
+                        encode(batches, order),
+                        times[order[0]],
+                        times[order[order.length - 1]],
+                        byLog,
+                        previous,
+                        headless);
     }
 
     private static int timeColumnOf(Schema schema, @Nullable String chosen) {

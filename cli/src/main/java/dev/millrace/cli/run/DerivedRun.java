@@ -10,6 +10,7 @@ import dev.millrace.engine.WindowNote;
 import dev.millrace.engine.derived.Alignment;
 import dev.millrace.engine.derived.DerivedRows;
 import dev.millrace.engine.derived.InputWindow;
+import dev.millrace.engine.table.JoinTimes;
 import dev.millrace.engine.table.Tables;
 import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.Condition.Derived.Place;
@@ -20,15 +21,17 @@ import dev.millrace.sql.plan.Derivation;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A derived stream, and the queries that read it. It has a log's clock of its own, which is each window's end. */
+/** A derived stream, and the queries that read it. It has a log's clock of its own, which is when each window closed. */
 final class DerivedRun {
     private static final int PIECE_BYTES = 1 << 20;
     private static final int[] NONE_SKIPPED = {};
@@ -42,6 +45,7 @@ final class DerivedRun {
     final List<RegisteredQuery> readers = new ArrayList<>();
     private final Schema schema;
     private final Supplier<Tables> tables;
+    private final LongUnaryOperator joinTimeOfEnd;
     private final MegaGraph graph = Engine.newGraph(1);
     private final Alignment alignment;
     private final DerivedRows rows;
@@ -62,11 +66,13 @@ final class DerivedRun {
             Derivation plan,
             List<RegisteredQuery> inputs,
             Supplier<Tables> tables,
+            LongUnaryOperator joinTimeOfEnd,
             Consumer<ResultBlock> results) {
         this.streamId = streamId;
         this.schema = schema;
         this.inputs = inputs;
         this.tables = tables;
+        this.joinTimeOfEnd = joinTimeOfEnd;
         lane = new LaneRun(Lane.SHORT_PANES, graph, results);
         alignment = new Alignment(inputs.size(), 0);
         rows = new DerivedRows(plan, schema.types(), new Place(0, 0));
@@ -147,7 +153,9 @@ final class DerivedRun {
 
     private void write(long end, List<InputWindow> windows) {
         moveTo(end - 1);
-        time = Math.max(time, end);
+        long joinTime = joinTimeOfEnd.applyAsLong(end);
+        time = Math.max(time, Math.max(end, joinTime));
+        rows.noteClosed(Map.of(end, Math.max(joinTime, time - JoinTimes.MOST_LAG_MS)));
         if (gapEnds.remove(end)) {
             lane.shard.markOpenWindows(streamId, time, end);
         }

@@ -101,6 +101,7 @@ final class Replay {
             change(
                     tick.source().name(),
                     TableChange.of(Math.max(0, tick.last()), tick.rows().bytes()));
+            streams.forEach(stream -> stream.onTableChange(Math.max(0, tick.last())));
             return;
         }
         List<MegaGraph.Fold> folds = new ArrayList<>(lanes.size());
@@ -135,6 +136,22 @@ final class Replay {
         return rule == null
                 ? now
                 : rule.followsData() ? streams.get(query.streamId()).watermark() : rule.behind(now);
+    }
+
+    /** As of when a window of these queries is joined to tables, which is when the last of them closed it. */
+    private long joinTimeOf(List<RegisteredQuery> inputs, long end) {
+        return inputs.stream().mapToLong(input -> joinTimeOf(input, end)).max().orElseThrow();
+    }
+
+    private long joinTimeOf(RegisteredQuery query, long end) {
+        Statement.CreateQuery create = queries.get((int) query.id());
+        if (create.derived() != null) {
+            return joinTimeOf(Objects.requireNonNull(derived.get(create.stream().key())).inputs, end);
+        }
+        Watermark rule = Timing.of(create.plan()).watermark();
+        return rule == null
+                ? end
+                : rule.followsData() ? streams.get(query.streamId()).tablesTimeAt(end) : end + rule.delayMs();
     }
 
     /** Queries give their open windows. Alarms stop where the files do, or else every key would fall silent there. */
@@ -227,6 +244,7 @@ final class Replay {
                     plan,
                     inputs,
                     () -> new Tables(tables),
+                    end -> joinTimeOf(inputs, end),
                     this::give);
             derived.put(reader.stream().key(), run);
             for (RegisteredQuery input : inputs) {

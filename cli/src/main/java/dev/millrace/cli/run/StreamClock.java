@@ -5,6 +5,9 @@ import dev.millrace.engine.time.DataClock;
 import dev.millrace.engine.time.StampSummary;
 import dev.millrace.engine.time.Stamps;
 import dev.millrace.records.Watermark;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** One stream's offsets and watermark, which in a cluster are the sequencer's to keep. */
@@ -18,6 +21,10 @@ final class StreamClock {
     private final @Nullable DataClock disordered;
 
     private final boolean inStampOrder;
+
+    /** By each watermark that has stood as a table changed, when the last such change was. */
+    private final NavigableMap<Long, Long> tableChanges = new TreeMap<>();
+
     private long offset;
     private long lateRows;
     private long watermark;
@@ -70,6 +77,16 @@ final class StreamClock {
     /** A window on measured time that ends after this was still open when the files ended. */
     long completeUntil() {
         return completeUntil;
+    }
+
+    void onTableChange(long time) {
+        tableChanges.put(watermark, time);
+    }
+
+    /** An instant at which the tables were as they were when a watermark that follows the data passed this end. */
+    long tablesTimeAt(long end) {
+        Map.Entry<Long, Long> last = tableChanges.lowerEntry(end);
+        return last == null ? 0 : last.getValue();
     }
 
     boolean isInStampOrder() {

@@ -52,10 +52,12 @@ final class Timeline implements AutoCloseable {
         long rowsBefore = span.rows;
         progress.begin("Reading " + path);
         SortedRun run = null;
+        long above = Arrivals.NO_TIME;
         try (RecordFile<Arrivals.Sorted> file = new RecordFile<>(path, arrivals.fileSchema(), flags, arrivals::sort)) {
             for (RecordFile.Part<Arrivals.Sorted> part = file.next(); part != null; part = file.next()) {
-                Arrivals.Sorted rows = part.content();
+                Arrivals.Sorted rows = arrivals.below(above, part.content());
                 if (part.rowCount() > 0) {
+                    above = rows.bottom();
                     if (run == null || !run.mayGoOnWith(rows)) {
                         run = new SortedRun(arrivals, scratch, rows.first());
                         runs.add(run);

@@ -62,7 +62,7 @@ final class Trial {
                 .orElse(0);
         // With no times at all, each tick takes a millisecond, so that results need not wait for the end.
         endsAt = 1
-                + timeline.spans().values().stream()
+                + spans.stream()
                         .filter(Timeline.Span::hasTimes)
                         .mapToLong(span -> span.last)
                         .max()
@@ -98,7 +98,10 @@ final class Trial {
         for (Timeline.Tick tick = timeline.next(grainMs, TICK_BYTES);
                 tick != null;
                 tick = timeline.next(grainMs, TICK_BYTES)) {
-            replay.take(tick, timeless ? ticks : Math.max(startsAt, tick.last()));
+            // Only a table's changes can go on past the last record.
+            if (tick.last() < endsAt) {
+                replay.take(tick, timeless ? ticks : Math.max(startsAt, tick.last()));
+            }
             rows += tick.rows().rowCount();
             if (++ticks % TICKS_BETWEEN_CHECKS == 0) {
                 progress.show(rows, (double) rows / rowCount);
