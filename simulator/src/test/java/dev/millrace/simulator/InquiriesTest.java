@@ -109,6 +109,19 @@ class InquiriesTest {
     }
 
     @Test
+    void anExportPutsAQuerysReadersBeforeAStreamThatTookItsName() {
+        scene.sql(0, "CREATE QUERY loads AS SELECT id FROM s; CREATE QUERY limits AS SELECT id FROM s");
+        scene.sql(0, "CREATE QUERY high AS SELECT id FROM (SELECT id FROM loads UNION ALL SELECT id FROM limits) both_");
+        scene.sql(0, "CREATE STREAM loads (id BIGINT); CREATE TABLE limits (id BIGINT PRIMARY KEY, most INT)");
+        scene.sql(0, "CREATE QUERY later AS SELECT most FROM loads JOIN limits USING (id)");
+        String export = scriptOf(scene);
+
+        assertThat(export).containsSubsequence("QUERY high", "STREAM loads", "QUERY later");
+        assertThat(export).containsSubsequence("QUERY high", "TABLE limits", "QUERY later");
+        new Scene(1, "SELECT id FROM s").sql(0, export.replaceAll("CREATE QUERY q .*", ""));
+    }
+
+    @Test
     void anExportReplaysWhenReadersAreOlderThanAnAddedColumn() {
         scene.sql(0, "CREATE STREAM north (k INT); CREATE STREAM south (k INT, phase VARCHAR)");
         scene.sql(0, "ALTER STREAM north ADD COLUMN phase VARCHAR");

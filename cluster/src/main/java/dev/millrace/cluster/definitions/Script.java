@@ -4,15 +4,15 @@ import dev.millrace.cluster.view.DerivedStream;
 import dev.millrace.cluster.view.Listing;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.engine.table.Joins;
 import dev.millrace.records.Column;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Limits;
+import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.sql.Inquiry;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The answer to SHOW CREATE: statements in an order that replays. A query comes before the columns that its stream got
  * later, since they could change what its text means. Those that read results come last, layer by layer, unless a subquery
- * of theirs must come before such a column.
+ * of theirs must come before such a column. A stream or table hides a query of the same name, so it follows that query's readers.
  */
 final class Script {
     /** The text is null for a CREATE, which is read from the leader. */
@@ -42,6 +42,12 @@ final class Script {
     private final List<Line> lines = new ArrayList<>();
     private final Map<String, QueryInfo> queriesByKey = new HashMap<>();
     private final Map<Version, List<QueryInfo>> writtenFor = new HashMap<>();
+    private final Map<String, StreamInfo> streamsByKey = new HashMap<>();
+
+    /** By the key of a stream's name, the queries whose texts mean a query by it. */
+    private final Map<String, List<QueryInfo>> readersOfHidden = new HashMap<>();
+
+    private final Set<String> addedStreams = new HashSet<>();
     private final Set<Long> addedQueries = new HashSet<>();
     private final Set<Version> addedVersions = new HashSet<>();
 
@@ -54,9 +60,20 @@ final class Script {
         inventory
                 .queries()
                 .forEach(query -> script.queriesByKey.put(query.name().key(), query));
+        inventory.streams().values().forEach(stream -> script.streamsByKey.put(stream.name().key(), stream));
+        for (QueryInfo query : inventory.queries()) {
+            script.hiddenInputsOf(query)
+                    .forEach(name -> script.readersOfHidden
+                            .computeIfAbsent(name.key(), unused -> new ArrayList<>())
+                            .add(query));
+        }
         List<Turn> turns = new ArrayList<>();
         for (StreamInfo stream : inventory.streams().values()) {
-            script.create(stream);
+            if (script.readersOfHidden.containsKey(stream.name().key())) {
+                turns.add(new Turn(Limits.LAYERS + 1, 0, () -> script.add(stream)));
+            } else {
+                script.add(stream);
+            }
             IntStream.rangeClosed(1, stream.schema().version())
                     .forEach(version -> turns.add(new Turn(0, version, () -> script.alter(stream, version))));
         }
@@ -76,7 +93,6 @@ final class Script {
         Script script = new Script(inventory);
         StreamInfo stream = inventory.stream(subject);
         if (stream != null) {
-            script.create(stream);
             script.alter(stream, stream.schema().version());
         } else {
             script.create(inventory.query(subject));
@@ -104,16 +120,13 @@ final class Script {
         return listing.build();
     }
 
-    private void create(StreamInfo stream) {
-        lines.add(new Line(new Inquiry.Subject(Inquiry.Kind.STREAM, stream.name()), null));
-    }
-
     private void create(QueryInfo query) {
         lines.add(new Line(new Inquiry.Subject(Inquiry.Kind.QUERY, query.name()), null));
     }
 
     /** Each column follows the queries that were written without it. */
     private void alter(StreamInfo stream, int toVersion) {
+        add(stream);
         Schema schema = stream.schema();
         for (int version = 1; version <= toVersion; version++) {
             if (addedVersions.add(new Version(stream.id(), version))) {
@@ -128,6 +141,16 @@ final class Script {
         }
     }
 
+    private void add(StreamInfo stream) {
+        String key = stream.name().key();
+        if (!addedStreams.contains(key)) {
+            readersOfHidden.getOrDefault(key, List.of()).forEach(this::add);
+            if (addedStreams.add(key)) {
+                lines.add(new Line(new Inquiry.Subject(Inquiry.Kind.STREAM, stream.name()), null));
+            }
+        }
+    }
+
     /** A query follows its inputs, and the columns that it was written with. */
     private void add(QueryInfo query) {
         if (addedQueries.add(query.id())) {
@@ -136,23 +159,40 @@ final class Script {
             if (stream != null) {
                 alter(stream, query.registration().schemaVersion());
             }
+            if (!readersOfHidden.isEmpty()) {
+                Joins.tablesOf(query.registration().wholePlan()).stream()
+                        .sorted()
+                        .flatMap(table -> Stream.ofNullable(streamsByKey.get(table)))
+                        .forEach(this::add);
+            }
             create(query);
         }
     }
 
-    /** Those that its own text reads, which includes its subqueries'. */
-    private Set<Version> versionsUnder(QueryInfo query) {
-        Set<Version> versions = new HashSet<>();
+    private Stream<Name> hiddenInputsOf(QueryInfo query) {
+        return partsOf(query).stream()
+                .flatMap(this::inputsOf)
+                .map(QueryInfo::name)
+                .filter(name -> streamsByKey.containsKey(name.key()));
+    }
+
+    /** Those that its own text reads. */
+    private Stream<Version> versionsUnder(QueryInfo query) {
+        return partsOf(query).stream()
+                .map(part -> new Version(part.registration().streamId(), part.registration().schemaVersion()))
+                .distinct();
+    }
+
+    /** Itself and its subqueries. */
+    private List<QueryInfo> partsOf(QueryInfo query) {
+        List<QueryInfo> parts = new ArrayList<>(List.of(query));
         Set<Long> seen = new HashSet<>();
-        for (Deque<QueryInfo> parts = new ArrayDeque<>(List.of(query)); !parts.isEmpty(); ) {
-            QueryInfo part = parts.remove();
-            versions.add(new Version(
-                    part.registration().streamId(), part.registration().schemaVersion()));
-            inputsOf(part)
+        for (int next = 0; next < parts.size(); next++) {
+            inputsOf(parts.get(next))
                     .filter(input -> input.name().isInternal() && seen.add(input.id()))
                     .forEach(parts::add);
         }
-        return versions;
+        return parts;
     }
 
     /** How many layers of queries lie under it. What a stopped reader read is forgotten, so that counts as the deepest. */
