@@ -111,7 +111,8 @@ class InquiriesTest {
     @Test
     void anExportPutsAQuerysReadersBeforeAStreamThatTookItsName() {
         scene.sql(0, "CREATE QUERY loads AS SELECT id FROM s; CREATE QUERY limits AS SELECT id FROM s");
-        scene.sql(0, "CREATE QUERY high AS SELECT id FROM (SELECT id FROM loads UNION ALL SELECT id FROM limits) both_");
+        scene.sql(
+                0, "CREATE QUERY high AS SELECT id FROM (SELECT id FROM loads UNION ALL SELECT id FROM limits) both_");
         scene.sql(0, "CREATE STREAM loads (id BIGINT); CREATE TABLE limits (id BIGINT PRIMARY KEY, most INT)");
         scene.sql(0, "CREATE QUERY later AS SELECT most FROM loads JOIN limits USING (id)");
         String export = scriptOf(scene);

@@ -60,7 +60,10 @@ final class Script {
         inventory
                 .queries()
                 .forEach(query -> script.queriesByKey.put(query.name().key(), query));
-        inventory.streams().values().forEach(stream -> script.streamsByKey.put(stream.name().key(), stream));
+        inventory
+                .streams()
+                .values()
+                .forEach(stream -> script.streamsByKey.put(stream.name().key(), stream));
         for (QueryInfo query : inventory.queries()) {
             script.hiddenInputsOf(query)
                     .forEach(name -> script.readersOfHidden
@@ -179,7 +182,8 @@ final class Script {
     /** Those that its own text reads. */
     private Stream<Version> versionsUnder(QueryInfo query) {
         return partsOf(query).stream()
-                .map(part -> new Version(part.registration().streamId(), part.registration().schemaVersion()))
+                .map(part -> new Version(
+                        part.registration().streamId(), part.registration().schemaVersion()))
                 .distinct();
     }
 
