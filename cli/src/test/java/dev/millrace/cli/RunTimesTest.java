@@ -38,6 +38,15 @@ class RunTimesTest {
     }
 
     @Test
+    void aChangeHoldsForAStampOfItsInstantButNotForARecordThatAClusterAcceptedWithIt() throws IOException {
+        String prices = "1,5,\n1,70,2026-03-01T02:00:00Z\n";
+        String times = "2026-03-01T02:00:00Z,1\n2026-03-01T02:00:00.001Z,1\n";
+
+        assertThat(lastColumn(HOURLY_BILL, "ts,k\n" + times, prices)).containsExactly("140");
+        assertThat(lastColumn(HOURLY_BILL, "accepted_at,k\n" + times, prices)).containsExactly("75");
+    }
+
+    @Test
     void aChangeAfterTheLastRecordDoesNotRunTheClockOn() throws IOException {
         String sql = HOURLY_BILL + "CREATE ALARM quiet ON r PER k RAISE WHEN SILENT FOR 2 HOURS";
 

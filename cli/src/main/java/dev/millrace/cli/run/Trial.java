@@ -28,6 +28,10 @@ final class Trial {
     private final List<StreamClock> streams = new ArrayList<>();
     private final long rowCount;
     private final long startsAt;
+
+    /** On a cluster, a table's change is not yet in force for the records that are accepted with it. */
+    private final boolean changesFollowTheirTicks;
+
     private long endsAt;
     private long grainMs;
     private long resultRows;
@@ -53,6 +57,10 @@ final class Trial {
                 spans.add(span);
             }
         }
+        changesFollowTheirTicks = spans.stream().anyMatch(span -> span.byLog)
+                && timeline.spans().entrySet().stream()
+                        .anyMatch(read -> read.getKey().schema().isTable() && read.getValue().hasTimes());
+        grainMs = changesFollowTheirTicks ? 1 : grainMs;
         rowCount =
                 timeline.spans().values().stream().mapToLong(span -> span.rows).sum();
         startsAt = spans.stream()
@@ -100,7 +108,7 @@ final class Trial {
                 tick = timeline.next(grainMs, TICK_BYTES)) {
             // Only a table's changes can go on past the last record.
             if (tick.last() < endsAt) {
-                replay.take(tick, timeless ? ticks : Math.max(startsAt, tick.last()));
+                replay.take(asInForce(tick), timeless ? ticks : Math.max(startsAt, tick.last()));
             }
             rows += tick.rows().rowCount();
             if (++ticks % TICKS_BETWEEN_CHECKS == 0) {
@@ -116,6 +124,13 @@ final class Trial {
         noteLateRows(notes);
         notes.accept(String.format(Locale.ROOT, "records: %,d; result rows: %,d", rowCount, resultRows));
         return stops;
+    }
+
+    private Timeline.Tick asInForce(Timeline.Tick tick) {
+        boolean isDatedChange = tick.source().schema().isTable() && tick.last() != Arrivals.NO_TIME;
+        return changesFollowTheirTicks && isDatedChange
+                ? new Timeline.Tick(tick.source(), tick.first() + 1, tick.last() + 1, tick.rows())
+                : tick;
     }
 
     private void noteLateRows(Consumer<String> notes) {
