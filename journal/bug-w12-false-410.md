@@ -17,7 +17,7 @@ The promise checker had allowed a `PURGE` 30 s, and now wants the 410 at once. `
 
 ## Still open
 
-The catalog remembers 10,000 forgotten names, and older ones share one end. If no replica answers the leader, the life's end stands in for its last window. Both err towards 410, whose message says "any that there were".
+The catalog remembers 10,000 forgotten names, and older ones share one end. If no replica answers the leader, the life's end stands in for its last window. Both err towards 410, whose message says "if it had any".
 
 No bounded memory can close the first. A cursor is a name and a time, so to tell one that had every result from one that missed the last takes a time for each name ever used. Past any limit, the choice is between a 410 that
 may be needless and silence over results that may be missing. A `lost` line in place of the 410 would be as unsure, and would let a program go on past results that really were deleted. `ForgottenLivesTest` shows the limit.

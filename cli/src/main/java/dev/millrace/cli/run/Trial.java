@@ -59,7 +59,8 @@ final class Trial {
         }
         changesFollowTheirTicks = spans.stream().anyMatch(span -> span.byLog)
                 && timeline.spans().entrySet().stream()
-                        .anyMatch(read -> read.getKey().schema().isTable() && read.getValue().hasTimes());
+                        .anyMatch(read -> read.getKey().schema().isTable()
+                                && read.getValue().hasTimes());
         grainMs = changesFollowTheirTicks ? 1 : grainMs;
         rowCount =
                 timeline.spans().values().stream().mapToLong(span -> span.rows).sum();

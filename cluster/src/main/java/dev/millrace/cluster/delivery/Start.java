@@ -64,7 +64,7 @@ record Start(List<QueryInfo> lives, long after, boolean fromNow) {
             throw new MillraceException(
                     ErrorCode.PAST_RETENTION,
                     "results after " + after + " of a dropped query named " + cursor.name()
-                            + " are past its retention, and any that there were have been deleted; the name's next query starts at "
+                            + ", if it had any, are past its retention, and were deleted; the name's next query starts at "
                             + oldest.givesEndsAfter());
         }
         int first = 0;
