@@ -177,6 +177,27 @@ def _held_up_unmarked(events):
     _add(events, "line", content={"query": "smeasured", "window_start": 200, "window_end": 1200, "rows": [{"n": 1}]})
 
 
+def _window(name, start, end, **marks):
+    return _adding("line", content={"query": name, "window_start": start, "window_end": end, "rows": [{"n": 1}]} | marks)
+
+
+def _life(name, template, starts_at):
+    return _adding("life", name=name, template=template, stream="s", starts_at=starts_at, sent=0, got=starts_at)
+
+
+# Request c was refused at 1030, so this hold is a stall's.
+_STALL = _held(1520, 4500)
+# No tick is known from 1260 to 1500, when there is a new leader.
+_ELECTION = _all(
+    _ticked_at(1500, term=2), _ticked_at(1600, term=2), _life("long", "fine", 1000), _life("short", "fine", 1000)
+)
+_ON_BOTH_CLOCKS = _all(
+    _life("both", "fine", 1000),
+    _adding("drop", name="both", ends_at=1700, sent=1690, got=1701),
+    _life("both", "measured", 1800),
+)
+
+
 def _log_gets(*entry):
     return lambda events: events["log"][0].records.append(list(entry))
 
@@ -265,6 +286,12 @@ FORGERIES = [
     ),
     ("every_gap_marks_its_windows", _adding("outage", began=860, ended=1400)),
     ("every_gap_marks_its_windows", _adding("outage", began=400, ended=1006)),
+    ("every_gap_marks_its_windows", _all(_ELECTION, _window("long", 1100, 1600, gap=True), _window("short", 1250, 1510))),
+    (
+        "marks_reach_enclosing_windows",
+        _all(_ELECTION, _STALL, _window("short", 1250, 1510, gap=True), _window("long", 1100, 1600)),
+    ),
+    ("only_gaps_mark_windows", _all(_ON_BOTH_CLOCKS, _window("both", 1600, 1610, gap=True))),
     ("slow_requests_mark_their_windows", _set("attempt", 2, sent=10)),
     ("losses_have_a_cause", _adding("line", content={"query": "q", "lost": {"from": 1030, "to": 1040}})),
     ("large_windows_equal_the_serial_run", _adding("heavy", times=[1005], heard={"big": []}, split=[])),
@@ -347,6 +374,16 @@ class ChecksTest(unittest.TestCase):
         events = sound_history()
         _all(_ticked_at(1500, term=2), _set_line(1, gap=True, window_start=1300, window_end=1400))(events)
         self.assertNotIn("only_gaps_mark_windows", violated(events))
+
+    def test_a_stall_excuses_a_mark_though_the_name_is_later_on_measured_time(self):
+        events = sound_history()
+        _all(_ON_BOTH_CLOCKS, _STALL, _window("both", 1600, 1610, gap=True))(events)
+        self.assertNotIn("only_gaps_mark_windows", violated(events))
+
+    def test_a_stall_after_an_election_proves_no_gap_in_it(self):
+        events = sound_history()
+        _all(_ELECTION, _STALL, _window("long", 1100, 1600, gap=True), _window("short", 1250, 1510))(events)
+        self.assertNotIn("every_gap_marks_its_windows", violated(events))
 
     def test_every_check_has_a_forgery(self):
         self.assertEqual({check for check, _ in FORGERIES}, {check.__name__ for check in CHECKS})

@@ -65,8 +65,14 @@ class Evidence:
             life.last_end = self.own_time(life, drop.ends_at)
         return lives
 
-    def is_measured(self, name):
-        return any(life.lag for life in self.lives[name])
+    def life_of(self, line):
+        """A name's lives may be on either clock. The windows of each end after the last that those before it gave."""
+        end = line["lost"]["to"] if "lost" in line else line["window_end"]
+        lives = self.lives[line["query"]]
+        return next((life for life in lives if end <= life.last_end), lives[-1])
+
+    def is_measured(self, line):
+        return bool(self.life_of(line).lag)
 
     def own_time(self, life, time):
         return self.holds.clock(time) - life.lag if life.lag else time

@@ -19,7 +19,7 @@ class Expectations:
         for line in evidence.lines:
             if "window_end" in line:
                 self._told[line["query"]].append(line)
-        marked = (line for line in evidence.lines if "gap" in line and not evidence.is_measured(line["query"]))
+        marked = (line for line in evidence.lines if "gap" in line and not evidence.is_measured(line))
         self._marked = {(line["window_start"], line["window_end"]) for line in marked}
         self._replay_watermark = 0
         self.rows = {evidence.run.stream: self._live_rows(), evidence.run.replay_stream: self._replayed_rows()}

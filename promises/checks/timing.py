@@ -1,6 +1,7 @@
 """Which rows are late, and which windows are marked `gap`."""
 
-from collections import Counter
+from bisect import bisect_left
+from collections import Counter, defaultdict
 
 from .. import layers
 from ..alarms import ALARMS, Held, OnWindows, Silent
@@ -69,7 +70,7 @@ def losses_have_a_cause(evidence):
     for line in evidence.lines:
         if "lost" in line:
             start, end = line["lost"]["from"], line["lost"]["to"]
-            kept = evidence.is_measured(line["query"]) and evidence.holds.may_not_have_waited(start, end + DELAY_MS)
+            kept = evidence.is_measured(line) and evidence.holds.may_not_have_waited(start, end + DELAY_MS)
             yield unless(kept, lambda: f"{line} has no cause")
     for story in evidence.events["story"]:
         losses = [{_loss(line) for line in reading if "lost" in line} for reading in story.readings]
@@ -112,16 +113,19 @@ def _quiet_stretches(evidence, line):
     return overlapping(evidence.ticks.quiet + evidence.ticks.elections, *_extent(evidence, line))
 
 
+def _may_have_been_delayed(evidence, line):
+    extent = _extent(evidence, line)
+    return evidence.holds.may_have_stalled(*extent) or evidence.holds.may_not_have_waited(*extent)
+
+
 def only_gaps_mark_windows(evidence):
     for line, is_markable in _windows(evidence):
         if "gap" in line:
             kept = is_markable and _quiet_stretches(evidence, line)
-            if evidence.is_measured(line["query"]):
+            if evidence.is_measured(line):
                 kept = kept or evidence.holds.may_not_have_waited(line["window_start"], line["window_end"] + DELAY_MS)
             elif is_markable:
-                start, end = _extent(evidence, line)
-                kept = kept or evidence.holds.may_have_stalled(start, end)
-                kept = kept or evidence.holds.may_not_have_waited(start, end)
+                kept = kept or _may_have_been_delayed(evidence, line)
             elif _has_timers(evidence, line):
                 end = line["window_end"]
                 kept = evidence.holds.covers(end - 1) or evidence.holds.may_not_have_waited(end, end)
@@ -131,12 +135,34 @@ def only_gaps_mark_windows(evidence):
 def every_gap_marks_its_windows(evidence):
     """A gap is proved by an outage, or by another window's mark that has no other explanation."""
     windows = [(line, _quiet_stretches(evidence, line)) for line, is_markable in _windows(evidence) if is_markable]
-    proved = {stretches[0] for line, stretches in windows if "gap" in line and len(stretches) == 1}
+    proved = {
+        stretches[0]
+        for line, stretches in windows
+        if "gap" in line and len(stretches) == 1
+        # A short election need not be marked, so a delay elsewhere in the window may be all that its mark means.
+        if stretches[0] in evidence.ticks.quiet or not _may_have_been_delayed(evidence, line)
+    }
     for line, stretches in windows:
         start, end = _extent(evidence, line)
         holds_one = any(stretch in proved and start <= stretch[0] and stretch[1] <= end for stretch in stretches)
         if holds_one or overlapping(evidence.ticks.outages, start, end):
             yield unless("gap" in line, lambda: f"{line['query']} at {end} is not marked, for a gap in {stretches}")
+
+
+def marks_reach_enclosing_windows(evidence):
+    """Whatever marked a window lies in each window of that stream that encloses it. An alarm's mark may be older."""
+    lines = [line for line, is_markable in _windows(evidence) if is_markable]
+    marked = defaultdict(set)
+    for line in lines:
+        if "gap" in line and (life := evidence.life_of(line)).template not in ALARMS:
+            marked[life.stream].add(_extent(evidence, line))
+    marked = {stream: sorted(extents) for stream, extents in marked.items()}
+    for line in lines:
+        start, end = _extent(evidence, line)
+        extents = marked.get(evidence.life_of(line).stream, [])
+        beginning_inside = extents[bisect_left(extents, (start,)) : bisect_left(extents, (end,))]
+        if inner := next((extent for extent in beginning_inside if extent[1] <= end), None):
+            yield unless("gap" in line, lambda: f"{line['query']} at {end} is not marked, though {inner} is")
 
 
 def held_up_rows_mark_timers(evidence):
@@ -163,6 +189,7 @@ CHECKS = [
     losses_have_a_cause,
     only_gaps_mark_windows,
     every_gap_marks_its_windows,
+    marks_reach_enclosing_windows,
     held_up_rows_mark_timers,
     every_copy_has_the_same_mark,
 ]
