@@ -79,6 +79,7 @@ final class Watcher {
 
     private void take(ResultLine line) {
         if (line instanceof ResultLine.Stopped stop) {
+            assertThat(stop.message()).contains("was dropped while it was behind");
             stopped.add(stop.query());
         } else if (line instanceof ResultLine.Window window) {
             String name = window.query().name().written();
