@@ -10,7 +10,7 @@ from contextlib import closing
 from pathlib import Path
 from random import Random
 
-from . import checks, faults, history, limits, soak, upgrade
+from . import checks, drills, faults, history, limits, soak, upgrade
 from .local import MILLRACE, LocalCluster
 from .recording import session
 
@@ -44,6 +44,13 @@ def run_limits(options):
     with LocalCluster(options.out / "cluster", options.nodes, options.port, options.secure) as cluster:
         chosen = [check for check in limits.CHECKS if check.__name__ in (options.only or [check.__name__])]
         return checks.report((check.__name__, _cases(check, limits.Target(cluster.urls))) for check in chosen)
+
+
+def run_drills(options):
+    return checks.report(
+        (name, drills.perform(name, options.out / name, options.port, options.seed, options.kafka))
+        for name in options.only
+    )
 
 
 def _with_small_heaps(options, launcher):
@@ -102,6 +109,11 @@ def parse_arguments():
     )
     edges.add_argument("--only", nargs="+", choices=[check.__name__ for check in limits.CHECKS], metavar="CHECK")
     edges.set_defaults(run=run_limits)
+    scenes = commands.add_parser("drills", parents=[output, kafka], help="play out what random faults do not reach")
+    scenes.add_argument("--port", type=int, default=7600, help="the first of 20 ports")
+    scenes.add_argument("--seed", type=int, default=1, help="draws the records and the victims")
+    scenes.add_argument("--only", nargs="+", choices=drills.DRILLS, default=list(drills.DRILLS), metavar="DRILL")
+    scenes.set_defaults(run=run_drills)
     greedy = commands.add_parser("soak", parents=[small, load], help="set greedy users beside a bystander")
     greedy.add_argument("--users", type=int, default=2, help="how many act at once")
     greedy.add_argument("--only", nargs="+", choices=soak.EPISODES, default=list(soak.EPISODES), metavar="EPISODE")

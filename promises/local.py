@@ -47,12 +47,12 @@ class Node:
 
 
 class LocalCluster:
-    def __init__(self, folder, size, port, secure, launcher=MILLRACE):
+    def __init__(self, folder, size, port, secure, launcher=MILLRACE, flags=()):
         self.launcher = launcher
         self.folder = folder
         self.nodes = []
         self.outages = []
-        self._options = ["--nodes", size, "--port", port] + (["--secure"] if secure else [])
+        self._options = ["--nodes", size, "--port", port, *flags] + (["--secure"] if secure else [])
         self._secure = secure
 
     def __enter__(self):
@@ -78,12 +78,14 @@ class LocalCluster:
         try:
             _millrace(self.launcher, "cluster", "start", "--dir", self.folder, *self._options)
         finally:
-            self._find_nodes()
+            self.find_nodes()
         if self._secure:
             keys = self.folder / "security"
             os.environ.update(MILLRACE_CA=str(keys / "ca.pem"), MILLRACE_TOKEN_FILE=str(keys / "admin.token"))
+            api.tls.cache_clear()
+            api.token.cache_clear()
 
-    def _find_nodes(self):
+    def find_nodes(self):
         """A start that fails may still have begun new processes."""
         path = self.folder / "cluster.json"
         described = json.loads(path.read_text())["nodes"] if path.exists() else []

@@ -178,7 +178,9 @@ def _held_up_unmarked(events):
 
 
 def _window(name, start, end, **marks):
-    return _adding("line", content={"query": name, "window_start": start, "window_end": end, "rows": [{"n": 1}]} | marks)
+    return _adding(
+        "line", content={"query": name, "window_start": start, "window_end": end, "rows": [{"n": 1}]} | marks
+    )
 
 
 def _life(name, template, starts_at):
@@ -286,7 +288,10 @@ FORGERIES = [
     ),
     ("every_gap_marks_its_windows", _adding("outage", began=860, ended=1400)),
     ("every_gap_marks_its_windows", _adding("outage", began=400, ended=1006)),
-    ("every_gap_marks_its_windows", _all(_ELECTION, _window("long", 1100, 1600, gap=True), _window("short", 1250, 1510))),
+    (
+        "every_gap_marks_its_windows",
+        _all(_ELECTION, _window("long", 1100, 1600, gap=True), _window("short", 1250, 1510)),
+    ),
     (
         "marks_reach_enclosing_windows",
         _all(_ELECTION, _STALL, _window("short", 1250, 1510, gap=True), _window("long", 1100, 1600)),
