@@ -4,6 +4,7 @@
 |---|---|---|---|
 | `26-10-24` became 26 October 2024 | Only day-first and month-first were tried | Year-first is tried too, and if it fits as well, the file needs `--dates` | `RunCommandTest.aDateThatCouldBeginWithItsYearNeedsItsOrder` |
 | A line inside a rejected point's string was stored as a reading | Only a bad point's first line was given up | It is given up to its end, by its quotes | `LineProtocolTest.theLinesInsideABadPointsStringAreNoPoints` |
+| So was a line after an unescaped quote inside a string. An independent review found it | The string seemed to end at that quote | `BrokenStrings` goes by its last line, which is no point and closes a string that it did not open. The body is then read again, and each line back to the point that opened the string is rejected | `LineProtocolTest.theLinesInsideAStringWithUnescapedQuotesAreNoPoints`, `strayQuotesCostNoPointOutsideTheirString` |
 | `1e-05` and `0.00001`, or `17i` and `17`, counted twice. So did a stamp in minutes and in seconds | Fingerprints were of the text | A number that is not in its plain spelling is put in it first | `PointFingerprintsTest` |
 
 ## Tried and left
@@ -12,9 +13,11 @@
   since nothing shows where it was meant to end.
 - The first fix only changed the fingerprints. An independent review showed that a body which 0.2.0 had taken then counted twice when it was retried after the upgrade. So such a point is also
   looked for as it was written. `KilledDataTest` holds that, with a point that 0.2.0 stored.
-- A string with an unescaped quote inside it ends there, so its later lines can still be read as points. Nothing tells it from a string that did end.
+- Text with unescaped quotes can still pass for points if its last line is itself a point, a comment, or opens a string, or if the body is cut off inside it. Those bytes are also what a writer of separate points sends.
+  Rejecting everything after a bad quote would cost a batch for each inch mark in a note.
 - Names in another case still count as another point. Two columns may differ only in case, so folding them could take two readings for one.
 
 ## Cost
 
+A real point that lies between a broken string and an unrelated stray quote is rejected with them.
 Most files with two-digit years now need `--dates`. A body with a number that is not spelt plainly, such as `17i`, sends two fingerprints for each point, 32 bytes and not 16, though no point is remembered twice.

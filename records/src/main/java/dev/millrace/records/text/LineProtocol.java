@@ -84,12 +84,15 @@ public final class LineProtocol {
     private final Map<String, Target> targets;
     private final Map<Name, Pile<PointWriter>> taken = new LinkedHashMap<>();
     private final Map<Name, Pile<RejectedRows>> rejected = new LinkedHashMap<>();
+    private final BrokenStrings known;
+    private final BrokenStrings found = new BrokenStrings();
     private @Nullable Destination last;
     private long grownBytes;
     private boolean someUnstamped;
 
-    private LineProtocol(Bytes text, Map<String, Target> targets, Precision precision, UUID delivery) {
+    private LineProtocol(Bytes text, Map<String, Target> targets, Precision precision, UUID delivery, BrokenStrings known) {
         this.targets = targets;
+        this.known = known;
         line = new LineScanner(text);
         fingerprints = new PointFingerprints(line, precision, delivery);
         allUtf8 = Utf8.validLength(text) == text.length();
@@ -125,16 +128,28 @@ public final class LineProtocol {
      */
     public static Sorted sort(
             Bytes body, Map<String, Target> targets, Precision precision, long nowMs, String source, UUID delivery) {
-        LineProtocol reader = new LineProtocol(TextBody.withoutMark(body), targets, precision, delivery);
-        while (reader.line.nextPoint()) {
-            Destination destination = reader.destination();
-            String fault = reader.readPoint(destination.pile(), precision, nowMs);
-            if (fault != null) {
-                reader.reject(destination.stream(), source, fault);
-            }
-            checkSize(reader.grownBytes);
+        Bytes text = TextBody.withoutMark(body);
+        LineProtocol reader = new LineProtocol(text, targets, precision, delivery, new BrokenStrings());
+        reader.readAll(precision, nowMs, source);
+        if (!reader.found.isEmpty()) {
+            reader = new LineProtocol(text, targets, precision, delivery, reader.found);
+            reader.readAll(precision, nowMs, source);
         }
         return reader.finish();
+    }
+
+    private void readAll(Precision precision, long nowMs, String source) {
+        while (line.nextPoint()) {
+            Destination destination = destination();
+            String fault = readPoint(destination.pile(), precision, nowMs);
+            if (fault == null) {
+                found.noteTaken(line);
+            } else {
+                found.noteRejected(line);
+                reject(destination.stream(), source, fault);
+            }
+            checkSize(grownBytes);
+        }
     }
 
     private Destination destination() {
@@ -157,6 +172,9 @@ public final class LineProtocol {
         String fault = line.readRest();
         if (fault != null) {
             return fault;
+        }
+        if (!known.isEmpty() && known.holds(line)) {
+            return "it may be part of a string whose quotes are not escaped, since a line from here on closes a string that is not open";
         }
         if (!allUtf8 && Utf8.validLength(line.point()) < line.point().length()) {
             return "the text is not UTF-8";

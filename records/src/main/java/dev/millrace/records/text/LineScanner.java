@@ -54,6 +54,7 @@ final class LineScanner {
     private int pairCount;
     private int pointStart;
     private int at;
+    private boolean wellFormed;
 
     /** Lines that each open a string which runs far would otherwise take quadratic time. */
     private long mayReadAgain;
@@ -91,6 +92,7 @@ final class LineScanner {
     @Nullable
     String readRest() {
         String fault = readParts();
+        wellFormed = fault == null;
         if (fault != null) {
             int reached = at;
             reached = Math.max(reached, skipBadPoint());
@@ -127,6 +129,19 @@ final class LineScanner {
     /** All of the point that was last read. */
     Bytes point() {
         return new Bytes(bytes, pointStart, at - pointStart - (bytes[at - 1] == '\r' ? 1 : 0));
+    }
+
+    boolean isWellFormed() {
+        return wellFormed;
+    }
+
+    /** Where the first field's value begins, with any quote. The point must be well formed. */
+    int firstValueAt() {
+        int index = 0;
+        while (pair(index).kind == Kind.TAG) {
+            index++;
+        }
+        return pair(index).key.end + 1;
     }
 
     int pairCount() {
