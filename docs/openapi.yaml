@@ -137,6 +137,20 @@ paths:
           content: {application/json: {schema: {type: object, properties: {position: {type: string}}}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/streams/{stream}/next-source:
+    get:
+      operationId: nextSource
+      summary: Name the next source that has a position in a stream
+      x-roles: [ingest]
+      parameters:
+        - $ref: "#/components/parameters/Stream"
+        - {name: after, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: The least name after that one, or empty if there is none
+          content: {application/json: {schema: {type: object, properties: {source: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/streams/{stream}/rejected:
     post:
       operationId: createRejected

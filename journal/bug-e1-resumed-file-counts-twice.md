@@ -20,6 +20,8 @@ stream's columns, so a mended file looked new. And a checksum of text says nothi
 - The file is found by its first 64 KiB, or else by its path. Each has a pointer to the source, which every run renews. The first request always holds that whole opening, so an opening that needs
   mending was never sent.
 - A position of 0.2.0 is found under its old name and checked by parts as before. The next request replaces it with a count of rows.
+- That name is a checksum of the first part, so a file that was mended there was not found, and was sent again from its start. The known issues listed this. Nothing that 0.2.0 stored ties such a file to its position,
+  so `OldFiles` refuses every new file while the stream has an unfinished one of 0.2.0. To find those, a stream now tells the next source after a name, by `Condition.AskNext`.
 
 ## Tried and left
 
@@ -33,11 +35,11 @@ An independent review doubled rows in four more ways, now closed: a new saving f
 
 ## Tests
 
-`ResumingTest`: `aFileGoesOnOnceAStrayQuoteIsMendedAndItIsMoved`, `aFileGoesOnAfterItIsSavedAnotherWayAndAColumnIsAdded`, `aFileStopsIfItsAcceptedRowsNowReadOtherwise` and
-`aPositionOfTheReleaseBeforeStillResumes`.
+`ResumingTest`: `aFileGoesOnOnceAStrayQuoteIsMendedAndItIsMoved`, `aFileGoesOnAfterItIsSavedAnotherWayAndAColumnIsAdded`, `aFileStopsIfItsAcceptedRowsNowReadOtherwise`,
+`aPositionOfTheReleaseBeforeStillResumes`, `aFileThatTheReleaseBeforeBeganStopsIfItsFirstPartWasMended` and `aFileThatTheReleaseBeforeBeganIsKeptInMindUntilItIsGivenUp`.
 
 ## Cost
 
 Every row is decoded once more for the digest, and a file takes about ten more small requests. A new file at the path of an unfinished one needs `--restart`.
-A file that is both moved and changed in its first 64 KiB is another file. A position of 0.2.0 has only its old checksums, so it does not notice a changed option,
-and it is not found if the file's first part has been mended since: the cluster has no way to list sources. The changelog says to finish such files before upgrading.
+A file that is both moved and changed in its first 64 KiB is another file. A position of 0.2.0 has only its old checksums, so it does not notice a changed option.
+A file that 0.2.0 abandoned stops new files for its stream until `--forget-old-files` is given once. `--restart` does not forget it, since it may be another file that is still to be finished.

@@ -24,6 +24,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.Locale;
+import dev.millrace.client.StatementResult;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
@@ -193,15 +196,47 @@ class ResumingTest {
         assertThat(numbersIn("reread")).hasSize(before);
     }
 
-    /** The source, and its position after one part, are those that release 0.2.0 stored for this file. */
     @Test
-    void aPositionOfTheReleaseBeforeStillResumes() throws IOException {
-        succeed("sql", url, "CREATE STREAM older (n INT, note VARCHAR)");
+    void aFileThatTheReleaseBeforeBeganStopsIfItsFirstPartWasMended() throws IOException {
+        beginAsTheReleaseBefore("mended_since");
+        String whole = write("mended-since.csv", 6000, -1);
+        Path mended = Files.writeString(dir.resolve("resaved.csv"), Files.readString(Path.of(whole)).replace("\n", "\r\n"));
+        for (String option : List.of("--json", "--json", "--producer-id=named")) {
+            var outcome = run("ingest", url, "mended_since", mended.toString(), option);
+            assertThat(outcome.err()).contains("unfinished", "4170 records");
+            assertThat(outcome.code()).isOne();
+        }
+        assertThat(numbersIn("mended_since")).isEmpty();
+
+        succeed("ingest", url, "mended_since", whole);
+        succeed("ingest", url, "mended_since", write("next.csv", 1, -1));
+        assertThat(numbersIn("mended_since")).hasSize(6000 - 4170 + 1);
+    }
+
+    @Test
+    void aFileThatTheReleaseBeforeBeganIsKeptInMindUntilItIsGivenUp() throws IOException {
+        beginAsTheReleaseBefore("given_up");
+        String other = write("other-than-begun.csv", 1, -1);
+        succeed("ingest", url, "given_up", other, "--restart");
+        assertThat(run("ingest", url, "given_up", other).code()).isOne();
+        succeed("ingest", url, "given_up", other, "--forget-old-files");
+        succeed("ingest", url, "given_up", other);
+        assertThat(numbersIn("given_up")).hasSize(3);
+    }
+
+    /** Creates the stream, with the source and position that release 0.2.0 stored after one part of a file of {@link #write}. */
+    private static void beginAsTheReleaseBefore(String stream) {
+        succeed("sql", url, "CREATE STREAM " + stream + " (n INT, note VARCHAR)");
         try (MillraceClient client = MillraceClient.connect(List.of(URI.create(address)));
-                Producer producer = client.producer("older")) {
+                Producer producer = client.producer(stream)) {
             var unused = producer.send(
                     new EncodedRows(Bytes.EMPTY, 0), new Condition.Move("file-1_a5de38c2-4170", "", "1_a5de38c2"));
         }
+    }
+
+    @Test
+    void aPositionOfTheReleaseBeforeStillResumes() throws IOException {
+        beginAsTheReleaseBefore("older");
         succeed("ingest", url, "older", write("older.csv", 6000, -1));
         assertThat(numbersIn("older"))
                 .isEqualTo(IntStream.range(4170, 6000).boxed().toList());

@@ -88,6 +88,13 @@ public final class MillraceClient implements AutoCloseable {
                 .thenApply(reply -> Json.field(Json.parseObject(reply), "position", String.class));
     }
 
+    /** The least name after this one that has a {@link #position} in the stream. It is empty if none has. */
+    public CompletableFuture<String> nextSource(String stream, String after) {
+        Request request = Request.get(Request.streamPath(stream) + "/next-source?after=" + Request.pathPart(after));
+        return Transport.read(route, request, policy)
+                .thenApply(reply -> Json.field(Json.parseObject(reply), "source", String.class));
+    }
+
     public Producer producer(String stream) {
         return producer(stream, ProducerOptions.DEFAULTS);
     }

@@ -12,7 +12,8 @@ public sealed interface Condition
                 Condition.Ask,
                 Condition.Points,
                 Condition.Derived,
-                Condition.RespeltPoints {
+                Condition.RespeltPoints,
+                Condition.AskNext {
     /**
      * The rows are left out if the stream has lately taken a request with this 128-bit fingerprint. The sequence number
      * is ignored. The logs of release 0.1.0 hold these, and it is what remains of {@link Points} once they are old.
@@ -28,6 +29,9 @@ public sealed interface Condition
 
     /** Takes no rows. The acknowledgment gives the source's position. */
     record Ask(String source) implements Condition {}
+
+    /** Takes no rows. In place of a position, the acknowledgment gives the least name after this that has one. It is empty if none has. */
+    record AskNext(String after) implements Condition {}
 
     /**
      * Each row is left out if the stream has lately taken one with its fingerprint. It is for senders that have no numbers,

@@ -13,8 +13,10 @@ import dev.millrace.records.OnTime;
 import dev.millrace.records.Schema;
 import dev.millrace.records.encoding.ColumnClaim;
 import dev.millrace.records.wire.Bytes;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The requests of one {@code ingest}. One at a time keeps their order, and leaves only the last in doubt. */
@@ -94,6 +96,14 @@ final class Delivery {
 
     String position(String source) {
         return Futures.join(client.position(stream, source));
+    }
+
+    List<String> sourcesBeginning(String prefix) {
+        return Stream.iterate(nextSource(prefix), name -> name.startsWith(prefix), this::nextSource).toList();
+    }
+
+    private String nextSource(String after) {
+        return Futures.join(client.nextSource(stream, after));
     }
 
     /** A failure is thrown here, and so not again when the producer is closed. */

@@ -40,6 +40,10 @@ record FilePosition(Unit unit, long count, long checksum) {
         return START;
     }
 
+    static boolean isInParts(String text) {
+        return TEXT.matcher(text).matches() && !text.startsWith(ROWS_MARK);
+    }
+
     static FilePosition of(RowsDigest rows) {
         return new FilePosition(Unit.ROWS, rows.rowCount(), rows.value());
     }

@@ -43,9 +43,7 @@ final class FileSource {
     /** With {@code restarts}, the user says that this is not a file that the pointers lead to. */
     String find(RecordFile.Part<?> first, boolean restarts) {
         String own = "file-opening-" + opening;
-        String asOfEarlierReleases =
-                "file-" + FilePosition.NO_PARTS.after(first).text() + "-" + first.rowCount();
-        List<String> candidates = new ArrayList<>(List.of(own, asOfEarlierReleases));
+        List<String> candidates = new ArrayList<>(List.of(own, OldFiles.sourceOf(first)));
         for (String pointer : List.of("file-like-" + opening, byPath)) {
             pointers.put(pointer, delivery.position(pointer));
         }
@@ -61,6 +59,9 @@ final class FileSource {
                     + " Finish it without, or give --restart to send it all, beside the records that were accepted");
         }
         String source = name == null ? found : NAMED + name;
+        if (!restarts && delivery.position(source).isEmpty()) {
+            new OldFiles(delivery).checkNoneIsUnfinished();
+        }
         pointers.replaceAll((pointer, before) -> {
             delivery.tryToMove(pointer, before, source);
             return source;

@@ -57,6 +57,11 @@ public final class IngestCommand extends ClientCommand {
     private boolean restarts;
 
     @Option(
+            names = "--forget-old-files",
+            description = "First give up the files that a release before 0.3.0 left unfinished in this stream.")
+    private boolean forgetsOldFiles;
+
+    @Option(
             names = "--allow-late",
             description = "Send records that are too late for windows on measured time, and succeed.")
     private boolean allowsLate;
@@ -78,6 +83,9 @@ public final class IngestCommand extends ClientCommand {
         try (Producer producer = client.producer(stream, ProducerOptions.DEFAULTS.withTimeout(timeout()))) {
             Delivery delivery = new Delivery(
                     client, stream, producer, target, input.readAs(target.schema()), allowsLate, regular != null);
+            if (forgetsOldFiles) {
+                new OldFiles(delivery).forget();
+            }
             if (regular == null) {
                 sendPipe(client, target.schema(), delivery);
             } else if (target.schema().watermark() == null) {

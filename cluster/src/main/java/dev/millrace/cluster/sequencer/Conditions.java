@@ -11,8 +11,11 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +31,7 @@ final class Conditions {
     /** Of whole requests, which outlast those of their points. From the high half to the low one, oldest first. */
     private final Long2LongLinkedOpenHashMap fingerprints = new Long2LongLinkedOpenHashMap();
 
-    private final Map<Integer, Map<String, String>> positionsByStream = new TreeMap<>();
+    private final Map<Integer, NavigableMap<String, String>> positionsByStream = new TreeMap<>();
     private int positionCount;
 
     Conditions(RecentPoints points) {
@@ -72,6 +75,8 @@ final class Conditions {
             return noteIfUnseen(body, streamId) ? ProducerTable.NEW : new Lookup.Repeat(noRows, 0, null);
         } else if (condition instanceof Condition.Ask ask) {
             return new Lookup.Repeat(noRows.withPosition(positionOf(streamId, ask.source())), 0, null);
+        } else if (condition instanceof Condition.AskNext ask) {
+            return new Lookup.Repeat(noRows.withPosition(sourceAfter(streamId, ask.after())), 0, null);
         }
         return move(streamId, (Condition.Move) condition);
     }
@@ -126,7 +131,15 @@ final class Conditions {
     }
 
     private String positionOf(int streamId, String source) {
-        return positionsByStream.getOrDefault(streamId, Map.of()).getOrDefault(source, "");
+        return positionsOf(streamId).getOrDefault(source, "");
+    }
+
+    private String sourceAfter(int streamId, String name) {
+        return Objects.requireNonNullElse(positionsOf(streamId).higherKey(name), "");
+    }
+
+    private NavigableMap<String, String> positionsOf(int streamId) {
+        return positionsByStream.getOrDefault(streamId, Collections.emptyNavigableMap());
     }
 
     private void put(int streamId, String source, String text) {

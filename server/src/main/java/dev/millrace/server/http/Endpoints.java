@@ -18,6 +18,7 @@ final class Endpoints {
             get("/v1/streams/{stream}/holds", StreamEndpoints::holds, READ, INGEST, DEFINE),
             post("/v1/tables/{table}/rows", StreamEndpoints::ingest, INGEST),
             get("/v1/tables/{table}/rows", StreamEndpoints::readTable, READ),
+            get("/v1/streams/{stream}/next-source", SourceEndpoints::next, INGEST),
             get("/v1/streams/{stream}/sources/{source}", SourceEndpoints::position, INGEST),
             post("/v1/streams/{stream}/rejected", SourceEndpoints::createRejected, INGEST),
             post(InfluxEndpoints.V2_PATH, InfluxEndpoints::write, INGEST),

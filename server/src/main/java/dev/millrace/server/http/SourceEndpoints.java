@@ -17,12 +17,20 @@ import org.jspecify.annotations.Nullable;
 final class SourceEndpoints {
     record PositionReply(@Nullable String position) {}
 
+    record SourceReply(@Nullable String source) {}
+
     private SourceEndpoints() {}
 
     static Call position(Request request) {
         String source = checked("source", request.names().get(1));
         return Call.withoutBody(() ->
                 request.reply(ask(request.node(), request.name(), source), ack -> new PositionReply(ack.position())));
+    }
+
+    static Call next(Request request) {
+        Condition question = new Condition.AskNext(parameter(request.url(), "after"));
+        return Call.withoutBody(() ->
+                request.reply(ask(request.node(), request.name(), question), ack -> new SourceReply(ack.position())));
     }
 
     static Call createRejected(Request request) {
@@ -34,8 +42,11 @@ final class SourceEndpoints {
 
     /** The question goes through a tick, so its answer reflects every move that was acknowledged before. */
     static CompletableFuture<Ack> ask(Session node, String stream, String source) {
-        return node.ingest(
-                stream, RecordFormat.BINARY, Bytes.EMPTY, new ProducerNumber("position", 0, new Condition.Ask(source)));
+        return ask(node, stream, new Condition.Ask(source));
+    }
+
+    private static CompletableFuture<Ack> ask(Session node, String stream, Condition question) {
+        return node.ingest(stream, RecordFormat.BINARY, Bytes.EMPTY, new ProducerNumber("position", 0, question));
     }
 
     /** The request's number, with the move that its URL asks for, if any. */
