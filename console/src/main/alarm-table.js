@@ -33,9 +33,6 @@ export function drawAlarms(parent, alarms, wanted, { brief, note }) {
       {},
       alarms.doubt && html("p", { class: "notice" }, `STALE: ${alarms.doubt}`),
       stopped.map(([name, why]) => html("p", { class: "notice" }, `${name} has stopped: ${why}`)),
-      alarms.ambiguous.map((name) =>
-        html("p", { class: "notice" }, `Two alarms are named ${name}, one in quotes, so neither is shown. Rename one.`),
-      ),
       lost.map((name) => html("p", { class: "notice" }, `${name} may have missed a change: records were lost.`)),
     ),
     html(

@@ -16,8 +16,6 @@ const FEW_ALARMS = 100;
 
 export class Alarms {
   raised = this.#newReading();
-  /** The names that two alarms share, one quoted and one not. Their lines cannot be told apart, so neither is followed. */
-  ambiguous = [];
   #cluster;
   #feed = null;
   #version = null;
@@ -27,6 +25,8 @@ export class Alarms {
   /** Each alarm's cursor, and the progress of them all. Null when the next connection must read afresh. */
   #cursors = null;
   #progress = 0;
+  /** The names that the newest connection asked for. */
+  #asked = new Set();
   #types = new Map();
 
   constructor(cluster) {
@@ -98,6 +98,7 @@ export class Alarms {
 
   async cursors(signal) {
     if (this.#cursors?.size > 0 && this.raised === this.#opening) {
+      this.#asked = new Set(this.#cursors.keys());
       return [...this.#cursors].map(([name, after]) => ({ name, after: Math.max(after, this.#progress) }));
     }
     this.#opening = this.#newReading(this.raised);
@@ -105,13 +106,13 @@ export class Alarms {
     this.#cursors = new Map();
     this.#progress = 0;
     this.#sinceRead = stopwatch();
-    const byName = Map.groupBy(await ask("SHOW ALARMS", signal), ({ name }) => name);
-    this.ambiguous = [...byName.keys()].filter((name) => byName.get(name).length > 1);
-    return [...byName.keys()].filter((name) => !this.ambiguous.includes(name)).map((name) => ({ name, raised: true }));
+    this.#asked = new Set((await ask("SHOW ALARMS", signal)).map(({ name }) => name));
+    return [...this.#asked].map((name) => ({ name, raised: true }));
   }
 
   /** A new reading replaces the old only once it is whole, which the first progress shows. */
-  take(line) {
+  take(received) {
+    const line = { ...received, query: this.#asAsked(received.query) };
     this.#opening.take(line);
     if (line.progress !== undefined) {
       this.raised = this.#opening;
@@ -127,6 +128,11 @@ export class Alarms {
   recover() {
     this.#cursors = null;
     return false;
+  }
+
+  /** A line spells a name as its CREATE did. A listing has it in lower case, if a quoted name has that spelling. */
+  #asAsked(name) {
+    return this.#asked.has(name) ? name : name?.toLowerCase();
   }
 
   #newReading(earlier) {

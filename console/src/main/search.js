@@ -25,12 +25,9 @@ export class Search {
 
   mark(chosen) {
     this.#chosen = chosen;
-    const copies = (query) => this.#matches.filter(({ name }) => name === query.name).indexOf(query);
     render(
       byId("matches"),
-      this.#matches.map((query) =>
-        html("li", { "data-key": `${query.name} ${copies(query)}` }, entry(query, query.name === chosen)),
-      ),
+      this.#matches.map((query) => html("li", { "data-key": query.name }, entry(query, query.name === chosen))),
     );
   }
 

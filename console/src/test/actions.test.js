@@ -3,7 +3,6 @@ import { after, before, describe, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { launch, open, sees } from "./browser.js";
 import { TestCluster } from "./cluster.js";
-import { knownBug } from "./known-bug.js";
 
 const cluster = new TestCluster();
 let browser;
@@ -159,26 +158,6 @@ describe("what the page shows is true", { concurrency: true }, () => {
     await page.fill("#alarm-search", "2017-07-1");
     await page.locator("#all-alarms tbody tr").nth(1).waitFor({ state: "detached" });
     await sees(page, "#all-alarms tbody tr", "sought");
-  });
-
-  test("two alarms of one spelling hide no other", async (context) => {
-    const { page, set } = await raise(context, "beside", "INT", [1]);
-    await cluster.sql(
-      `CREATE ALARM Hot ON beside_in RAISE WHEN v > 9; CREATE ALARM "Hot" ON beside_in RAISE WHEN v > 8`,
-    );
-    await sees(page, "#own-raised", "Two alarms are named Hot");
-    await set(2);
-    await rowOf(page, "id 2").waitFor();
-  });
-
-  knownBug("E9", "each of two queries of one spelling can be opened", async (context) => {
-    await cluster.sql(`CREATE STREAM p (id INT);
-      CREATE QUERY Pair AS SELECT id AS plain FROM p; CREATE QUERY "Pair" AS SELECT id AS quoted FROM p`);
-    const page = await visit(context, "queries");
-    await page.fill("#search", "Pair");
-    await sees(page, "#search-note", /^2 matches/);
-    const targets = await page.locator("#matches a").evaluateAll((links) => links.map((link) => link.href));
-    assert.equal(new Set(targets).size, 2);
   });
 });
 

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.millrace.client.Cursor;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.client.Producer;
+import dev.millrace.client.StatementResult;
 import dev.millrace.client.Subscription;
 import dev.millrace.client.SubscriptionListener;
 import dev.millrace.client.Window;
@@ -24,11 +25,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.Locale;
-import dev.millrace.client.StatementResult;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -200,7 +200,8 @@ class ResumingTest {
     void aFileThatTheReleaseBeforeBeganStopsIfItsFirstPartWasMended() throws IOException {
         beginAsTheReleaseBefore("mended_since");
         String whole = write("mended-since.csv", 6000, -1);
-        Path mended = Files.writeString(dir.resolve("resaved.csv"), Files.readString(Path.of(whole)).replace("\n", "\r\n"));
+        Path mended = Files.writeString(
+                dir.resolve("resaved.csv"), Files.readString(Path.of(whole)).replace("\n", "\r\n"));
         for (String option : List.of("--json", "--json", "--producer-id=named")) {
             var outcome = run("ingest", url, "mended_since", mended.toString(), option);
             assertThat(outcome.err()).contains("unfinished", "4170 records");
@@ -397,6 +398,36 @@ class ResumingTest {
                 "cased",
                 Files.writeString(dir.resolve("cased.csv"), "n\n1").toString());
         assertThat(succeed("tail", url, "apart", "--from-start", "-n1")).contains("small=1", "big=2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Twin, twin", "Pair, PAIR"})
+    void queriesWhoseNamesDifferOnlyByQuotesAreToldApart(String written, String plain) {
+        try (MillraceClient client = MillraceClient.connect(List.of(URI.create(address)))) {
+            client.sql("CREATE STREAM %1$s_in (n INT); CREATE QUERY \"%1$s\" AS SELECT n AS quoted FROM %1$s_in"
+                    .formatted(written));
+            String lowerCase = written.toLowerCase(Locale.ROOT);
+            assertThat(client.sql("CREATE QUERY %1$s AS SELECT n AS plain FROM %1$s_in".formatted(written)))
+                    .extracting(StatementResult::name)
+                    .containsExactly(lowerCase);
+            assertThat(client.sql("SHOW QUERIES LIKE '" + written + "'")
+                            .get(0)
+                            .listing()
+                            .orElseThrow()
+                            .rows())
+                    .extracting(row -> String.valueOf(row.get(0)))
+                    .containsExactly(written, lowerCase);
+            client.producer(written + "_in").append(1).join();
+            client.sql("DROP QUERY %1$s; DROP QUERY \"%1$s\"".formatted(written));
+
+            List<String> windows = new ArrayList<>();
+            try (Subscription both = client.subscribe(
+                    List.of(Cursor.fromStart(written), Cursor.fromStart(plain)),
+                    window -> windows.add(window.query() + " " + window.columns()))) {
+                both.done().orTimeout(60, TimeUnit.SECONDS).join();
+            }
+            assertThat(windows).containsExactlyInAnyOrder(written + " [quoted]", plain + " [plain]");
+        }
     }
 
     @Test

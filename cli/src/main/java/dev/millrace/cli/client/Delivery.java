@@ -99,7 +99,8 @@ final class Delivery {
     }
 
     List<String> sourcesBeginning(String prefix) {
-        return Stream.iterate(nextSource(prefix), name -> name.startsWith(prefix), this::nextSource).toList();
+        return Stream.iterate(nextSource(prefix), name -> name.startsWith(prefix), this::nextSource)
+                .toList();
     }
 
     private String nextSource(String after) {

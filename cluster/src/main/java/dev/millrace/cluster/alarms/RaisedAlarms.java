@@ -2,6 +2,7 @@ package dev.millrace.cluster.alarms;
 
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.Delivery;
+import dev.millrace.cluster.delivery.Namesakes;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
@@ -76,10 +77,12 @@ public final class RaisedAlarms {
             CompletableFuture<Subscription> reply) {
         List<Cursor> placed = new ArrayList<>();
         List<ResultLine> opening = new ArrayList<>();
+        Namesakes namesakes = new Namesakes(cursors);
         Iterator<ResultLine> next = lines.iterator();
         for (Cursor cursor : cursors) {
             if (cursor.raised() && next.next() instanceof ResultLine.Raised raised) {
-                opening.add(raised);
+                opening.add(new ResultLine.Raised(
+                        namesakes.spell(raised.query(), cursor.name()), raised.asOf(), raised.keys()));
                 placed.add(new Cursor(cursor.name(), raised.asOf()));
             } else {
                 placed.add(new Cursor(cursor.name(), cursor.after()));

@@ -11,6 +11,7 @@ import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.sql.Inquiry;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param stops by the key of each name whose query has stopped, or else whose replacement has
  * @param beforeMoves the first registration of each of the queries that has moved, by its present id
  * @param forkedIds of the queries that have left their founding shards
+ * @param shadowed the queries' names of which {@link Catalog#isShadowed} is true
  */
 record Inventory(
         NavigableMap<Integer, StreamInfo> streams,
@@ -39,7 +41,8 @@ record Inventory(
         List<QueryInfo> queries,
         Map<String, QueryStop> stops,
         Map<Long, QueryInfo> beforeMoves,
-        Set<Long> forkedIds) {
+        Set<Long> forkedIds,
+        Set<Name> shadowed) {
     static Inventory of(ClusterView view) {
         Catalog catalog = view.catalog();
         NavigableMap<Integer, StreamInfo> streams = new TreeMap<>();
@@ -51,10 +54,14 @@ record Inventory(
         Map<Integer, Long> nextOffsets = new TreeMap<>();
         streams.keySet().forEach(id -> nextOffsets.put(id, view.nextOffset(id)));
         Map<Long, QueryInfo> beforeMoves = new TreeMap<>();
+        Set<Name> shadowed = new HashSet<>();
         NavigableMap<Long, QueryInfo> byFirstId = new TreeMap<>();
         catalog.queries().stream().filter(catalog::isNewestDefinition).forEach(query -> {
             QueryInfo first = firstOf(query, catalog);
             byFirstId.put(first.id(), query);
+            if (catalog.isShadowed(query.name())) {
+                shadowed.add(query.name());
+            }
             if (first.id() != query.id()) {
                 beforeMoves.put(query.id(), first);
             }
@@ -71,7 +78,14 @@ record Inventory(
                 .map(QueryInfo::id)
                 .collect(Collectors.toSet());
         return new Inventory(
-                streams, derived, nextOffsets, List.copyOf(byFirstId.values()), stops, beforeMoves, forkedIds);
+                streams,
+                derived,
+                nextOffsets,
+                List.copyOf(byFirstId.values()),
+                stops,
+                beforeMoves,
+                forkedIds,
+                shadowed);
     }
 
     /** A query gets a new id when it moves, which must not change its place in a listing. */

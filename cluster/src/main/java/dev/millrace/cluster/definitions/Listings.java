@@ -124,7 +124,9 @@ final class Listings {
             QueryPlan.Windowed windowed = query.registration().plan() instanceof QueryPlan.Windowed plan ? plan : null;
             QueryStop stop = inventory.stops().get(query.name().key());
             listing.add(
-                    query.name().written(),
+                    inventory.shadowed().contains(query.name())
+                            ? query.name().key()
+                            : query.name().written(),
                     inventory.sourceOf(query.registration()),
                     kindOf(query.registration(), windowed != null),
                     windowed == null ? null : windowed.slideMs(),

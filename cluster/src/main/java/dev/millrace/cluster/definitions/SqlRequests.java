@@ -18,6 +18,7 @@ import dev.millrace.cluster.view.Submission;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.Name;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.Inquiry;
@@ -27,8 +28,6 @@ import dev.millrace.sql.plan.Notices;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -148,7 +147,7 @@ public final class SqlRequests {
         }
         List<Definition> definitions = defined.all();
         Submission.Definitions submission = asSubmission(request, Instalments.of(definitions));
-        Map<Integer, String> notices = noticesFor(statements);
+        List<NewQuery> newQueries = newQueriesIn(statements);
         WrittenRows rows = WrittenRows.of(statements);
         Runnable submit = () -> submit(request, submission, definitions, rows, outcome -> {
             if (!viewIsFresh
@@ -156,7 +155,7 @@ public final class SqlRequests {
                     && refused.code().retryable()) {
                 compile(request, true);
             } else {
-                reply(request, outcome, notices);
+                reply(request, outcome, newQueries);
             }
         });
         return new ClosedWindows(ticks, statements, request.reply()::completeExceptionally).before(submit);
@@ -171,7 +170,7 @@ public final class SqlRequests {
     private void refuseForGood(Request request, MillraceException error, boolean viewIsFresh) {
         if (viewIsFresh) {
             Definition refusal = new Definition.OfRefusal(new Outcome.Refused(error.code(), error.getMessage()));
-            propose(asSubmission(request, List.of(refusal)), outcome -> reply(request, outcome, Map.of()));
+            propose(asSubmission(request, List.of(refusal)), outcome -> reply(request, outcome, List.of()));
         } else {
             ticks.afterFreshTick(() -> compile(request, true), request.reply()::completeExceptionally);
         }
@@ -234,24 +233,32 @@ public final class SqlRequests {
         return new Submission.Definitions(request.caller(), definitions, request.number(), digest);
     }
 
-    /** By the statement's position. They follow from the text alone, so they need not go through the log. */
-    private static Map<Integer, String> noticesFor(List<Statement> statements) {
-        Map<Integer, String> notices = new TreeMap<>();
+    /** A notice follows from the text alone, so it need not go through the log. */
+    private record NewQuery(
+            int position, Name name, @Nullable String notice) {}
+
+    private static List<NewQuery> newQueriesIn(List<Statement> statements) {
+        List<NewQuery> newQueries = new ArrayList<>();
         for (int position = 0; position < statements.size(); position++) {
             Statement statement = statements.get(position);
             if ((statement instanceof Statement.Guarded guarded ? guarded.statement() : statement)
                     instanceof Statement.CreateQuery query) {
-                notices.computeIfAbsent(position, absent -> Notices.about(query.plan()));
+                newQueries.add(new NewQuery(position, query.name(), Notices.about(query.plan())));
             }
         }
-        return notices;
+        return newQueries;
     }
 
-    private static void reply(Request request, Outcome outcome, Map<Integer, String> notices) {
+    private void reply(Request request, Outcome outcome, List<NewQuery> newQueries) {
         if (outcome instanceof Outcome.Defined defined) {
             List<StatementResult> results = new ArrayList<>(defined.results());
-            notices.forEach((position, notice) ->
-                    results.set(position, results.get(position).withNotice(notice)));
+            for (NewQuery query : newQueries) {
+                StatementResult result = results.get(query.position());
+                if (ticks.view().catalog().isShadowed(query.name())) {
+                    result = result.withName(query.name().key());
+                }
+                results.set(query.position(), query.notice() == null ? result : result.withNotice(query.notice()));
+            }
             request.reply().complete(results);
         } else if (outcome instanceof Outcome.Refused refused) {
             request.reply().completeExceptionally(refused.toException());

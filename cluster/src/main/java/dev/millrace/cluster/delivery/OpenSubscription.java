@@ -42,7 +42,12 @@ final class OpenSubscription implements Subscription {
     private boolean closed;
 
     OpenSubscription(
-            Subscriptions all, Environment environment, ClusterView view, List<Start> starts, Subscriber subscriber) {
+            Subscriptions all,
+            Environment environment,
+            ClusterView view,
+            List<Cursor> cursors,
+            List<Start> starts,
+            Subscriber subscriber) {
         this.all = all;
         isForUser = subscriber.isUser();
         loop = environment.loop();
@@ -54,7 +59,12 @@ final class OpenSubscription implements Subscription {
                 allowance,
                 (request, then) -> all.reader().read(request, then, this::fail),
                 () -> legs.forEach(Leg::resume));
-        starts.forEach(start -> tracks.add(new Track(this, start.lives(), start.after())));
+        Namesakes namesakes = new Namesakes(cursors);
+        for (int index = 0; index < starts.size(); index++) {
+            String asked = cursors.get(index).name();
+            Start start = starts.get(index);
+            tracks.add(new Track(this, start.lives(), start.after(), life -> namesakes.spell(life, asked)));
+        }
         progress = new Progress(view, tracks, starts);
         opensWithProgress = starts.stream().anyMatch(Start::fromNow) || progress.isMeasured();
     }

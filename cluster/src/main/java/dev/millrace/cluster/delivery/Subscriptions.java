@@ -79,7 +79,7 @@ final class Subscriptions implements Ticks.Listener {
             reply.completeExceptionally(e);
             return;
         }
-        OpenSubscription subscription = new OpenSubscription(this, environment, view, starts, subscriber);
+        OpenSubscription subscription = new OpenSubscription(this, environment, view, cursors, starts, subscriber);
         if (subscriber.isUser()) {
             new RetentionCheck(view, reader, () -> reply.complete(subscription), reply::completeExceptionally)
                     .start(starts);

@@ -10,6 +10,7 @@ import dev.millrace.engine.QueryStop;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,8 @@ final class Track {
     private final OpenSubscription subscription;
     private final String key;
     private final long clientAfter;
+    /** Gives a life as lines name it. */
+    private final UnaryOperator<QueryInfo> spelling;
     /** By id. The first is being delivered. It is empty between a DROP and the next CREATE. */
     private final TreeMap<Long, QueryInfo> lives = new TreeMap<>();
 
@@ -40,7 +43,8 @@ final class Track {
     private boolean seemsOver;
 
     /** There must be at least one life. */
-    Track(OpenSubscription subscription, List<QueryInfo> firstLives, long after) {
+    Track(OpenSubscription subscription, List<QueryInfo> firstLives, long after, UnaryOperator<QueryInfo> spelling) {
+        this.spelling = spelling;
         this.subscription = subscription;
         firstLives.forEach(each -> lives.put(each.id(), each));
         life = firstLives.get(0);
@@ -68,7 +72,7 @@ final class Track {
 
     /** A cursor that gives what this track has yet to give. */
     Cursor resumption() {
-        return new Cursor(life.name().written(), life.measured() == null ? after : clientAfter);
+        return new Cursor(nameOf(life), life.measured() == null ? after : clientAfter);
     }
 
     /** Those that are yet to finish, in order. Between a DROP and the next CREATE, it is the last. */
@@ -113,7 +117,7 @@ final class Track {
             return;
         }
         afterEnd = first.end();
-        subscription.sendWindow(life, parts);
+        subscription.sendWindow(spelling.apply(life), parts);
     }
 
     void onStop(QueryStop newStop) {
@@ -134,7 +138,7 @@ final class Track {
         }
         if (seemsOver && !lives.isEmpty() && (!lives.containsKey(life.id()) || hasLaterQuery())) {
             seemsOver = false;
-            subscription.namesGoingOn().add(lives.lastEntry().getValue().name().written());
+            subscription.namesGoingOn().add(nameOf(lives.lastEntry().getValue()));
         }
         life = lives.getOrDefault(life.id(), life);
         for (QueryInfo pending : lives.values()) {
@@ -162,13 +166,16 @@ final class Track {
         if (stop != null && !stopped && stop.at() <= life.endsAt() && through >= stop.at() - 1) {
             stopped = true;
             leaveLegs();
-            subscription.send(new ResultLine.Stopped(life, stop.message(), namesGoingOn(hasLaterQuery())));
+            subscription.send(
+                    new ResultLine.Stopped(spelling.apply(life), stop.message(), namesGoingOn(hasLaterQuery())));
         }
         if (life.isDropped() && (stopped || through >= life.endsAt()) && lives.remove(life.id()) != null) {
             leaveLegs();
             if (life.ending() == QueryInfo.Ending.DROPPED && !wasAbandoned()) {
                 subscription.send(new ResultLine.Ended(
-                        life.endingAt(subscription.view().catalog().toldEnd(life)), namesGoingOn(!lives.isEmpty())));
+                        spelling.apply(life)
+                                .endingAt(subscription.view().catalog().toldEnd(life)),
+                        namesGoingOn(!lives.isEmpty())));
             }
         }
         if (lives.isEmpty()) {
@@ -190,12 +197,16 @@ final class Track {
         return life.isDropped() || (stop != null && !stopped) || staysThrough() != Stay.STILL_THERE;
     }
 
+    private String nameOf(QueryInfo query) {
+        return spelling.apply(query).name().written();
+    }
+
     private List<String> namesGoingOn(boolean goesOn) {
         Set<String> untold = subscription.namesGoingOn();
-        untold.remove(life.name().written());
+        untold.remove(nameOf(life));
         seemsOver = !goesOn;
         List<String> names = Stream.concat(
-                        untold.stream(), Stream.of(life.name().written()).filter(own -> goesOn))
+                        untold.stream(), Stream.of(nameOf(life)).filter(own -> goesOn))
                 .toList();
         untold.clear();
         return names;

@@ -64,7 +64,10 @@ final class Rankings {
                 .sorted(QueryTally.Hot.HOTTEST_FIRST)
                 .flatMap(hot -> live(hot.queryId())
                         .map(query -> new Overview.HotQuery(
-                                query.name().written(), query.shard().toString(), hot.cost(), hot.rows())))
+                                view.catalog().spellingOf(query.name()),
+                                query.shard().toString(),
+                                hot.cost(),
+                                hot.rows())))
                 .limit(QueryTally.MOST_HOT)
                 .toList();
     }
@@ -74,7 +77,10 @@ final class Rankings {
                 .flatMap(shard -> Stream.ofNullable(shard.slowest()))
                 .flatMap(slow -> live(slow.queryId())
                         .map(query -> new Overview.SlowQuery(
-                                query.name().written(), query.shard().toString(), slow.delayMs(), slow.closedWith())))
+                                view.catalog().spellingOf(query.name()),
+                                query.shard().toString(),
+                                slow.delayMs(),
+                                slow.closedWith())))
                 .sorted(Comparator.comparingLong(Overview.SlowQuery::delayMs).reversed())
                 .limit(MOST_SLOW)
                 .toList();

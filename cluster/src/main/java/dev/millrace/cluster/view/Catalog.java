@@ -242,6 +242,16 @@ public final class Catalog {
         return Objects.requireNonNullElse(Name.find(livesByKey, text), List.of());
     }
 
+    /** Whether {@link #findLives} takes this query's name, as it was written, for another's that was written in quotes. */
+    public boolean isShadowed(Name query) {
+        return !query.written().equals(query.key()) && livesByKey.containsKey(query.written());
+    }
+
+    /** The text by which {@link #findLives} finds this query. */
+    public String spellingOf(Name query) {
+        return isShadowed(query) ? query.key() : query.written();
+    }
+
     /** No life of this name that has been forgotten has a window that ends after this. */
     public long forgottenThrough(Name name) {
         return forgotten.through(name);

@@ -153,6 +153,23 @@ public record QueryInfo(
         return measured == null ? startsAt : registration.completeFrom();
     }
 
+    /** The same query, under another text that finds it. */
+    public QueryInfo spelt(String text) {
+        return text.equals(name.written())
+                ? this
+                : new QueryInfo(
+                        Name.unquoted(text),
+                        registration,
+                        columnNames,
+                        sizeMs,
+                        retentionMs,
+                        startsAt,
+                        givesAfter,
+                        endsAt,
+                        ending,
+                        measured);
+    }
+
     QueryInfo withColumnNames(List<String> names) {
         return new QueryInfo(
                 name, registration, names, sizeMs, retentionMs, startsAt, givesAfter, endsAt, ending, measured);

@@ -32,6 +32,10 @@ public record StatementResult(
         return new StatementResult(name, null, null, null, droppedQueries, null, null);
     }
 
+    public StatementResult withName(String text) {
+        return new StatementResult(text, startsAt, endsAt, notice, droppedQueries, listing, kind);
+    }
+
     /** Marks it if the stream is a table. */
     public StatementResult about(StreamInfo stream) {
         return stream.schema().isTable()

@@ -1,8 +1,8 @@
 package dev.millrace.records.text;
 
 import java.nio.charset.StandardCharsets;
-import java.util.NavigableMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 
@@ -43,7 +43,8 @@ final class BrokenStrings {
 
     void noteRejected(LineScanner line) {
         String text = new String(line.point().toArray(), StandardCharsets.ISO_8859_1);
-        boolean isPoint = line.isWellFormed() && (line.stamp.isEmpty() || isOnlyAStamp(text, line.stamp.start - line.measurement.start));
+        boolean isPoint = line.isWellFormed()
+                && (line.stamp.isEmpty() || isOnlyAStamp(text, line.stamp.start - line.measurement.start));
         // Names and tags may hold quotes, but only good syntax shows where they end.
         int from = isPoint ? line.firstValueAt() - line.measurement.start : 0;
         if (closesUnopened(text, from)) {

@@ -90,7 +90,8 @@ public final class LineProtocol {
     private long grownBytes;
     private boolean someUnstamped;
 
-    private LineProtocol(Bytes text, Map<String, Target> targets, Precision precision, UUID delivery, BrokenStrings known) {
+    private LineProtocol(
+            Bytes text, Map<String, Target> targets, Precision precision, UUID delivery, BrokenStrings known) {
         this.targets = targets;
         this.known = known;
         line = new LineScanner(text);

@@ -79,15 +79,17 @@ class LineProtocolTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "m note=\"it said \"no\" and%sstopped\" 1",
-        "m note=\"it said \"%sand stopped\" 1",
-        "m note=\"it said \"error\" 5%s\" 1",
-        "m note=\"a 5\" nail%sa \"bent\" one%sand more\",kw=2 1",
-        "m note=\"a 5\" nail%sm note=\"x\"%sm note=\"y\" z%sm id=7\" 1",
-        "m note=\"a 5\" nail%sx=\"",
-        "m note=\"a 5\" nail\r%send\" 1\r",
-        "m note=\"closed%slater\",other=\"never"})
+    @ValueSource(
+            strings = {
+                "m note=\"it said \"no\" and%sstopped\" 1",
+                "m note=\"it said \"%sand stopped\" 1",
+                "m note=\"it said \"error\" 5%s\" 1",
+                "m note=\"a 5\" nail%sa \"bent\" one%sand more\",kw=2 1",
+                "m note=\"a 5\" nail%sm note=\"x\"%sm note=\"y\" z%sm id=7\" 1",
+                "m note=\"a 5\" nail%sx=\"",
+                "m note=\"a 5\" nail\r%send\" 1\r",
+                "m note=\"closed%slater\",other=\"never"
+            })
     void theLinesInsideAStringWithUnescapedQuotesAreNoPoints(String point) {
         Sorted sorted = sort("m id=6 1\n" + point.replace("%s", "\nm id=7 1\n") + "\nm id=8 1");
         assertThat(show(SCHEMA, sorted.rows().get(M).rows()))
@@ -97,12 +99,14 @@ class LineProtocolTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "m note=\"a 5\" nail\" 1%sm note=\"a 6\" nail\" 1",
-        "m note=\"a 5\" nail\" 1%sm note=\"a 6\" nail\nbent\" 1",
-        "m note=\"a 5\" nail\nbent\" 1%sm note=\"a 6\" nail\nbent\" 1",
-        "m note=\"a 5\" nail%sm,size=5\" id=1 1",
-        "m id=oops 1%sjunk\" 1"})
+    @ValueSource(
+            strings = {
+                "m note=\"a 5\" nail\" 1%sm note=\"a 6\" nail\" 1",
+                "m note=\"a 5\" nail\" 1%sm note=\"a 6\" nail\nbent\" 1",
+                "m note=\"a 5\" nail\nbent\" 1%sm note=\"a 6\" nail\nbent\" 1",
+                "m note=\"a 5\" nail%sm,size=5\" id=1 1",
+                "m id=oops 1%sjunk\" 1"
+            })
     void strayQuotesCostNoPointOutsideTheirString(String around) {
         Sorted sorted = sort(around.formatted("\nm id=7 1\n"));
         assertThat(show(SCHEMA, sorted.rows().get(M).rows())).containsExactly("7|null|null|null|0");
