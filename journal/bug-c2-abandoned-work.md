@@ -26,4 +26,4 @@ Recording the step in hand as the node dies would be exact, but the JVM exits at
 ## The cost
 
 The queries that were dropped in the same few seconds as the culprit may be given up with it. The same happens if every replica is killed three times
-before it has replayed them. A founding shard's windows since its last checkpoint are then given up too, even if a subscriber had them before the first crash.
+before it has replayed them. Only windows that nobody was given are lost so, since the log has [the reach](bug-l3-stop-takes-back-windows.md) of the rest.

@@ -8,14 +8,14 @@ Delivery then hid everything from that date, and no replica made those windows a
 
 **Fix.** The log now bounds what has been given.
 
-- A fork's results wait in `ResultGate` until the log has their place, the fork's *reach*. A child inherits its parent's.
-- A founding shard's results never wait. So its queries are stopped as of the present tick, and its replicas raise a child's reach when they see the split.
-  The sequencer gives up no query in the 2 s that they have for that.
+- A shard's results wait in `ResultGate` until the log has their place, the shard's *reach*. A child inherits its parent's.
+- A founding shard's queries are stopped as of the present tick, and a fork's as of its reach.
 - The leader no longer names a date: `Decision.GiveUpQuery` is dated by the sequencer, at `ShardMap.givenThrough`.
 - A step at or before the reach has been done by some replica. It is not stopped for its size, and the work up to a stop does not wait for room.
 
 **Tests.** `Final` fails on any window that ends at or after its query's stop. `ForkTest.givingUpADroppedQuery...` and the two after it stage a drop
-just after a split, after a power cut, and after the loss of the only replica that kept up.
+just after a split, after a power cut, and after the loss of the only replica that kept up. `InterruptedReplayTest` kills every node again and again
+before it has replayed a dropped query.
 
 **An independent review found** that the first fix hung an upgrade from 0.1.0. Its heavy lanes count as forks but have no `Fork`, so their results waited for a reach that was never raised.
 No kept folder had a heavy query. `ShardMapTest` covers it now, as does `python3 -m promises upgrade`.
@@ -28,10 +28,19 @@ No kept folder had a heavy query. `ShardMapTest` covers it now, as does `python3
 | Halt, ask the replicas, then date | A replica that is down or has restarted cannot say, and a DROP must not wait for it |
 | Date every stop at the present tick | The step that nobody can finish would have to be finished |
 | A lease some seconds ahead of the fork | The same, whenever that step lies inside the lease |
+| Let a founding shard give at once, and tell its reach when it sees a split | This was the first fix. See below |
+| Write the reach to the replica's own disk, or tell one other node | A sync or a round trip all the same, and the disk or both nodes can be lost |
 
-**What is left.** A founding replica that dies or restarts just before a split cannot tell how far it had come. If it was ahead of both others, and the
-new fork is given up before it gets that far, those windows are not made again. Closing that would put a round through the log before every ordinary result.
-`ForkTest.norWhenTheOnlyFoundingReplica...` stages it, and is marked as a known bug.
+**The first fix spared founding shards,** to keep the round off ordinary results. Their replicas had 2 s after a split to say how far they had come. The first list of
+known bugs kept two holes in that: the only replica that kept up dies just before the split, or every replica dies three times before it has replayed a dropped
+query, which is then [taken for the cause](bug-c2-abandoned-work.md) and split off. Either way nobody is left to say. A node that was killed in a step that it had done before
+looks like one that the step killed, so only a record made before the result is given can tell them apart. From the fourth edition founding shards wait too, and the 2 s are gone.
 
-**Cost.** A fork's results are later by one round through the log, about one tick. Each fork step that has windows adds a few bytes to a tick.
+The marked test in `ForkTest` had come to pass by chance, as other changes moved its timing. It now also tries two slower pairs of replicas, which both fail without the fix.
+
+**A check that asked too much.** Seed 57 then failed `SameOnReplicas`. A query is stopped at the least reach of its slices, so one replica of a quicker slice had stored two
+windows past the stop, which no subscriber can be given. The check now ends at the stop, and `Final` still fails on any window past it.
+
+**Cost.** Every result is later by one round through the log, which is about one tick, and a query over queries pays it in each layer.
+Each step that has windows adds a few bytes to a tick, and a submission from each replica. While there is no leader, results of ticks that were already committed wait too.
 A dropped query's fork must work up to its reach again after a restart.

@@ -10,7 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Tells the log how far this node's forks have come, many in one submission, until the log knows. */
+/** Tells the log how far this node's shards have come, many in one submission, until the log knows. */
 final class Reaches {
     private static final int MOST_UNANSWERED = 8;
     private static final long RETRY_MS = 50;
@@ -29,7 +29,7 @@ final class Reaches {
         if (untold.isEmpty()) {
             loop.execute(this::tell);
         }
-        untold.merge(reach.fork(), reach.time(), Math::max);
+        untold.merge(reach.shard(), reach.time(), Math::max);
     }
 
     private void tell() {

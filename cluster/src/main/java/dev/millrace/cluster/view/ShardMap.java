@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A shard has a <em>floor</em>: no replica saves a later checkpoint. Every split is dated at its parent's floor, so a child can
  * always start from what is on the parent's disks.
  *
- * <p>A fork has a <em>reach</em>: no replica gives later results. No stop is dated before it, so none takes back a window.
+ * <p>It also has a <em>reach</em>: no replica gives later results. No stop is dated before it, so none takes back a window.
  */
 public final class ShardMap {
     /** Forks split no further once the cluster has this many that are not retired. */
@@ -35,7 +35,7 @@ public final class ShardMap {
     /** A founding shard that could shed nothing would hold up all its queries. */
     private static final int MORE_FORKS_FOR_BYSTANDERS = 512;
 
-    /** A founding shard's replicas have so long to tell what they had given of the queries that were split off. Past it they are cut off. */
+    /** Before the fourth edition a founding shard had no reach. Its replicas had so long after a split to tell what they had given. */
     private static final long REACH_TOLD_WITHIN_MS = 2000;
 
     private static final int LEAST_SLICES = 8;
@@ -121,7 +121,7 @@ public final class ShardMap {
         return floors.getOrDefault(shard, fork == null ? 0 : fork.edge());
     }
 
-    /** It is 0 for a founding shard, which gives its results without asking. */
+    /** 0 until a replica has asked to give a window. */
     public long reachOf(ShardId shard) {
         return reaches.getOrDefault(shard, 0L);
     }
@@ -136,7 +136,7 @@ public final class ShardMap {
         long through = view.time();
         for (Stay stay : at(query, Stay.STILL_THERE)) {
             Fork fork = fork(stay.shard());
-            if (fork != null && !fork.parent().isForked() && fork.splitAt() > view.time() - REACH_TOLD_WITHIN_MS) {
+            if (fork != null && !view.follows(Edition.FOURTH) && !fork.parent().isForked() && fork.splitAt() > view.time() - REACH_TOLD_WITHIN_MS) {
                 return OptionalLong.empty();
             }
             if (stay.shard().isForked()) {
@@ -148,10 +148,12 @@ public final class ShardMap {
 
     /** Whether the view would change by it. */
     public boolean isNews(Reach reach) {
-        Fork fork = fork(reach.fork());
-        // The shards of release 0.1.0's heavy lanes run as forks do, though no split made them.
-        boolean isAtWork = fork == null ? reach.fork().lane().isHeavy() : stageOf(fork) != Fork.Stage.RETIRED;
-        return isAtWork && reach.time() > reachOf(reach.fork());
+        Fork fork = fork(reach.shard());
+        // No edition is asked: a log from before the fourth has no request to raise a founding shard's reach.
+        boolean isAtWork = fork == null
+                ? reach.shard().partition() < ClusterView.PARTITIONS
+                : stageOf(fork) != Fork.Stage.RETIRED;
+        return isAtWork && reach.time() > reachOf(reach.shard());
     }
 
     /** Whether a child would find a checkpoint to start from. */
@@ -329,7 +331,7 @@ public final class ShardMap {
     }
 
     void raise(Reach reach) {
-        reaches.merge(reach.fork(), reach.time(), Math::max);
+        reaches.merge(reach.shard(), reach.time(), Math::max);
     }
 
     void noteChange(long time) {

@@ -4,6 +4,7 @@ import dev.millrace.cluster.Node;
 import dev.millrace.cluster.results.ReadReply;
 import dev.millrace.cluster.results.ReadResults;
 import dev.millrace.cluster.results.StoredWindow;
+import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
@@ -61,7 +62,10 @@ public final class SameOnReplicas {
 
     private void compare(QueryInfo query, Stay stay, ClusterView view) {
         long after = Math.max(stay.after(), query.startsAt());
-        long through = Math.min(Math.min(stay.through(), query.endsAt()), view.time());
+        long end = Math.min(Math.min(stay.through(), query.endsAt()), view.time());
+        Change.QueryStopped stopped = view.catalog().stop(query.id());
+        // A slice that was ahead of the others may have stored windows past the stop. Final sees that nobody is given them.
+        long through = stopped == null ? end : Math.min(end, stopped.stop().at() - 1);
         List<String> addresses = view.replicaMembers(stay.shard().partition()).stream()
                 .map(Member::address)
                 .toList();
