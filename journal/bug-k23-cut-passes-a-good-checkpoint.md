@@ -6,7 +6,6 @@
 
 **Test.** `ForkTest.theCutWaitsForAThirdReplica...`.
 
-**Not changed.** The cut does not wait for a replica that is down. The records of that time are on the two other disks alone, so its checkpoint would not survive their loss either,
-and `status` counts the cluster as short of copies.
+A replica that is down is [waited for too](bug-l9-old-disk-beside-a-lost-one.md#a-replica-that-is-down), where another node can take its place.
 
 **Cost.** One stuck replica can put off expiry by five minutes.

@@ -31,16 +31,21 @@ A disk does not become old by itself: somebody restores it. That person is the o
 records may be gone if another disk was restored. Subscribers are not told in this case. It takes three faults at once, one of them by hand.
 `LostEndTest` has it as a known bug.
 
-## Still open
+## A replica that is down
 
-The cut follows the two quickest replicas, so it passes the checkpoint of one that is down. If the other two then lose their disks, that checkpoint is not used,
-though the log still has its records: the catalog may have forgotten queries that it holds. `accept-loss` now leads on from there, but stops the shard's queries.
-`NamedLossTest` has it as a known bug.
+The cut followed the two quickest replicas, so it passed the checkpoint of one that was down. If the other two then lost their disks, that checkpoint could not be used,
+though the log still had its records: the catalog may have forgotten queries that it holds. The shard's queries were stopped.
 
-## The test
+The cut now waits for a replica that is down, or has yet to read its disk, until it is back or has been replaced. Replacing begins after 20 s. The wait ends as
+[any other](bug-k23-cut-passes-a-good-checkpoint.md) does: after five minutes, or 20 s while a disk or a memory is short. Past that the loss is still possible, and is reported as `data_lost`.
 
-`LostEndTest`, with the emptied voter running on, and restarted.
+My first version waited ten minutes, on any cluster. On three nodes that gains nothing: the other two disks hold the log too, so their loss takes the log back to the
+end that the third has, and the cut with it.
+
+## The tests
+
+`LostEndTest`, with the emptied voter running on, and restarted. `NamedLossTest.aReplicaThatWasDown...`, and `theCutGoesOn...` for the end of the wait.
 
 ## The cost
 
-None within the promised faults.
+On four nodes or more, records expire later while a node is down: usually by 20 s, and by five minutes at most.

@@ -12,13 +12,14 @@ import dev.millrace.records.Name;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.simulator.fleet.Host;
-import dev.millrace.testkit.KnownBug;
+import dev.millrace.simulator.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a shard goes on without is in the log, so that its replicas agree. */
@@ -133,14 +134,21 @@ class NamedLossTest {
         assertThat(status().stoppedQueries()).hasSize(2);
     }
 
-    @Test
-    @KnownBug("L9")
-    void aReplicaThatWasDownCarriesOnFromItsOlderCheckpointWhenTheOthersLoseTheirs() {
+    @ParameterizedTest
+    @CsvSource({"14000, false", "14000, true", "25000, true"})
+    void aReplicaThatWasDownCarriesOnFromItsOlderCheckpointWhenTheOthersLoseTheirs(long downMs, boolean leaderChanges) {
         scene.await(scene.ingest(0, 1, 1));
         scene.world.runFor(11_000);
         List<Host> replicas = replicasOfQuery();
         stop(replicas.get(2));
-        scene.world.runFor(14_000);
+        if (leaderChanges) {
+            scene.world.runFor(2000);
+            String leader = scene.await(scene.node(indexOf(replicas.get(0))).status()).leader();
+            Machine leading = scene.world.machine(Objects.requireNonNull(leader));
+            leading.pause();
+            scene.world.after(1000, leading::resume);
+        }
+        scene.world.runFor(downMs);
         for (Host host : replicas.subList(0, 2)) {
             host.machine().kill();
             host.machine().disk().wipe();
@@ -150,6 +158,18 @@ class NamedLossTest {
 
         assertThat(status().problems()).noneMatch(problem -> problem.contains("is gone"));
         assertThat(linesOf("q", 0, 0)).containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void theCutGoesOnWithoutOneThatIsReplacedOrCannotBe(int nodes) {
+        Scene small = new Scene(nodes, "SELECT id FROM s");
+        small.world.runFor(11_000);
+        stop(small.fleet.hosts().get(2));
+        small.world.runFor(45_000);
+
+        ClusterView view = ((Node) small.node(0)).view();
+        assertThat(view.cut().time()).isGreaterThan(view.time() - 25_000);
     }
 
     @Test

@@ -112,6 +112,12 @@ final class Housekeeping {
 
     private long savedThrough(ShardId shard, long patienceMs) {
         List<Member> replicas = view.replicaMembers(shard.partition());
+        // With no node to take its place, losing the other two would take the log back to its own end, and the cut with it.
+        if (view.topology().active().size() > ClusterView.COPIES
+                && view.time() - view.cut().time() < patienceMs
+                && replicas.stream().anyMatch(member -> mayHaveAnUntoldCheckpoint(member, shard))) {
+            return view.cut().time();
+        }
         List<Member> up = replicas.stream().filter(Member::up).toList();
         return safeThrough(
                 Math.min(2, view.topology().active().size()),
@@ -121,8 +127,16 @@ final class Housekeeping {
                 view.time() - patienceMs);
     }
 
+    /** It is down, or has yet to read its disk. Until it is back or replaced, its checkpoint may become the only one. */
+    private boolean mayHaveAnUntoldCheckpoint(Member member, ShardId shard) {
+        NodeReport report = member.up() ? reports.of(member) : null;
+        NodeReport.ShardProgress progress = reports.progressOf(member, shard);
+        return !view.isWrittenOff(member)
+                && (report == null || (!report.health().ready() && (progress == null || progress.savedThrough() == 0)));
+    }
+
     /**
-     * Like a batch, a shard's state counts as safe on two disks, so one dead replica does not hold the log. But a cut past a working
+     * Like a batch, a shard's state counts as safe on two disks, so one dead replica does not hold the log for good. But a cut past a working
      * replica's checkpoint would make a good copy useless, so that one is given time to save again.
      */
     static long safeThrough(int disks, LongStream saved, LongStream savedByThoseUp, long cutTime, long awaitedFrom) {

@@ -22,7 +22,7 @@ class HousekeepingTest {
     }
 
     @Test
-    void itDoesNotWaitForOneThatIsDown() {
+    void oneThatIsDownAndNoLongerAwaitedDoesNotCount() {
         assertThat(Housekeeping.safeThrough(
                         2, LongStream.of(96_000, 95_000, 91_000), LongStream.of(96_000, 95_000), CUT, 0))
                 .isEqualTo(95_000);
