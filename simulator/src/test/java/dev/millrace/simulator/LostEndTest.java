@@ -23,6 +23,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Most voters lose their disks, and the cluster goes on from the log of the last one. */
@@ -228,6 +229,47 @@ class LostEndTest {
         assertThat(scene.lines).anyMatch(ResultLine.Lost.class::isInstance);
     }
 
+    private enum Interruption {
+        PAUSE,
+        RESTART,
+        RESTART_ALL
+    }
+
+    @ParameterizedTest
+    @EnumSource(Interruption.class)
+    void anAcceptedLossIsToldThoughItsLeaderGoesBeforeItsFirstTick(Interruption interruption) {
+        Scene rehearsal = new Scene(3, "SELECT id FROM s");
+        beginToAcceptALoss(rehearsal);
+        long ledAtMs = rehearsal.world.nowMs();
+        while (!rehearsal.await(((Node) rehearsal.node(0)).vitals()).isLeader() && ledAtMs < 60_000) {
+            rehearsal.world.runFor(1);
+            ledAtMs = rehearsal.world.nowMs();
+        }
+        long acceptedAt = beginToAcceptALoss(scene);
+        // The others have its whole log, and their word of that is on its way.
+        scene.world.runFor(ledAtMs - 10 - scene.world.nowMs());
+        switch (interruption) {
+            case PAUSE -> {
+                scene.machine(0).pause();
+                scene.world.after(2000, scene.machine(0)::resume);
+            }
+            case RESTART -> scene.machine(0).kill();
+            case RESTART_ALL -> scene.fleet.hosts().forEach(host -> host.machine().kill());
+        }
+        scene.world.runFor(3000);
+        scene.awaitReady();
+        long readyAt = scene.world.wallMs();
+        scene.fleet.hosts().forEach(host -> host.machine().kill());
+        scene.world.runFor(3000);
+        scene.awaitReady();
+
+        scene.subscribe(1);
+        scene.world.runFor(500);
+        assertThat(scene.lines.stream().filter(ResultLine.Lost.class::isInstance).map(ResultLine.Lost.class::cast))
+                .anyMatch(lost -> lost.from() <= acceptedAt && acceptedAt < lost.to())
+                .allMatch(lost -> lost.to() < readyAt);
+    }
+
     @Test
     @KnownBug("L9")
     void subscribersAreToldWhenAnOldDiskBesideALostOneLeavesNoEvidence() {
@@ -247,6 +289,21 @@ class LostEndTest {
         scene.world.runFor(500);
 
         assertThat(scene.lines).anyMatch(line -> line instanceof ResultLine.Lost || line instanceof ResultLine.Window);
+    }
+
+    /** Node 0 alone has a log, and it lacks a record. Returns when that was accepted. */
+    private static long beginToAcceptALoss(Scene scene) {
+        Host survivor = scene.fleet.hosts().get(0);
+        survivor.hold();
+        survivor.machine().kill();
+        scene.world.runFor(1500);
+        long acceptedAt = scene.await(scene.ingest(2, 1, 1)).acceptedAt();
+        scene.fleet.hosts().subList(1, 3).forEach(LostEndTest::loseDisk);
+        survivor.release();
+        scene.world.runFor(5000);
+        scene.world.network().setSlowLinks((from, to) -> to.equals(survivor.address()), 20);
+        var unused = scene.node(0).acceptLoss();
+        return acceptedAt;
     }
 
     private static Stream<Long> idsOf(ResultLine.Window window) {

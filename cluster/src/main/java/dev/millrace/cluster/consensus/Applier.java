@@ -28,6 +28,7 @@ final class Applier implements StateMachine {
     private final Deque<Runnable> waiting = new ArrayDeque<>();
     private List<Long> electors = List.of();
     private long appliedIndex;
+    private int appliedTerm;
     private long bytesSinceSnapshot;
 
     Applier(
@@ -64,8 +65,13 @@ final class Applier implements StateMachine {
     @Override
     public Object runOperation(long index, Object operation) {
         executor.unswallowed(() -> gate.onCommitted((Operation) operation));
+        int term = node.get().state().log().getLogEntry(index).getTerm();
         inOrder(() -> {
+            if (Elections.followsALoss(term, appliedTerm)) {
+                state.onEndLost();
+            }
             appliedIndex = index;
+            appliedTerm = term;
             if (operation instanceof Operation.Command command) {
                 bytesSinceSnapshot += command.bytes().length();
                 state.apply(command.bytes());
@@ -93,9 +99,11 @@ final class Applier implements StateMachine {
 
     @Override
     public void installSnapshot(long index, List<Object> chunks) {
+        LoadedSnapshot snapshot = (LoadedSnapshot) chunks.get(0);
         inOrder(() -> {
             appliedIndex = index;
-            ((LoadedSnapshot) chunks.get(0)).install();
+            appliedTerm = snapshot.head().term();
+            snapshot.install();
         });
     }
 

@@ -47,9 +47,6 @@ public interface Consensus {
     /** An operator's word to elect a leader, though so many voters have lost their logs that commits may be gone. */
     void acceptLoss();
 
-    /** Whether that word has just been given to an election that it was blocking. */
-    boolean isLossAccepted();
-
     /** Why there is no leader, if that takes an operator to mend. */
     @Nullable
     String problem();

@@ -66,6 +66,11 @@ final class Elections {
         term = raft.term();
     }
 
+    /** Whether a loss was accepted between an entry of this term and the one before it. The word itself is only in some nodes' memory. */
+    static boolean followsALoss(int term, int previousTerm) {
+        return term - previousTerm >= LEAP_TERMS;
+    }
+
     /** Takes up the term that the gate's witnesses gave, as one in which this voter may already have voted. */
     void enterAt(int witnessedTerm) {
         if (witnessedTerm > raft.term()) {
@@ -177,7 +182,7 @@ final class Elections {
 
     private void countVotes() {
         List<Ballot> ballots = validBallots(votes);
-        if (raft.role() == RaftRole.CANDIDATE && wins(ballots)) {
+        if (raft.role() == RaftRole.CANDIDATE && wins(ballots) && !leaps()) {
             warnIfUnproven(ballots);
             onElected.accept(
                     sparesOne(ballots) ? ballots.stream().map(Ballot::start).toList() : List.of());

@@ -183,11 +183,6 @@ public final class RaftConsensus implements Consensus {
     }
 
     @Override
-    public boolean isLossAccepted() {
-        return blockedElection.isAccepted();
-    }
-
-    @Override
     public @Nullable String problem() {
         return blockedElection.problem();
     }

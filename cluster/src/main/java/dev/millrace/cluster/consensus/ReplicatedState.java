@@ -12,6 +12,9 @@ public interface ReplicatedState {
     /** {@link Consensus#leader} or {@link Consensus#isLeader} may have changed. */
     default void onLeaderChanged() {}
 
+    /** Commands that were committed after those applied so far may be gone, by an operator's word. It is in order with them, and comes again as they do. */
+    default void onEndLost() {}
+
     /** Captures the state cheaply. */
     Image snapshot();
 

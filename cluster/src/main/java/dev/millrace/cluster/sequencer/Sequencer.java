@@ -265,7 +265,7 @@ public final class Sequencer implements Root {
         if (outOfStep != null) {
             decisions.add(outOfStep);
         }
-        if (isFirstProposal && raft.isLossAccepted() && lastTime() > 0) {
+        if (isFirstProposal && state.hasLostEnd() && lastTime() > 0) {
             decisions.add(new Decision.Make(new Change.TailLost(lastTime())));
         }
         isFirstProposal = false;
@@ -332,6 +332,11 @@ public final class Sequencer implements Root {
                 }
             }
             tickLink.offer(tick, previousChecksum, state.view(), consensus != null && consensus.isLeader());
+        }
+
+        @Override
+        public void onEndLost() {
+            state.onEndLost();
         }
 
         @Override

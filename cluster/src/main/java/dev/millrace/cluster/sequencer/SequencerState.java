@@ -50,7 +50,8 @@ public final class SequencerState {
             @Appended List<RecentPoints.SavedBlock> points,
             @Appended List<Instalments.Saved> instalments,
             @Appended List<Watermarks.Learnt> learnt,
-            @Appended List<LongReplies.Saved> replies) {
+            @Appended List<LongReplies.Saved> replies,
+            @Appended boolean hasLostEnd) {
         static final Codec<Saved> CODEC = Codec.of(Saved.class);
     }
 
@@ -74,6 +75,8 @@ public final class SequencerState {
 
     /** By which that tick's definitions are judged. */
     private long roomBytes;
+
+    private boolean hasLostEnd;
 
     public ClusterView view() {
         return view;
@@ -100,6 +103,15 @@ public final class SequencerState {
         return instalments;
     }
 
+    /** Whether ticks may have been lost since the last. Whoever proposes the next must say so. */
+    boolean hasLostEnd() {
+        return hasLostEnd;
+    }
+
+    void onEndLost() {
+        hasLostEnd = true;
+    }
+
     boolean isNew(Envelope envelope) {
         return origins.isNew(envelope);
     }
@@ -124,6 +136,7 @@ public final class SequencerState {
     Tick apply(Proposal proposal) {
         long time = Math.max(proposal.time(), view.time() + 1);
         changes = new ArrayList<>();
+        hasLostEnd = false;
         roomBytes = proposal.decisions().stream()
                 .mapToLong(each -> each instanceof Decision.Room room ? room.catalogBytes() : CatalogRoom.UNLIMITED)
                 .reduce(CatalogRoom.UNLIMITED, Math::min);
@@ -197,7 +210,8 @@ public final class SequencerState {
                 points.snapshot(),
                 instalments.snapshot(),
                 registry.watermarks().learnt(),
-                producers.longReplies().snapshot());
+                producers.longReplies().snapshot(),
+                hasLostEnd);
     }
 
     void restore(Saved saved) {
@@ -212,6 +226,7 @@ public final class SequencerState {
         audit.restore(saved.audit());
         points.restore(saved.points());
         instalments.restore(saved.instalments());
+        hasLostEnd = saved.hasLostEnd();
     }
 
     private void noteOutOfStep(Decision.OutOfStep outOfStep, Gap span) {

@@ -62,6 +62,15 @@ class SequencerStateTest {
     }
 
     @Test
+    void aLostEndIsRememberedThroughASnapshotUntilTheNextTick() {
+        state.onEndLost();
+        assertThat(state.restoredCopy().hasLostEnd()).isTrue();
+
+        define(STREAM);
+        assertThat(state.restoredCopy().hasLostEnd()).isFalse();
+    }
+
+    @Test
     void aRepeatedStatementGetsTheFirstReplyAndAnotherTextIsRefused() {
         Outcome created = define(STREAM, query("q", "one"));
         assertThat(define(STREAM, query("q", "one"))).isEqualTo(created).isInstanceOf(Outcome.Defined.class);
