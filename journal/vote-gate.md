@@ -12,8 +12,8 @@ out snapshots, changes of voters, founding and the library.
 - **A vote names the starts that its caster knows.** A candidate discards a vote from a start that anybody knows to be superseded.
   This came from reasoning about a vote that outlives its caster's disk, and not from a failed run.
 - **Seats.** A node is a new Raft member each time it is added. It learns its seat, and that it has lost it, from greetings.
-- **Founding.** Every node stores the cluster's random id. The first founder draws one only when all founders have listened for
-  0.5 s, heard of no cluster, and given the same list. A leader keeps greeting founders that have left.
+- **Founding.** Every node stores the cluster's random id. The first founder draws one only when [all that it was told of](bug-k35-second-founding.md) have listened for
+  0.5 s and heard of no cluster, and the founders have given the same list. A leader keeps greeting founders that have left.
 
 Rejoining as a new learner after every restart was the other option. It was not built: after a kill of all nodes there is no leader
 to add anybody.
@@ -44,7 +44,7 @@ The earlier rate of failure was so low that 5,000 seeds cannot rule out another 
   founder can no longer be joined.
 - Of three voters, if one restarts while another is down, the group waits until that one returns or is declared lost. A declaration
   gives up the protection: if the restarted disk is damaged too, commits can be lost.
-- Listening is a timeout. If every founder has lost its log, and none hears from the cluster for 0.5 s after it starts, they begin a
+- Listening is a timeout. If every node in the founders' list has lost its log, and none hears from the cluster for 0.5 s after it starts, they begin a
   second history. For a lone founder that takes one wiped disk. The histories cannot mix, since every frame carries the cluster's id and
   a mismatch is dropped. `ClusterStamp` decides who stops. Stopping on any stranger would let one wiped node take down a healthy
   cluster, so a node stops only if most of its own voters are strangers, or if the other cluster claims them and can go on without

@@ -45,7 +45,8 @@ class InterruptedReplayTest {
         scene.subscribe(nodes - 1, "p");
         scene.world.runFor(2000);
         assertThat(windows(scene)).isEqualTo(delivered);
-        assertThat(scene.lines).anyMatch(line -> line instanceof ResultLine.Stopped || line instanceof ResultLine.Ended);
+        assertThat(scene.lines)
+                .anyMatch(line -> line instanceof ResultLine.Stopped || line instanceof ResultLine.Ended);
     }
 
     private static List<String> windows(Scene scene) {

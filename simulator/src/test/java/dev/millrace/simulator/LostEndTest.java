@@ -254,7 +254,8 @@ class LostEndTest {
                 scene.world.after(2000, scene.machine(0)::resume);
             }
             case RESTART -> scene.machine(0).kill();
-            case RESTART_ALL -> scene.fleet.hosts().forEach(host -> host.machine().kill());
+            case RESTART_ALL ->
+                scene.fleet.hosts().forEach(host -> host.machine().kill());
         }
         scene.world.runFor(3000);
         scene.awaitReady();
@@ -265,7 +266,9 @@ class LostEndTest {
 
         scene.subscribe(1);
         scene.world.runFor(500);
-        assertThat(scene.lines.stream().filter(ResultLine.Lost.class::isInstance).map(ResultLine.Lost.class::cast))
+        assertThat(scene.lines.stream()
+                        .filter(ResultLine.Lost.class::isInstance)
+                        .map(ResultLine.Lost.class::cast))
                 .anyMatch(lost -> lost.from() <= acceptedAt && acceptedAt < lost.to())
                 .allMatch(lost -> lost.to() < readyAt);
     }

@@ -143,7 +143,8 @@ class NamedLossTest {
         stop(replicas.get(2));
         if (leaderChanges) {
             scene.world.runFor(2000);
-            String leader = scene.await(scene.node(indexOf(replicas.get(0))).status()).leader();
+            String leader =
+                    scene.await(scene.node(indexOf(replicas.get(0))).status()).leader();
             Machine leading = scene.world.machine(Objects.requireNonNull(leader));
             leading.pause();
             scene.world.after(1000, leading::resume);

@@ -12,10 +12,14 @@ import dev.millrace.cluster.view.Member;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.world.Machine;
 import dev.millrace.simulator.world.World;
+import dev.millrace.testkit.KnownBug;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SecondFoundingTest {
     private static final NodeOptions ALONE = joining();
@@ -27,13 +31,15 @@ class SecondFoundingTest {
 
     @Test
     void aNodeWhoseVotersHaveFoundedAgainStops() {
-        Scene scene = new Scene(6, "SELECT id FROM s");
+        Scene scene = new Scene(5, "SELECT id FROM s");
+        // The founders are not told of it.
+        Host survivor = scene.fleet.addHost();
+        scene.awaitReady();
         scene.await(scene.ingest(5, 1, 1));
         List<String> voters = scene.await(scene.node(0).status()).nodes().stream()
                 .filter(node -> node.roles().contains("voter"))
                 .map(ClusterStatus.NodeStatus::address)
                 .toList();
-        Host survivor = scene.fleet.hosts().get(5);
         assertThat(voters).doesNotContain(survivor.address());
         survivor.hold();
         scene.fleet.hosts().forEach(host -> host.machine().kill());
@@ -44,6 +50,33 @@ class SecondFoundingTest {
 
         assertThatThrownBy(() -> scene.world.runFor(5_000))
                 .hasStackTraceContaining("have since founded or joined another");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 6, 9})
+    void emptyFoundersWaitForEveryNodeThatTheyWereToldOf(int nodes) {
+        assertEmptiedFoundersWaitForTheRest(nodes, nodes);
+    }
+
+    /** Their command lines, disks and messages are then those of a new cluster's first start. */
+    @KnownBug("K35")
+    @Test
+    void andForThoseThatTheyWereNotToldOf() {
+        assertEmptiedFoundersWaitForTheRest(7, 5);
+    }
+
+    @Test
+    void aWaitingFounderSaysForWhom() {
+        NodeOptions options = joining("n0:1", "n1:1", "n2:1", "n3:1");
+        AtomicReference<Node> node = start(founder, options);
+        start(second, options);
+        start(third, options);
+        world.runFor(5_000);
+        assertThatThrownBy(() -> statusOf(node)).hasMessageContaining("waits to hear from [n3:1]");
+
+        start(world.machine("n3:1"), options);
+        world.runFor(10_000);
+        assertThat(statusOf(node).nodes()).hasSize(4);
     }
 
     @Test
@@ -113,6 +146,28 @@ class SecondFoundingTest {
         start(founder, joining("n1:1"));
 
         assertThatThrownBy(() -> world.runFor(3_000)).hasStackTraceContaining("another cluster than n1:1");
+    }
+
+    private void assertEmptiedFoundersWaitForTheRest(int nodes, int named) {
+        List<Machine> all = IntStream.range(0, nodes)
+                .mapToObj(n -> world.machine("n" + n + ":1"))
+                .toList();
+        NodeOptions options =
+                joining(all.stream().limit(named).map(Machine::address).toArray(String[]::new));
+        List<Machine> founders = all.subList(0, nodes < 5 ? 3 : 5);
+        all.forEach(machine -> start(machine, options));
+        world.runFor(10_000);
+        all.forEach(Machine::kill);
+        founders.forEach(machine -> machine.disk().wipe());
+
+        AtomicReference<Node> node = start(founder, options);
+        founders.stream().skip(1).forEach(machine -> start(machine, options));
+        world.runFor(20_000);
+        assertThat(founder.disk().paths()).noneMatch(path -> path.startsWith("raft/"));
+
+        all.stream().skip(founders.size()).forEach(machine -> start(machine, options));
+        world.runFor(10_000);
+        assertThatThrownBy(() -> statusOf(node)).hasMessageContaining("have lost their logs");
     }
 
     private ClusterStatus statusOf(AtomicReference<Node> node) {

@@ -3,6 +3,7 @@ package dev.millrace.cli.local;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.millrace.cli.CommandFailure;
 import dev.millrace.client.transport.Json;
+import dev.millrace.cluster.consensus.RaftConsensus;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.text.JsonValues;
 import dev.millrace.records.wire.Bytes;
@@ -16,6 +17,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * The content of {@code cluster.json}.
@@ -42,6 +44,16 @@ record ClusterFile(int founders, List<LocalNode> nodes) {
     /** A lone founder that lost its disk would found again, so its list grows with its cluster. */
     ClusterFile withFounders(int wanted) {
         return founders > 1 ? this : new ClusterFile(wanted, nodes);
+    }
+
+    /** The ids to join. Founders that have lost their disks must not found again while another node's folder has the cluster's data. */
+    IntStream joinList() {
+        return IntStream.concat(
+                IntStream.range(0, founders),
+                nodes.stream()
+                        .filter(node -> node.id() >= founders
+                                && Files.exists(node.dataDir().resolve(RaftConsensus.CLUSTER_FILE)))
+                        .mapToInt(LocalNode::id));
     }
 
     /** Replaces the file in one step, since other programs read it at any time. */

@@ -180,12 +180,13 @@ public final class LocalCluster {
         // JVMs that all start at once would starve the nodes that are already trying to elect a leader.
         int startingAtOnce = Math.max(MOST_FOUNDERS, cores);
         ArrayDeque<LocalNode> starting = new ArrayDeque<>();
+        List<Address> join = before.joinList().mapToObj(this::addressOf).toList();
         try {
             for (int id : missing) {
                 if (starting.size() == startingAtOnce) {
                     readiness.awaitListening(starting.remove());
                 }
-                NodeConfig config = configOf(home, id, before.founders());
+                NodeConfig config = configOf(home, id, join);
                 Process process = processes.start(id, config, profile, cpusOf(id));
                 readiness.watch(id, process);
                 LocalNode node = describe(home, id, process.pid());
@@ -222,9 +223,7 @@ public final class LocalCluster {
                 : cpus;
     }
 
-    private NodeConfig configOf(Path home, int id, int founders) {
-        List<Address> join =
-                IntStream.range(0, founders).mapToObj(this::addressOf).toList();
+    private NodeConfig configOf(Path home, int id, List<Address> join) {
         String rack = racks == 0 ? null : "rack-" + id % racks;
         Path security = keyring().exists() ? keyring().folderOf(HOST) : null;
         return new NodeConfig(dataDirOf(home, id), addressOf(id), join, rack, flags.router(), security, false);

@@ -24,7 +24,7 @@ final class ClusterStamp {
 
     /** The stamp lies outside the identity's folder, so that it is as lasting as the batches and results. */
     ClusterStamp(Disk disk) {
-        file = new SealedFile(disk, "cluster-id", 1);
+        file = new SealedFile(disk, RaftConsensus.CLUSTER_FILE, 1);
         Bytes stored = file.readIfIntact();
         stampedAtStart = stored == null ? OptionalLong.empty() : OptionalLong.of(new ByteReader(stored).getLong());
     }

@@ -1,14 +1,18 @@
 package dev.millrace.cluster.consensus;
 
+import static java.util.function.Predicate.not;
+
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides whether a node that knows of no cluster should found one. Only the first founder does, once every founder
- * has listened for an existing cluster, heard of none, and given the same list.
+ * Decides whether a node that knows of no cluster should found one. Only the first founder does, once every node that it
+ * was told of has an empty disk, has listened for an existing cluster and has heard of none. The founders must also give the same list.
+ * A silent node is waited for, since the founders may have lost their disks, and it may hold all that is left.
  */
 final class Founding {
     private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
@@ -16,15 +20,17 @@ final class Founding {
     private final String self;
     private final Peers peers;
     private final List<String> founders;
+    private final List<String> contacts;
     private final Set<String> agreeing = new HashSet<>();
+    private final Set<String> heard = new HashSet<>();
     private boolean warned;
 
-    /** A node whose disk shows traces of a cluster takes part in no founding. */
-    Founding(String self, Peers peers, List<String> join, boolean hasBlankDisk) {
+    /** A node whose disk shows traces of a cluster takes part in no founding. {@code contacts} are those of the list that it greets. */
+    Founding(String self, Peers peers, List<String> join, List<String> contacts, boolean hasBlankDisk) {
+        this.contacts = contacts;
         this.self = self;
         this.peers = peers;
         founders = hasBlankDisk ? foundersOf(self, join.stream().distinct().toList()) : List.of();
-        agreeing.add(self);
     }
 
     List<String> founders() {
@@ -36,10 +42,11 @@ final class Founding {
     }
 
     void hear(String from, RaftGreeting greeting) {
+        heard.add(from);
         if (greeting.runsAlone()) {
             agreeing.remove(from);
             warnOfRefusal(from);
-        } else if (greeting.standing() != null || !greeting.founders().equals(founders)) {
+        } else if (greeting.standing() != null || !agrees(from, greeting.founders())) {
             agreeing.remove(from);
             warnOfOtherList(from, greeting);
         } else if (greeting.hasListened() && greeting.yourStart() == peers.ownStart()) {
@@ -48,7 +55,22 @@ final class Founding {
     }
 
     boolean isDue() {
-        return founders.indexOf(self) == 0 && peers.hasListened() && agreeing.containsAll(founders);
+        return founders.indexOf(self) == 0 && peers.hasListened() && agreeing.containsAll(contacts);
+    }
+
+    /** For whom a founder waits, if some have been silent since it started. */
+    @Nullable
+    String problem() {
+        List<String> awaited = contacts.stream().filter(not(heard::contains)).toList();
+        return isFounder() && peers.hasListened() && !awaited.isEmpty()
+                ? "this node has an empty folder, and waits to hear from " + awaited + " whether a cluster exists."
+                        + " A new one is founded once every node in --join runs with an empty folder and the same list"
+                : null;
+    }
+
+    /** A node whose disk shows traces of a cluster names no founders. */
+    private boolean agrees(String from, List<String> theirFounders) {
+        return founders.contains(from) ? theirFounders.equals(founders) : !theirFounders.isEmpty();
     }
 
     private void warnOfRefusal(String from) {

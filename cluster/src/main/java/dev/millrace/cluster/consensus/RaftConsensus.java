@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
  * one asks until it learns which cluster it is in. After that it has no timers, and only answers greetings.
  */
 public final class RaftConsensus implements Consensus {
+    /** A data folder has this file once its node has been in a cluster. */
+    public static final String CLUSTER_FILE = "cluster-id";
+
     private static final Logger LOG = LoggerFactory.getLogger(RaftConsensus.class);
 
     private static final int MAX_JOIN_CONTACTS = 16;
@@ -53,6 +56,7 @@ public final class RaftConsensus implements Consensus {
         this.environment = environment;
         joinContacts = join.stream()
                 .filter(address -> !address.equals(environment.address()))
+                .distinct()
                 .limit(MAX_JOIN_CONTACTS)
                 .toList();
         toldOfNobody = join.isEmpty();
@@ -77,7 +81,7 @@ public final class RaftConsensus implements Consensus {
         boolean blank = stored instanceof SealedFile.Content.Missing
                 && !RaftFiles.exist(environment.disk())
                 && clusterStamp.stampedAtStart().isEmpty();
-        founding = new Founding(environment.address(), peers, join, blank);
+        founding = new Founding(environment.address(), peers, join, joinContacts, blank);
         if (stored instanceof SealedFile.Content.Intact intact) {
             RaftIdentity found = RaftIdentity.CODEC.decode(intact.bytes());
             resume(found);
@@ -184,7 +188,7 @@ public final class RaftConsensus implements Consensus {
 
     @Override
     public @Nullable String problem() {
-        return blockedElection.problem();
+        return identity == null ? founding.problem() : blockedElection.problem();
     }
 
     /** The random id that the cluster got when it was founded, once this node has learned it. */

@@ -112,7 +112,8 @@ final class Housekeeping {
 
     private long savedThrough(ShardId shard, long patienceMs) {
         List<Member> replicas = view.replicaMembers(shard.partition());
-        // With no node to take its place, losing the other two would take the log back to its own end, and the cut with it.
+        // With no node to take its place, losing the other two would take the log back to its own end, and the cut with
+        // it.
         if (view.topology().active().size() > ClusterView.COPIES
                 && view.time() - view.cut().time() < patienceMs
                 && replicas.stream().anyMatch(member -> mayHaveAnUntoldCheckpoint(member, shard))) {

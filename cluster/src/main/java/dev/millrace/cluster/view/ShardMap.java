@@ -136,7 +136,10 @@ public final class ShardMap {
         long through = view.time();
         for (Stay stay : at(query, Stay.STILL_THERE)) {
             Fork fork = fork(stay.shard());
-            if (fork != null && !view.follows(Edition.FOURTH) && !fork.parent().isForked() && fork.splitAt() > view.time() - REACH_TOLD_WITHIN_MS) {
+            if (fork != null
+                    && !view.follows(Edition.FOURTH)
+                    && !fork.parent().isForked()
+                    && fork.splitAt() > view.time() - REACH_TOLD_WITHIN_MS) {
                 return OptionalLong.empty();
             }
             if (stay.shard().isForked()) {
@@ -150,9 +153,8 @@ public final class ShardMap {
     public boolean isNews(Reach reach) {
         Fork fork = fork(reach.shard());
         // No edition is asked: a log from before the fourth has no request to raise a founding shard's reach.
-        boolean isAtWork = fork == null
-                ? reach.shard().partition() < ClusterView.PARTITIONS
-                : stageOf(fork) != Fork.Stage.RETIRED;
+        boolean isAtWork =
+                fork == null ? reach.shard().partition() < ClusterView.PARTITIONS : stageOf(fork) != Fork.Stage.RETIRED;
         return isAtWork && reach.time() > reachOf(reach.shard());
     }
 

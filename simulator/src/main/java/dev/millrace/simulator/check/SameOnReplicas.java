@@ -64,7 +64,8 @@ public final class SameOnReplicas {
         long after = Math.max(stay.after(), query.startsAt());
         long end = Math.min(Math.min(stay.through(), query.endsAt()), view.time());
         Change.QueryStopped stopped = view.catalog().stop(query.id());
-        // A slice that was ahead of the others may have stored windows past the stop. Final sees that nobody is given them.
+        // A slice that was ahead of the others may have stored windows past the stop. Final sees that nobody is given
+        // them.
         long through = stopped == null ? end : Math.min(end, stopped.stop().at() - 1);
         List<String> addresses = view.replicaMembers(stay.shard().partition()).stream()
                 .map(Member::address)
