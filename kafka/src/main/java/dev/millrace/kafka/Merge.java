@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Takes the partitions' messages in the order of their stamps, so that none moves the watermark past another's rows.
  *
  * <p>A message waits while some partition may yet give an earlier one. Only an <em>idle</em> partition is passed over: it
- * has given no stamp in {@link #IDLE_NANOS} while others had messages, or is a slow clock, and has been read to where a broker said it ended after the
+ * has given no stamp in {@link #IDLE_NANOS} while others had messages, or its {@link Lag} shows a wrong clock, and has been read to where a broker said it ended after the
  * message was fetched.
  */
 final class Merge {
@@ -57,7 +57,6 @@ final class Merge {
     void findIdle(long patienceNanos, long nowNanos) {
         idle.clear();
         feeds.forEach(feed -> feed.settleAfter(IDLE_NANOS, nowNanos));
-        feeds.forEach(feed -> feed.notePace(IDLE_NANOS, nowNanos));
         if (feeds.stream().noneMatch(feed -> feed.isWaiting() && feed.stamp() != MessageStamps.NONE)) {
             return;
         }
@@ -71,7 +70,7 @@ final class Merge {
                 .max()
                 .orElseThrow();
         List<PartitionFeed> silent = feeds.stream()
-                .filter(feed -> feed.isSlowClockTo(furthest)
+                .filter(feed -> feed.isWrongClockTo(furthest, nowNanos)
                         || ((!feed.isWaiting() || feed.stamp() == MessageStamps.NONE)
                                 && nowNanos - feed.heardAtNanos() >= patienceNanos))
                 .toList();

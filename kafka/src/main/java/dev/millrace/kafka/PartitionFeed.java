@@ -2,17 +2,15 @@ package dev.millrace.kafka;
 
 import dev.millrace.records.Schema;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 
 /** One partition's messages that have been fetched and wait for their turn. */
 final class PartitionFeed {
-    private static final long SLOW_CLOCK_MS = TimeUnit.MINUTES.toMillis(1);
-
     final TopicPartition partition;
 
+    private final Lag lag = new Lag();
     private List<ConsumerRecord<byte[], byte[]>> messages = List.of();
     private long[] stamps = {};
     private int next;
@@ -22,12 +20,6 @@ final class PartitionFeed {
 
     private long doubtedSinceNanos;
     private long fetchedAtNanos;
-
-    /** Where its stamps stood when their pace was last looked at. */
-    private long pacedStamp = MessageStamps.NONE;
-
-    private long pacedAtNanos;
-    private boolean keepsClockPace;
 
     /** Where the fetched messages end. Aborted transactions, their markers and compaction leave gaps in offsets. */
     private Mark end = Mark.NONE;
@@ -87,19 +79,9 @@ final class PartitionFeed {
         }
     }
 
-    /** Looks, once in so long, at whether its stamps advance like a clock's, and not like a replay's. */
-    void notePace(long everyNanos, long nowNanos) {
-        if (pacedStamp == MessageStamps.NONE || nowNanos - pacedAtNanos >= everyNanos) {
-            keepsClockPace = pacedStamp != MessageStamps.NONE
-                    && highestPassed - pacedStamp < 2 * TimeUnit.NANOSECONDS.toMillis(nowNanos - pacedAtNanos);
-            pacedStamp = highestPassed;
-            pacedAtNanos = nowNanos;
-        }
-    }
-
-    /** Whether it is a clock that is so far behind the stamp that waiting would never end. */
-    boolean isSlowClockTo(long stamp) {
-        return keepsClockPace && highestPassed != MessageStamps.NONE && stamp > highestPassed + SLOW_CLOCK_MS;
+    /** Whether waiting for it to reach the stamp would never end. Call it whenever some message waits. */
+    boolean isWrongClockTo(long stamp, long nowNanos) {
+        return lag.showsWrongClock(highestPassed, stamp, nowNanos);
     }
 
     long fetchedAtNanos() {

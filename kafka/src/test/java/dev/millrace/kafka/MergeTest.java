@@ -182,6 +182,50 @@ class MergeTest {
         assertThat(passed.contains(3600)).isEqualTo(isPassed);
     }
 
+    /** Each round of readings has one stamp, or stamps that run for as long as it takes to arrive. */
+    @ParameterizedTest
+    @CsvSource({"11, 1, 0", "11, 8, 0", "900, 120, 0", "11, 3, 1"})
+    void roundsOfReadingsAreWaitedFor(int secondsInARound, int secondsBehind, int pace) {
+        List<List<Integer>> unfetched = List.of(new ArrayList<>(), new ArrayList<>());
+        List<Integer> passed = new ArrayList<>();
+        for (int second = 0; second < 4 * secondsInARound; second++) {
+            for (int partition = 0; partition < 2; partition++) {
+                int at = second - partition * secondsBehind;
+                if (at >= 0) {
+                    unfetched.get(partition).add(at / secondsInARound * 900 + at % secondsInARound * pace);
+                }
+                if (at >= 0 && !feeds.get(partition).isWaiting()) {
+                    fetch(partition, unfetched.get(partition).stream().mapToInt(stamp -> stamp).toArray());
+                    unfetched.get(partition).clear();
+                }
+            }
+            passed.addAll(dueAfter(1));
+        }
+        assertThat(passed.subList(passed.indexOf(900), passed.size())).isSorted().contains(2700);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 60", "900, 900", "86400, 3600", "40000000, 5"})
+    void aClockThatHasStoppedIsPassedInTheEnd(int secondsAhead, int secondsWaited) {
+        fetch(0, secondsAhead, secondsAhead);
+        int second = 0;
+        do {
+            fetch(1, 0);
+        } while (!dueAfter(1).contains(secondsAhead) && ++second < DAY);
+        assertThat(second).isBetween(secondsWaited - 1, secondsWaited + 1);
+    }
+
+    @Test
+    void aSlowClockThatShowsOnlyMinutesIsPassed() {
+        fetch(0, 3600);
+        List<Integer> passed = new ArrayList<>();
+        for (int second = 0; second < 70; second++) {
+            fetch(1, second / 60 * 60);
+            passed.addAll(dueAfter(1));
+        }
+        assertThat(passed).contains(3600);
+    }
+
     private void fetch(int partition, int... seconds) {
         PartitionFeed feed = feeds.get(partition);
         long offset = feed.fetchedUpTo();
