@@ -22,6 +22,9 @@ past it. `tail` saved its file only on a `progress` line, which waits behind the
 At first the line spoke only of its own name. An independent review found that a name which was created again later, and stayed quiet, then still counted as over, so `tail` ended with its other query.
 `aSubscriptionWaitsForANameThatWasCreatedAgainAndIsQuiet` shows that.
 
+An independent tester of the clients found the same again where the client resumed in between: the new reply began inside the new query, so it never said that the name went on.
+Now an end counts only if the present reply has told of it, as it does again for a name with no later query. `aNameThatWasCreatedAgainAndIsQuietIsAwaitedAfterResuming` shows that.
+
 `going_on` is not in plain NDJSON. Whether a name goes on depends on when one asks, and a plain line must be the same on every node for ever. A plain subscriber needs no such field, since
 it just reads on.
 
@@ -31,6 +34,7 @@ it just reads on.
 `tailSavesItsCursorWhileItsReaderIsStuck`.
 
 One assertion of `resumesElsewhereAfterAnErrorASilenceAndABrokenLine` changed. It required the client to leave an ended name out when it resumes, which is this bug. It now requires that name, at its exact cursor.
+For the same reason it now expects that name in `cursors()` until its end is told again, and its fake node tells it, as a real one does.
 
 ## Cost
 

@@ -28,6 +28,9 @@ final class Positions {
     /** The lines that have told of each name's ends since its last window. A node that is resumed on may send them again. */
     private final Map<Integer, Set<String>> endsTold = new HashMap<>();
 
+    /** Those whose end only an earlier reply has told of. A node tells of it again, unless the name has had a later query since. */
+    private final BitSet inDoubt = new BitSet();
+
     private final BitSet awaitingRaised = new BitSet();
     private long progress = UNKNOWN;
 
@@ -76,6 +79,7 @@ final class Positions {
     /** The name has a later query than any whose end has been told. */
     synchronized void renew(int index) {
         live.set(index);
+        inDoubt.clear(index);
         endsTold.remove(index);
     }
 
@@ -97,12 +101,13 @@ final class Positions {
     /** Returns whether this end is news. A query that has stopped does not end again when it is dropped. */
     synchronized boolean end(int index, String line, boolean goesOn) {
         boolean isNews =
-                endsTold.computeIfAbsent(index, unused -> new HashSet<>()).add(line) && live.get(index);
+                endsTold.computeIfAbsent(index, unused -> new HashSet<>()).add(line) && isOpen(index);
         live.set(index, goesOn);
+        inDoubt.clear(index);
         return isNews;
     }
 
-    /** Stops asking for the ended queries that a refusal is about, or for all of them. Returns whether there was any. */
+    /** Stops asking for the ended queries that a refusal is about, or for all of them. Returns whether to ask again. */
     synchronized boolean forgetEnded(String refusal) {
         List<Integer> ended = IntStream.range(0, names.size())
                 .filter(index -> !live.get(index) && !forgotten.get(index))
@@ -112,11 +117,15 @@ final class Positions {
         List<Integer> named =
                 ended.stream().filter(index -> words.contains(names.get(index))).toList();
         (named.isEmpty() ? ended : named).forEach(forgotten::set);
-        return !ended.isEmpty();
+        inDoubt.andNot(forgotten);
+        return !ended.isEmpty() && forgotten.cardinality() < names.size();
     }
 
-    /** What to ask a node for. */
-    synchronized List<Cursor> toResume() {
+    /** Gives what to ask a node for. */
+    synchronized List<Cursor> resume() {
+        inDoubt.set(0, names.size());
+        inDoubt.andNot(live);
+        inDoubt.andNot(forgotten);
         return IntStream.range(0, names.size())
                 .filter(index -> !forgotten.get(index))
                 .mapToObj(this::cursor)
@@ -124,11 +133,18 @@ final class Positions {
     }
 
     synchronized boolean allEnded() {
-        return live.isEmpty();
+        return live.isEmpty() && inDoubt.isEmpty();
     }
 
     synchronized List<Cursor> cursors() {
-        return live.stream().mapToObj(this::cursor).toList();
+        return IntStream.range(0, names.size())
+                .filter(this::isOpen)
+                .mapToObj(this::cursor)
+                .toList();
+    }
+
+    private boolean isOpen(int index) {
+        return live.get(index) || inDoubt.get(index);
     }
 
     private Cursor cursor(int index) {

@@ -59,7 +59,7 @@ final class ResultReader implements LineFeed.Reader {
         try (JsonGenerator json = Json.FACTORY.createGenerator(body)) {
             json.writeStartObject();
             json.writeArrayFieldStart("queries");
-            for (Cursor cursor : positions.toResume()) {
+            for (Cursor cursor : positions.resume()) {
                 json.writeStartObject();
                 json.writeStringField("name", cursor.query());
                 if (cursor.raised()) {

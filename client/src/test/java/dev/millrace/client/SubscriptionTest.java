@@ -164,8 +164,9 @@ class SubscriptionTest {
             Received fourth = cluster.next();
             assertThat(fourth.json()).isEqualTo(third.json());
             assertThat(subscription.isStale()).isTrue();
-            assertThat(subscription.cursors()).containsExactly(Cursor.after("a", 25));
-            fourth.write(window("a", 20) + window("a", 30) + "{'query':'a','ends_at':30}\n");
+            assertThat(subscription.cursors()).containsExactly(Cursor.after("a", 25), Cursor.after("b", 25));
+            fourth.write("{'query':'b','ends_at':25}\n" + window("a", 20) + window("a", 30)
+                    + "{'query':'a','ends_at':30}\n");
             subscription.await();
 
             assertThat(String.join("; ", events))
@@ -205,6 +206,24 @@ class SubscriptionTest {
             cluster.next().write(window("a", 20));
             assertThatThrownBy(mistaken::await).hasMessage("n in row 0 is LONG, not TEXT");
             assertThat(mistaken.cursors()).containsExactly(Cursor.fromStart("a"));
+        }
+    }
+
+    /** The second reply does not tell of a's end again, since the name has a new query. */
+    @Test
+    void aNameThatWasCreatedAgainAndIsQuietIsAwaitedAfterResuming() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(2)) {
+            Subscription subscription =
+                    cluster.client.subscribe(List.of(Cursor.fromStart("a"), Cursor.fromStart("b")), recorder);
+            cluster.next()
+                    .write("{'query':'a','ends_at':15}\n{'progress':20}\n" + Received.error(ErrorCode.UNAVAILABLE));
+            Received resumed = cluster.next();
+            assertThat(subscription.cursors()).extracting(Cursor::query).containsExactly("a", "b");
+            resumed.write("{'query':'b','ends_at':25}\n{'query':'a','ends_at':35}\n");
+            subscription.await();
+            assertThat(events)
+                    .filteredOn(event -> event.contains(" ended "))
+                    .containsExactly("a ended 15", "b ended 25", "a ended 35");
         }
     }
 

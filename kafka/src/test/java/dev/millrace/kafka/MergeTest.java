@@ -195,13 +195,19 @@ class MergeTest {
                     unfetched.get(partition).add(at / secondsInARound * 900 + at % secondsInARound * pace);
                 }
                 if (at >= 0 && !feeds.get(partition).isWaiting()) {
-                    fetch(partition, unfetched.get(partition).stream().mapToInt(stamp -> stamp).toArray());
+                    fetch(
+                            partition,
+                            unfetched.get(partition).stream()
+                                    .mapToInt(stamp -> stamp)
+                                    .toArray());
                     unfetched.get(partition).clear();
                 }
             }
             passed.addAll(dueAfter(1));
         }
-        assertThat(passed.subList(passed.indexOf(900), passed.size())).isSorted().contains(2700);
+        assertThat(passed.subList(passed.indexOf(900), passed.size()))
+                .isSorted()
+                .contains(2700);
     }
 
     @ParameterizedTest
