@@ -96,13 +96,16 @@ public final class StatusService {
 
     /** Only on the leader. The nodes are in the order of the view's members. */
     public ClusterStatus describe(String askedOf) {
-        List<ClusterStatus.NodeStatus> nodes =
-                view.members().stream().map(this::describe).toList();
+        List<ShardId> shortForks = ForkCopies.shortOfCopies(view, control.reports());
+        List<ClusterStatus.NodeStatus> nodes = view.members().stream()
+                .map(member -> describe(member, shortForks.isEmpty()))
+                .toList();
         List<ClusterStatus.ShardStatus> shards =
                 view.shards().stream().map(this::describe).toList();
         boolean ready = !view.topology().active().isEmpty()
                 && view.topology().active().stream()
-                        .allMatch(member -> stateOf(member).equals("up"))
+                        .allMatch(member -> member.up() && healthOf(member).ready())
+                && shortForks.isEmpty()
                 && haveAllReplicasReported()
                 && control.isSettled()
                 && sequencer.areVotersRecorded();
@@ -122,7 +125,7 @@ public final class StatusService {
                 listed(heavy),
                 listed(faults),
                 listed(stopped),
-                problems(),
+                problems(shortForks),
                 new ClusterStatus.LeftOut(leftOut(heavy), leftOut(faults), leftOut(stopped)));
     }
 
@@ -134,7 +137,7 @@ public final class StatusService {
         return Math.max(0, all.size() - MOST_LISTED);
     }
 
-    private ClusterStatus.NodeStatus describe(Member member) {
+    private ClusterStatus.NodeStatus describe(Member member, boolean forksAreWhole) {
         NodeReport.Health health = healthOf(member);
         List<String> roles = new ArrayList<>();
         addIf(member.address().equals(messenger.address()), "leader", roles);
@@ -145,7 +148,7 @@ public final class StatusService {
         return new ClusterStatus.NodeStatus(
                 member.address(),
                 member.rack(),
-                stateOf(member),
+                stateOf(member, forksAreWhole),
                 roles,
                 health.backlogMs(),
                 health.copiesShort(),
@@ -174,11 +177,11 @@ public final class StatusService {
                         .allMatch(member -> control.reports().progressOf(member, shard) != null));
     }
 
-    private String stateOf(Member member) {
+    private String stateOf(Member member, boolean forksAreWhole) {
         return switch (member.standing()) {
             case LOST -> "lost";
             case RESERVE -> "down";
-            case DRAINING -> isDrained(member) ? "drained" : "draining";
+            case DRAINING -> forksAreWhole && isDrained(member) ? "drained" : "draining";
             case ACTIVE -> !member.up() ? "down" : healthOf(member).ready() ? "up" : "starting";
         };
     }
@@ -214,9 +217,13 @@ public final class StatusService {
         return faults;
     }
 
-    private List<String> problems() {
+    private List<String> problems(List<ShardId> shortForks) {
         List<String> problems = new ArrayList<>();
         problems.addAll(Redundancy.problems(view));
+        if (!shortForks.isEmpty()) {
+            problems.add("Forks that are short of copies: " + shortForks.size() + ", such as " + shortForks.get(0)
+                    + ". Stop no further node until they are whole.");
+        }
         addIf(view.isOverloaded(), "The windows are behind, so records are being refused.", problems);
         addIf(
                 view.shardsLateMs() > 0 && !view.isOverloaded(),

@@ -75,6 +75,13 @@ public final class FakeDisk {
         return files.values().stream().mapToLong(FakeFile::size).sum();
     }
 
+    public long usedBytes(String pathPrefix) {
+        return files.entrySet().stream()
+                .filter(file -> file.getKey().startsWith(pathPrefix))
+                .mapToLong(file -> file.getValue().size())
+                .sum();
+    }
+
     public void wipe() {
         files = new TreeMap<>();
     }

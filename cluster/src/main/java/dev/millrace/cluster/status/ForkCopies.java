@@ -1,0 +1,36 @@
+package dev.millrace.cluster.status;
+
+import dev.millrace.cluster.control.Reports;
+import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Fork;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.ShardId;
+import java.util.List;
+
+/** Finds the forks that are short of copies. A node's own readiness leaves out a fork that is brought to it, so only the leader can tell. */
+final class ForkCopies {
+    /** The cut follows the two quickest replicas, so the third is often a checkpoint behind it. */
+    private static final long SAVES_WITHIN_MS = 60_000;
+
+    private ForkCopies() {}
+
+    /** A newborn fork is never short, since its parent can make its results again. */
+    static List<ShardId> shortOfCopies(ClusterView view, Reports reports) {
+        int copies = Math.min(ClusterView.COPIES, view.topology().active().size());
+        return view.shardMap().forks().stream()
+                .map(Fork::shard)
+                .filter(shard -> !view.shardMap().isNewborn(shard) && holdersOf(shard, view, reports) < copies)
+                .toList();
+    }
+
+    private static long holdersOf(ShardId shard, ClusterView view, Reports reports) {
+        List<Member> working = view.replicaMembers(shard.partition()).stream()
+                .filter(member -> member.isActive() && member.up())
+                .toList();
+        List<NodeReport.ShardProgress> standings = reports.of(shard, working);
+        return standings.stream()
+                .filter(progress -> progress.isCaughtUp(view.cut().time() - SAVES_WITHIN_MS))
+                .count();
+    }
+}
