@@ -67,9 +67,8 @@ final class SerialAlarm {
         this.spec = spec;
         this.history = history;
         orders = new ArrayDeque<>(history.alarmOrders.of(life.spec().name(), life.startsAt()));
-        followsJoin = spec.key() == QuerySpec.Grouping.BY_K
-                && !spec.expectsTable()
-                && life.spec().join() != JoinSpec.NONE;
+        boolean watchesWholeStream = spec.silence() && spec.key() == QuerySpec.Grouping.NONE;
+        followsJoin = !spec.expectsTable() && !watchesWholeStream && life.spec().join() != JoinSpec.NONE;
     }
 
     /** The readings are by the end of their result, which is a millisecond after they were accepted. */
@@ -206,8 +205,17 @@ final class SerialAlarm {
         change(state, at);
     }
 
-    private boolean isShutOut(long k, long time) {
-        return followsJoin && !life.spec().join().keeps(k, time, history.tableWrites);
+    /** A key that says nothing of the joined row is out once no record at all could pass. */
+    private boolean isShutOut(long rank, long time) {
+        LongStream reaching = spec.key() == QuerySpec.Grouping.BY_K
+                ? LongStream.of(rank)
+                : LongStream.range(0, Row.KEYS + 1).filter(this::couldPassFilter);
+        return followsJoin && reaching.noneMatch(k -> life.spec().join().keeps(k, time, history.tableWrites));
+    }
+
+    /** This record passes all that any filter asks of the other columns. */
+    private boolean couldPassFilter(long k) {
+        return life.spec().filter().test().test(new Row(0, k, 1, "b"));
     }
 
     /** Forgets the keys whose records the join would not keep from this time on. */
