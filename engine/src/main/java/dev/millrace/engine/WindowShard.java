@@ -162,6 +162,12 @@ public interface WindowShard {
     void limitTo(long stateBytes, long outputBytes);
 
     /**
+     * A long text may be copied into each earlier pane of its group, all at once. From now on, any call that would multiply some groups'
+     * panes past so many bytes throws {@link ScratchOverflow}.
+     */
+    void limitScratch(long bytes);
+
+    /**
      * From now on, a query is shed there and then once its work since the last advance passes so many units of about a nanosecond. Where
      * many are that costly, later ones are allowed less. Whatever the limit, one is shed if the texts or keys that it holds on the way
      * take twice the limit on output.

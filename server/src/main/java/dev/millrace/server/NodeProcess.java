@@ -5,6 +5,7 @@ import dev.millrace.cluster.NodeOptions;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.storage.NewerFormatException;
 import dev.millrace.records.MillraceException;
+import dev.millrace.server.runtime.HeapFailures;
 import dev.millrace.server.runtime.StartFailure;
 import dev.millrace.server.security.Identity;
 import io.netty.util.ResourceLeakDetector;
@@ -22,6 +23,7 @@ public final class NodeProcess {
 
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
     private static final int EXIT_CANNOT_START = 1;
+    private static final int EXIT_OUT_OF_HEAP = 3;
     private static final int EXIT_BUG = 70;
     private static final int EXIT_DISK_FAILED = 74;
     private static final long STOP_WITHIN_MS = 1000;
@@ -40,6 +42,7 @@ public final class NodeProcess {
 
     /** Returns once the node listens. It is not ready before it is warm. Its threads keep the process alive. Fails with {@link StartFailure}. */
     public static void start(NodeConfig config, CompletableFuture<Void> warm) {
+        HeapFailures.watchNetty();
         checkAddress(config);
         Identity identity = config.security() == null ? null : Identity.read(config.security(), config.address());
 
@@ -96,7 +99,11 @@ public final class NodeProcess {
                 LOG.error("Stopping, because of {}", failure.toString(), failure);
             }
         } finally {
-            Runtime.getRuntime().halt(diskFailed ? EXIT_DISK_FAILED : EXIT_BUG);
+            Runtime.getRuntime()
+                    .halt(
+                            diskFailed
+                                    ? EXIT_DISK_FAILED
+                                    : failure instanceof OutOfMemoryError ? EXIT_OUT_OF_HEAP : EXIT_BUG);
         }
     }
 }

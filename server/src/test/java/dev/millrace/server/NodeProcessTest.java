@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import dev.millrace.cluster.routing.Routers;
 import dev.millrace.server.runtime.Address;
 import dev.millrace.server.runtime.FreePorts;
+import dev.millrace.server.runtime.Sockets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +26,16 @@ class NodeProcessTest {
         public static void main(String[] arguments) {
             NodeProcess.startOrExit(
                     NodeConfig.fromArguments(List.of(arguments)), CompletableFuture.completedFuture(null));
+        }
+    }
+
+    /** One that runs out of heap in a task whose failure Netty would only log. */
+    static final class Greedy {
+        private Greedy() {}
+
+        public static void main(String[] arguments) {
+            Main.main(arguments);
+            Sockets.newLoops("greedy", 1).execute(() -> System.out.println(new byte[1 << 30].length));
         }
     }
 
@@ -63,6 +75,14 @@ class NodeProcessTest {
         assertThat(exit.code()).as(exit.output()).isEqualTo(74);
     }
 
+    @Test
+    void aNodeHaltsWhenItRunsOutOfHeapOnAnyThread() throws Exception {
+        List<String> command = commandFor(dataDir(), FreePorts.address(), "-Xmx128m");
+        Collections.replaceAll(command, Main.class.getName(), Greedy.class.getName());
+        Exit exit = run(command);
+        assertThat(exit.code()).as(exit.output()).isEqualTo(3);
+    }
+
     private Path dataDir() {
         return scratch.resolve("data");
     }
@@ -79,8 +99,12 @@ class NodeProcessTest {
     }
 
     private Exit runNode(Address address) throws IOException, InterruptedException {
+        return run(commandFor(dataDir(), address, "-Xmx128m"));
+    }
+
+    private Exit run(List<String> command) throws IOException, InterruptedException {
         Path log = scratch.resolve("log");
-        Process process = new ProcessBuilder(commandFor(dataDir(), address, "-Xmx128m"))
+        Process process = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile())
                 .start();

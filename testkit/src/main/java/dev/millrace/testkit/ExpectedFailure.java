@@ -3,12 +3,7 @@ package dev.millrace.testkit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Method;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.extension.ConditionEvaluationResult;
 import org.junit.jupiter.api.extension.ExecutionCondition;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -37,47 +32,18 @@ final class ExpectedFailure implements ExecutionCondition {
     }
 
     static String outcomeOf(String testId, KnownBug bug) {
+        List<String> flags =
+                List.of("-Xmx" + bug.heapMib() + "m", "-XX:+ExitOnOutOfMemoryError", "-D" + MODE + "=" + STRICT);
         try {
-            Path verdict = Files.createTempFile("known-bug", ".txt");
-            Process child = new ProcessBuilder(command(testId, bug, verdict))
-                    .redirectErrorStream(true)
-                    .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                    .start();
-            try {
-                if (!child.waitFor(bug.seconds(), TimeUnit.SECONDS)) {
-                    return "still shows: no end within " + bug.seconds() + " s";
-                }
-                return describe(child.exitValue(), Files.readString(verdict, StandardCharsets.UTF_8));
-            } finally {
-                OneTest.endDescendantsOf(child.toHandle());
-                child.destroyForcibly().onExit().join();
-                Files.delete(verdict);
-            }
+            return OwnJvm.run(testId, flags, bug.seconds())
+                    .map(failure -> failure.replaceAll("\\s+", " "))
+                    .map(words -> "still shows: " + words.substring(0, Math.min(words.length(), MOST_REASON_CHARS)))
+                    .orElse("did not show in this run. If it is fixed, take the mark away");
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             return "was interrupted";
         }
-    }
-
-    private static String describe(int exitCode, String failure) {
-        if (exitCode == 0) {
-            return "did not show in this run. If it is fixed, take the mark away";
-        }
-        String words = failure.isEmpty() ? "exit code " + exitCode : failure.replaceAll("\\s+", " ");
-        return "still shows: " + words.substring(0, Math.min(words.length(), MOST_REASON_CHARS));
-    }
-
-    private static List<String> command(String testId, KnownBug bug, Path verdict) {
-        List<String> command = new ArrayList<>();
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(List.of("-Xmx" + bug.heapMib() + "m", "-XX:+ExitOnOutOfMemoryError", "-XX:-UsePerfData", "-ea"));
-        System.getProperties().stringPropertyNames().stream()
-                .filter(name -> name.startsWith("millrace."))
-                .forEach(name -> command.add("-D" + name + "=" + System.getProperty(name)));
-        command.addAll(List.of("-D" + MODE + "=" + STRICT, "-cp", System.getProperty("java.class.path")));
-        command.addAll(List.of(OneTest.class.getName(), testId, verdict.toString()));
-        return command;
     }
 }

@@ -73,7 +73,7 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
             // The JVM would refuse to start.
             flags.removeIf(flag -> flag.startsWith("-Xms") || flag.startsWith("-Xmn"));
         }
-        flags.addAll(List.of("-XX:+ExitOnOutOfMemoryError", "-XX:-UsePerfData"));
+        flags.add("-XX:-UsePerfData");
         flags.addAll(userFlags);
         return new JvmProfile(flags, environment, leastMemoryBytes, threads);
     }

@@ -32,6 +32,7 @@ final class Family {
     private static final long LEAST_BEHIND_MEMORY_MS = 500;
     private static final long LONGEST_BEHIND_MEMORY_MS = 10_000;
     private static final long KEEP_IDLE_GRAPH_MS = 2000;
+    private static final long NO_ROOM_REST_MS = 2000;
 
     /** By then a step has run many times as long as it should, on one block. */
     private static final int PAUSES_OF_A_LONG_STEP = 32;
@@ -65,6 +66,7 @@ final class Family {
     private long mostStepBytes = -1;
     private long workedAtMs;
     private long behindUntilMs = Long.MIN_VALUE;
+    private long restsUntilMs = Long.MIN_VALUE;
 
     /** The shards are in order of key. */
     Family(FoldContext node, List<ShardId> shards, List<Tenure> tenures, Consumer<LanePartial> output) {
@@ -121,7 +123,10 @@ final class Family {
     /** Whether it has a step to take. */
     boolean isReady() {
         line.queue.review();
-        return !stepping && !cancelled && (task != null || line.queue.hasNext() || hasPartialsToSend());
+        return !stepping
+                && !cancelled
+                && nowMs() >= restsUntilMs
+                && (task != null || line.queue.hasNext() || hasPartialsToSend());
     }
 
     boolean isUnderWay() {
@@ -151,13 +156,17 @@ final class Family {
         }
         worker = chosen;
         stepping = true;
-        chosen.step(task, STEP_WORK, step -> {
+        chosen.tryStep(task, STEP_WORK, step -> {
             reserved.resize(0);
             stepping = false;
             workedAtMs = nowMs();
-            mostStepBytes = Math.max(mostStepBytes, step.addedBytes());
-            if (step.done() || cancelled) {
-                settle();
+            if (step == null) {
+                startAgain(chosen);
+            } else {
+                mostStepBytes = Math.max(mostStepBytes, step.addedBytes());
+                if (step.done() || cancelled) {
+                    settle();
+                }
             }
             then.run();
         });
@@ -183,6 +192,15 @@ final class Family {
             settle();
         }
         line.close();
+    }
+
+    /** Its open partials are lost, and its forks will ask for their batches again. */
+    private void startAgain(FoldWorker failed) {
+        failed.retire();
+        worker = null;
+        settle();
+        line.restart();
+        restsUntilMs = nowMs() + NO_ROOM_REST_MS;
     }
 
     private void settle() {

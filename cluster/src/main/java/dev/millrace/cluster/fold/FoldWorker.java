@@ -1,5 +1,6 @@
 package dev.millrace.cluster.fold;
 
+import dev.millrace.cluster.runtime.LargeArrays;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.WorkQueue;
@@ -7,8 +8,11 @@ import dev.millrace.engine.MegaGraph;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Workbench}, with the queue that alone may touch it, as the loop sees them. */
 final class FoldWorker {
@@ -75,29 +79,40 @@ final class FoldWorker {
 
     /** A task that is not done after a step must have the worker to itself. */
     void step(FoldTask task, long work, Consumer<Step> then) {
+        submit(task, () -> advance(task, work), step -> then.accept(Objects.requireNonNull(step)));
+    }
+
+    /** The same, but it gives null if the heap had no room. The worker must then be retired. */
+    void tryStep(FoldTask task, long work, Consumer<@Nullable Step> then) {
+        submit(task, () -> LargeArrays.tryToMake("a fork's fold", () -> advance(task, work)), then);
+    }
+
+    private void submit(FoldTask task, Supplier<@Nullable Step> action, Consumer<@Nullable Step> then) {
         apply(backlog.takeFor(task.streamIds()));
         long inputBytes = task.inputBytes();
         bytesInHand += inputBytes;
         task.overflowsKnown = overflowsKnown;
-        queue.submit(
-                () -> {
-                    long beganNanos = cpuNanos.getAsLong();
-                    long heldBefore = heldBytes(task);
-                    boolean done = task.advance(bench, work);
-                    long heldBytes = heldBytes(task);
-                    return new Step(
-                            done,
-                            cpuNanos.getAsLong() - beganNanos,
-                            heldBytes,
-                            Math.max(0, heldBytes - heldBefore) + task.takePassingBytes(),
-                            bench.overflows);
-                },
-                step -> {
-                    bytesInHand -= inputBytes;
-                    overflowsKnown = step.overflows();
-                    holding.resize(retired ? 0 : workspaceBytes + step.heldBytes());
-                    then.accept(step);
-                });
+        queue.<@Nullable Step>submit(action, step -> {
+            bytesInHand -= inputBytes;
+            if (step != null) {
+                overflowsKnown = step.overflows();
+                holding.resize(retired ? 0 : workspaceBytes + step.heldBytes());
+            }
+            then.accept(step);
+        });
+    }
+
+    private Step advance(FoldTask task, long work) {
+        long beganNanos = cpuNanos.getAsLong();
+        long heldBefore = heldBytes(task);
+        boolean done = task.advance(bench, work);
+        long heldBytes = heldBytes(task);
+        return new Step(
+                done,
+                cpuNanos.getAsLong() - beganNanos,
+                heldBytes,
+                Math.max(0, heldBytes - heldBefore) + task.takePassingBytes(),
+                bench.overflows);
     }
 
     private void apply(List<Consumer<MegaGraph>> changes) {

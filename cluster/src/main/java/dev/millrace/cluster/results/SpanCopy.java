@@ -1,6 +1,7 @@
 package dev.millrace.cluster.results;
 
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.LargeArrays;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
@@ -148,8 +149,9 @@ final class SpanCopy {
                 memory.resize(gatheredBytes() + filled.bytes() + window.length());
                 ReplicaRead.start(
                         replicas, ReadRows.of(context.shard(), window, rows.size(), PAGE_BYTES), PATIENCE_MS, reply -> {
-                            if (reply instanceof ReadReply.Piece piece && !store.isDiscarded()) {
-                                rows.putRaw(piece.bytes());
+                            if (reply instanceof ReadReply.Piece piece
+                                    && !store.isDiscarded()
+                                    && findsRoom(() -> rows.putRaw(piece.bytes()))) {
                                 context.loop()
                                         .schedule(
                                                 PAUSE_MS * piece.bytes().length() / PAGE_BYTES,
@@ -160,7 +162,10 @@ final class SpanCopy {
                         });
                 return;
             }
-            (window.isStub() ? window.with(rows.view()) : window).addTo(filled);
+            if (!findsRoom(() -> (window.isStub() ? window.with(rows.view()) : window).addTo(filled))) {
+                delay();
+                return;
+            }
             rows.truncate(0);
         }
         afters = page.throughs();
@@ -168,6 +173,10 @@ final class SpanCopy {
         deleted = deleted.merge(new LastWindows(queryIds, page.lastDeleted()));
         store.addStops(page.stops());
         context.loop().schedule(PAUSE_MS, this::step);
+    }
+
+    private static boolean findsRoom(Runnable copying) {
+        return LargeArrays.tryToRun("a copy of some results", copying);
     }
 
     /** The owner may never try again. */

@@ -188,7 +188,10 @@ public final class Messenger {
         }
     }
 
-    private void sendFrame(String to, Bytes frame, Object message) {
+    private void sendFrame(String to, @Nullable Bytes frame, Object message) {
+        if (frame == null) {
+            return;
+        }
         framesSent++;
         if (message instanceof Bulk) {
             environment.network().sendBulk(to, frame);
@@ -197,10 +200,13 @@ public final class Messenger {
         }
     }
 
-    private <T> Bytes encode(int kind, long callId, Class<T> type, Object message) {
-        ByteWriter out = new ByteWriter(128).putInt(kind).putLong(callId).putLong(clusterId);
-        Codec.of(type).write(type.cast(message), out);
-        return out.view();
+    /** Null if the heap has no room. The message is then lost, as any may be. */
+    private <T> @Nullable Bytes encode(int kind, long callId, Class<T> type, Object message) {
+        return LargeArrays.tryToMake("a message to another node", () -> {
+            ByteWriter out = new ByteWriter(128).putInt(kind).putLong(callId).putLong(clusterId);
+            Codec.of(type).write(type.cast(message), out);
+            return out.view();
+        });
     }
 
     private void onFrame(String from, Bytes frame) {

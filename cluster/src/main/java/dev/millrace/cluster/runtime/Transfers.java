@@ -73,7 +73,7 @@ public final class Transfers {
             return;
         }
         List<String> rest = nodes.subList(1, nodes.size());
-        receive(nodes.get(0), request, new ByteWriter(), outcome -> {
+        receive(nodes.get(0), request, null, outcome -> {
             if (outcome instanceof Search.NotFound notFound) {
                 search(rest, request, allAnswered && notFound.allAnswered(), then);
             } else {
@@ -82,15 +82,22 @@ public final class Transfers {
         });
     }
 
-    private void receive(String from, Record request, ByteWriter received, Consumer<Search> then) {
+    private void receive(String from, Record request, @Nullable ByteWriter begun, Consumer<Search> then) {
         messenger.ask(
                 from,
                 request,
                 ChunkReply.class,
-                received.size() == 0 ? FIRST_CHUNK_WITHIN_MS : CHUNK_WITHIN_MS,
+                begun == null ? FIRST_CHUNK_WITHIN_MS : CHUNK_WITHIN_MS,
                 reply -> {
                     if (!(reply instanceof ChunkReply.Chunk chunk)) {
                         then.accept(new Search.NotFound(true));
+                        return;
+                    }
+                    ByteWriter received = begun != null
+                            ? begun
+                            : LargeArrays.tryToMake("a copy from " + from, () -> new ByteWriter(chunk.totalBytes()));
+                    if (received == null) {
+                        then.accept(new Search.NotFound(false));
                     } else if (received.putRaw(chunk.bytes()).size() < chunk.totalBytes()) {
                         receive(from, new ChunkRequest(chunk.offerId(), received.size()), received, then);
                     } else {

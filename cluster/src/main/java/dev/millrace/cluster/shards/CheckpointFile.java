@@ -1,10 +1,14 @@
 package dev.millrace.cluster.shards;
 
 import dev.millrace.cluster.runtime.Disk;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.LargeArrays;
+import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.storage.SealedFile;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.records.wire.Bytes;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -16,13 +20,16 @@ final class CheckpointFile {
     private static final String FOLDER = "checkpoints";
     private static final Pattern SHARD_NAME = Pattern.compile("[a-z_]+-\\d+");
     private static final int FORMAT_VERSION = 2;
+    private static final long NO_ROOM_REST_MS = 2000;
 
     private final SealedFile file;
     private final WorkQueue io;
+    private final Loop loop;
 
-    CheckpointFile(Disk disk, WorkQueue io, ShardId shard) {
+    CheckpointFile(Environment environment, WorkQueue io, ShardId shard) {
         this.io = io;
-        file = new SealedFile(disk, FOLDER + "/" + shard, FORMAT_VERSION);
+        loop = environment.loop();
+        file = new SealedFile(environment.disk(), FOLDER + "/" + shard, FORMAT_VERSION);
     }
 
     /** Clears away the checkpoints of shards that moved or were retired while this node was down. */
@@ -35,7 +42,14 @@ final class CheckpointFile {
 
     /** Gives the encoded checkpoint, or null if there is none or it is corrupt. */
     void read(Consumer<@Nullable Bytes> then) {
-        io.submit(file::readIfIntact, then);
+        io.<@Nullable Optional<Bytes>>submit(
+                () -> LargeArrays.tryToMake(file.path(), () -> Optional.ofNullable(file.readIfIntact())), found -> {
+                    if (found == null) {
+                        loop.schedule(NO_ROOM_REST_MS, () -> read(then));
+                    } else {
+                        then.accept(found.orElse(null));
+                    }
+                });
     }
 
     void write(Checkpoint checkpoint, Runnable then) {

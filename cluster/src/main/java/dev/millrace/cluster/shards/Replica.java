@@ -14,6 +14,7 @@ import dev.millrace.cluster.view.Redundancy;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.BlockBuilder;
+import dev.millrace.engine.Outgrowth;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.records.wire.Bytes;
@@ -63,6 +64,7 @@ final class Replica {
     private final Inbox inbox;
     private final GivingUp givingUp;
     private final Leeway leeway = new Leeway();
+    private final FailedSteps failedSteps;
     private final ResultGate gate;
     private final @Nullable Fork fork;
 
@@ -101,6 +103,7 @@ final class Replica {
         givingUp = new GivingUp(shard, context.ticks(), context.batches());
         lossesKnownAt = view.losses().latestAt();
         gate = new ResultGate(shard, context);
+        failedSteps = new FailedSteps(shard, context);
         saver = new CheckpointSaver(
                 shard, context, results, file, () -> Optional.ofNullable(run).ifPresent(ShardRun::checkpointSoon));
         inbox = new Inbox(shard, view, context.environment().memory(), context.pulls());
@@ -631,6 +634,14 @@ final class Replica {
         public void restart() {
             if (isCurrent()) {
                 Replica.this.restart();
+            }
+        }
+
+        @Override
+        public void fail(@Nullable Outgrowth largest) {
+            if (isCurrent()) {
+                Replica.this.restart();
+                searchAtMs = context.environment().clock().steadyMs() + failedSteps.add(largest);
             }
         }
 

@@ -265,6 +265,6 @@ public final class ShardHost implements Ticks.Listener {
     }
 
     private CheckpointFile fileOf(ShardId shard) {
-        return new CheckpointFile(environment.disk(), shard.isForked() ? forksCheckpointIo : checkpointIo, shard);
+        return new CheckpointFile(environment, shard.isForked() ? forksCheckpointIo : checkpointIo, shard);
     }
 }

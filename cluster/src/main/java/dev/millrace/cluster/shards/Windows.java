@@ -2,6 +2,8 @@ package dev.millrace.cluster.shards;
 
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.runtime.LargeArrays;
+import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.WorkQueue;
@@ -11,17 +13,18 @@ import dev.millrace.engine.Engine;
 import dev.millrace.engine.FoldCost;
 import dev.millrace.engine.FollowedTable;
 import dev.millrace.engine.KeyRange;
-import dev.millrace.engine.Lane;
 import dev.millrace.engine.Outgrowth;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.ResultBlock;
+import dev.millrace.engine.ScratchOverflow;
 import dev.millrace.engine.WindowShard;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -37,12 +40,19 @@ final class Windows {
     static final long STATE_PER_PARTIAL_BYTE = 16;
 
     private static final int MOST_QUEUED_ADVANCES = 4;
+    private static final int PARTS_OF_A_FAILED_FOLD = 8;
+
+    /** Any heap has this to spare for a moment. */
+    private static final long LEAST_SCRATCH_BYTES = 16 << 20;
 
     /** Where a run of a shard sends what it makes. */
     interface Output {
         void results(long from, long to, ResultBlock results, List<QueryStop> stops);
 
         void checkpoint(Checkpoint checkpoint);
+
+        /** A step found no memory, and nothing more will come. It names the fold that held most, if any held anything. */
+        void fail(@Nullable Outgrowth largest);
     }
 
     private record Advanced(
@@ -59,7 +69,9 @@ final class Windows {
     }
 
     private final WorkQueue queue;
-    private final Lane lane;
+    private final Loop loop;
+    private final ShardId id;
+    private final String stepName;
     private WindowShard shard;
     private Stops stops;
     private final Handovers handovers = new Handovers();
@@ -77,6 +89,9 @@ final class Windows {
 
     /** The queue's own: what the shard held after its last advance or restore. */
     private long settledBytes;
+
+    /** The queue's own: the shard has been discarded, so steps only give back what was set aside for them. */
+    private boolean failed;
 
     private volatile long retainedBytes;
     private volatile boolean closed;
@@ -112,10 +127,14 @@ final class Windows {
         room = context.share(MemoryUse.WINDOWS);
         state = room.newHolding();
         reportedThrough = startTime;
-        lane = id.lane();
+        this.id = id;
+        stepName = "a step of shard " + id;
+        loop = context.environment().loop();
         shard = Engine.newShard(id.lane(), context.view().shardMap().keysOf(id));
         shard.pauseWith(bytes ->
                 context.environment().background().giveWay(bytes + Math.max(0, shard.retainedBytes() - retainedBytes)));
+        shard.limitScratch(
+                Math.max(LEAST_SCRATCH_BYTES, context.environment().memory().oversizedStateBytes()));
         stops = new Stops(shard);
     }
 
@@ -213,6 +232,8 @@ final class Windows {
         step(() -> {
             limit(limits, epochEnd);
             shard.merge(epochEnd, partial);
+        });
+        steps.add(() -> {
             inboxes.giveBack(partial.length());
             chargeState();
             mergingBytes.addAndGet(-partial.length());
@@ -296,7 +317,6 @@ final class Windows {
                     ResultBlock results = handovers.trim(shard.advanceTo(to), to);
                     chargeState();
                     settledBytes = retainedBytes;
-                    growingBytes.addAndGet(-growthBytes);
                     outgrown.addAll(shard.takeOutgrown());
                     List<Outgrowth> givenUp = List.copyOf(outgrown);
                     outgrown.clear();
@@ -308,6 +328,7 @@ final class Windows {
                             new TreeMap<>(shard.arithmeticFaults()),
                             givenUp);
                 },
+                () -> growingBytes.addAndGet(-growthBytes),
                 advanced -> {
                     limiter.add(from, to, advanced.outgrown(), applied);
                     limiter.release(() -> {
@@ -349,7 +370,7 @@ final class Windows {
     void prepare(long epochEnd) {
         if (preparedFor != epochEnd && latest.nextWindowEnd() == epochEnd && queue.size() == 0) {
             preparedFor = epochEnd;
-            queue.post(() -> shard.prepare(epochEnd));
+            queue.post(attempted(() -> shard.prepare(epochEnd)));
         }
     }
 
@@ -375,27 +396,74 @@ final class Windows {
     void close() {
         closed = true;
         flush();
-        queue.post(() -> {
-            shard = Engine.newShard(lane, KeyRange.ALL);
-            stops = new Stops(shard);
-            state.resize(0);
-        });
+        queue.post(this::discardShard);
+    }
+
+    private void discardShard() {
+        shard = Engine.newShard(id.lane(), KeyRange.ALL);
+        stops = new Stops(shard);
+        state.resize(0);
     }
 
     private <T> void submit(Supplier<T> task, Consumer<T> then) {
+        submit(task, () -> {}, then);
+    }
+
+    /** {@code release} follows the task on the queue, even one that fails. {@code then} does not. */
+    private <T> void submit(Supplier<T> task, Runnable release, Consumer<T> then) {
         List<Runnable> first = takeSteps();
-        queue.submit(
+        queue.<@Nullable T>submit(
                 () -> {
                     first.forEach(Runnable::run);
-                    T result = task.get();
+                    T result = attempt(task);
                     chargeState();
+                    release.run();
                     return result;
                 },
                 result -> {
                     stalledCalls = 0;
-                    then.accept(result);
-                    onRoom.run();
+                    if (result != null) {
+                        then.accept(result);
+                        onRoom.run();
+                    }
                 });
+    }
+
+    private Runnable attempted(Runnable work) {
+        return () -> attempt(() -> {
+            work.run();
+            return true;
+        });
+    }
+
+    /** On the queue. All work on the shard goes through here. Null if this or an earlier piece of it has found no memory. */
+    private <T> @Nullable T attempt(Supplier<T> work) {
+        if (failed) {
+            return null;
+        }
+        try {
+            T result = LargeArrays.tryToMake(stepName, work);
+            if (result == null) {
+                fail(false);
+            }
+            return result;
+        } catch (ScratchOverflow overflow) {
+            fail(true);
+            return null;
+        }
+    }
+
+    private void fail(boolean keysAreWhole) {
+        Outgrowth largest = shard.costs().stream()
+                .max(Comparator.comparingLong(FoldCost::stateBytes))
+                .map(cost -> new Outgrowth(
+                        cost,
+                        keysAreWhole ? shard.splitKeys(cost.queryIds()[0], PARTS_OF_A_FAILED_FOLD) : List.of(),
+                        0))
+                .orElse(null);
+        failed = true;
+        discardShard();
+        loop.execute(() -> output.fail(largest));
     }
 
     /** On the queue. A step under way ends at once for a query that has since left, and for all once the run has. */
@@ -425,7 +493,7 @@ final class Windows {
     }
 
     private void step(Runnable step) {
-        steps.add(step);
+        steps.add(attempted(step));
         changedSinceAdvance = true;
     }
 

@@ -1,5 +1,6 @@
 package dev.millrace.engine.group;
 
+import dev.millrace.engine.ScratchOverflow;
 import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.aggregate.Cells;
 import dev.millrace.engine.aggregate.PackedCells;
@@ -7,6 +8,7 @@ import dev.millrace.engine.aggregate.Tile;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.LongSupplier;
 
 /** The scratch space that all the groups of one thread share. */
 public final class GroupScratch {
@@ -18,6 +20,20 @@ public final class GroupScratch {
     private final Cells spare = new Cells(0);
     private final int[] fromCells = new int[Tile.SLOTS];
     private final int[] intoCells = new int[Tile.SLOTS];
+
+    private final LongSupplier mostBytes;
+
+    /** See {@link dev.millrace.engine.WindowShard#limitScratch}. */
+    public GroupScratch(LongSupplier mostBytes) {
+        this.mostBytes = mostBytes;
+    }
+
+    /** For what has so far been made of a stack's panes. Only a multiple of them is refused, so whatever was held once can be again. */
+    void checkGrowth(long bytes, PaneStack source) {
+        if (bytes > mostBytes.getAsLong() && bytes > 2 * source.retainedBytes()) {
+            throw new ScratchOverflow();
+        }
+    }
 
     /** Lets go of what long texts have left in it. */
     public void release() {

@@ -71,6 +71,7 @@ final class HistoryBuilder {
                 suffixTimes.add(pane.getLongKey());
             }
             read.clear(found);
+            scratch.checkGrowth(suffixes.retainedBytes(), stack);
         }
         bySlot.sort(null);
         bySlot.forEach((long entry) -> add(

@@ -206,6 +206,7 @@ final class PaneStack extends PaneLog {
             backSlots = gather(pane, slotsOf(pane), total, backSlots, scratch);
             scratch.packer.pack(total, slotsOf(pane), scratch.packed);
             ends.add(scratch.packed.size());
+            scratch.checkGrowth(scratch.packed.size(), this);
         }
         long[] timesAndSlots = new long[2 * backSize];
         for (int pane = 0; pane < backSize; pane++) {

@@ -340,6 +340,11 @@ public final class TwoClockShard implements WindowShard {
     }
 
     @Override
+    public void limitScratch(long bytes) {
+        room.limitScratch(bytes);
+    }
+
+    @Override
     public void limitWork(long units, LongPredicate cancelled) {
         room.work().limitTo(units, cancelled);
     }

@@ -24,6 +24,7 @@ public final class Room {
     private final QueryWork work = new QueryWork(this);
     private long mostStateBytes = Long.MAX_VALUE;
     private long mostOutputBytes = Long.MAX_VALUE;
+    private long mostScratchBytes = Long.MAX_VALUE;
     private long stateBytes;
 
     /** Since the last advance. */
@@ -42,6 +43,14 @@ public final class Room {
     public void limitTo(long newStateBytes, long newOutputBytes) {
         mostStateBytes = newStateBytes;
         mostOutputBytes = newOutputBytes;
+    }
+
+    public void limitScratch(long bytes) {
+        mostScratchBytes = bytes;
+    }
+
+    long mostScratchBytes() {
+        return mostScratchBytes;
     }
 
     public QueryWork work() {

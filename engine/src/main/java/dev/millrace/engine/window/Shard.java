@@ -78,7 +78,7 @@ public final class Shard {
         this.lane = lane;
         keys = scope.keys();
         room = scope.room();
-        writer = new WindowWriter(room.work().effort);
+        writer = new WindowWriter(room);
         results = new Results(scope.limits(), room);
     }
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a window's groups into result rows, a block at a time. One serves a whole shard. */
 final class WindowWriter {
-    final GroupScratch scratch = new GroupScratch();
+    final GroupScratch scratch;
     final BodyMerger merger = new BodyMerger();
     final Tallies tallies = new Tallies();
 
@@ -51,8 +51,9 @@ final class WindowWriter {
 
     private boolean staysOpen;
 
-    WindowWriter(Effort effort) {
-        this.effort = effort;
+    WindowWriter(Room room) {
+        effort = room.work().effort;
+        scratch = new GroupScratch(room::mostScratchBytes);
         evaluator = new StrictEvaluator(effort);
     }
 

@@ -34,7 +34,7 @@ class SlidingGroupsTest implements Sliding {
 
     private record Row(long time, long key, String text) {}
 
-    private final GroupScratch scratch = new GroupScratch();
+    private final GroupScratch scratch = new GroupScratch(() -> Long.MAX_VALUE);
     private final List<Reader> readers = new ArrayList<>();
     private final List<Row> rows = new ArrayList<>();
     private SlidingGroups groups = new SlidingGroups(LAYOUT, this);

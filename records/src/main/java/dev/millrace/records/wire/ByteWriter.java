@@ -20,6 +20,9 @@ public final class ByteWriter {
     /** Too small for the collector to need a free stretch of the heap. */
     static final int PIECE_BYTES = 256 << 10;
 
+    /** The longer an array, the less likely the heap is to have a free stretch for it. */
+    private static final int DOUBLES_UP_TO_BYTES = 16 << 20;
+
     private final @Nullable Consumer<Bytes> sink;
     private byte[] array;
     private int size;
@@ -131,7 +134,8 @@ public final class ByteWriter {
             // The slack keeps the few fields that follow a large payload from copying it again.
             long needed = (long) size + count;
             Invariants.check(needed <= MOST_BYTES, "a buffer fits in an array");
-            array = Arrays.copyOf(array, (int) Math.min(MOST_BYTES, Math.max(needed + 256, 2L * array.length)));
+            long grown = (long) array.length + Math.max(array.length / 4, Math.min(array.length, DOUBLES_UP_TO_BYTES));
+            array = Arrays.copyOf(array, (int) Math.min(MOST_BYTES, Math.max(needed + 256, grown)));
         }
     }
 }

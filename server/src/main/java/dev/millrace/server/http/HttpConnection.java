@@ -3,6 +3,7 @@ package dev.millrace.server.http;
 import dev.millrace.cluster.access.Session;
 import dev.millrace.records.Futures;
 import dev.millrace.records.MillraceException;
+import dev.millrace.server.runtime.HeapFailures;
 import dev.millrace.server.runtime.Sockets;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -127,6 +128,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** None of the node's state lives here, so even a bug costs only this connection. */
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        HeapFailures.endNodeIfBehind(cause);
         if (!(cause instanceof IOException)) {
             LOG.error("Closed the connection from {} because of a bug", channel.remoteAddress(), cause);
         }

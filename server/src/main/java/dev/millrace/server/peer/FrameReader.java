@@ -1,5 +1,6 @@
 package dev.millrace.server.peer;
 
+import dev.millrace.cluster.runtime.LargeArrays;
 import dev.millrace.cluster.runtime.Network;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.server.runtime.Address;
@@ -24,6 +25,9 @@ final class FrameReader {
     private int filled;
     private boolean bulk;
 
+    /** What is still to come of a frame that the heap had no room for. It is lost, as any may be. */
+    private int unwantedBytes;
+
     FrameReader(BiConsumer<String, Bytes> receiver) {
         this.receiver = receiver;
     }
@@ -35,6 +39,9 @@ final class FrameReader {
 
     void read(ByteBuf in) throws ProtocolException {
         while (in.isReadable()) {
+            int skipped = Math.min(in.readableBytes(), unwantedBytes);
+            in.skipBytes(skipped);
+            unwantedBytes -= skipped;
             if (payload == null) {
                 readHeader(in);
             }
@@ -80,7 +87,11 @@ final class FrameReader {
             accept(Bytes.of(bytes));
             header.clear();
         } else if (filled == bytes.length) {
-            payload = Arrays.copyOf(bytes, length);
+            payload = LargeArrays.tryToMake("a message from " + sender, () -> Arrays.copyOf(bytes, length));
+            if (payload == null) {
+                unwantedBytes = length - filled;
+                header.clear();
+            }
         }
     }
 

@@ -6,6 +6,7 @@ import dev.millrace.server.postgres.wire.Framer;
 import dev.millrace.server.postgres.wire.PgException;
 import dev.millrace.server.postgres.wire.Replies;
 import dev.millrace.server.postgres.wire.SqlState;
+import dev.millrace.server.runtime.HeapFailures;
 import dev.millrace.server.runtime.ReplyBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -64,6 +65,7 @@ final class Link extends SimpleChannelInboundHandler<Framer.Frame> {
 
     /** None of the node's state lives here, so even a bug costs only this connection. */
     static void reportBug(Channel channel, Throwable failure) {
+        HeapFailures.endNodeIfBehind(failure);
         if (!(failure instanceof IOException)) {
             LOG.error("Closed the connection from {} because of a bug", channel.remoteAddress(), failure);
         }

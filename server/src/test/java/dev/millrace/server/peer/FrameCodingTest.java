@@ -9,6 +9,7 @@ import dev.millrace.fuzz.Fuzzer;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.server.runtime.Address;
+import dev.millrace.testkit.OwnHeap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
@@ -55,6 +56,22 @@ class FrameCodingTest {
                     Math.min(stream.readableBytes(), 1 + random.nextInt(random.nextBoolean() ? 9 : 5000))));
         }
         assertThat(received).isEqualTo(frames);
+    }
+
+    @Test
+    @OwnHeap(mib = 64)
+    void aFrameThatTheHeapHasNoRoomForIsLostAndTheNextIsNot() throws ProtocolException {
+        int length = 100 << 20;
+        byte[] part = new byte[70_000];
+        reader.read(Wire.greeting(SENDER).writeInt(length).writeInt(0));
+        for (int left = length; left > part.length; left -= part.length) {
+            reader.read(Unpooled.wrappedBuffer(part));
+        }
+        Bytes next = Bytes.of(new byte[] {1, 2, 3});
+        ByteBuf rest = Unpooled.buffer().writeZero(length % part.length);
+        Wire.writeHeader(next, rest);
+        reader.read(rest.writeBytes(next.array()));
+        assertThat(received).containsExactly(next);
     }
 
     @Test

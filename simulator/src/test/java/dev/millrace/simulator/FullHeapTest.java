@@ -1,0 +1,132 @@
+package dev.millrace.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.testkit.OwnHeap;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A query's work that finds no memory is done again, or in the end stops that query. It ends no node. */
+class FullHeapTest {
+    private static final int MIB = 1 << 20;
+    private static final String COUNT =
+            "SELECT COUNT(*) AS n FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end";
+
+    /** The greatest text is copied into each earlier pane of its window. */
+    private static final String LONGEST = "SELECT CHAR_LENGTH(MAX(t)) AS n"
+            + " FROM HOP(notes, accepted_at, INTERVAL '100 ms', INTERVAL '6' SECOND) GROUP BY window_end";
+
+    /** Takes the place of the large arrays that leave a real heap no free stretch. */
+    private final List<byte[]> ballast = new ArrayList<>();
+
+    @Test
+    @OwnHeap(mib = 640)
+    void aStepThatFindsNoMemoryIsTakenAgain() {
+        Scene scene = sceneWith(4096, LONGEST);
+        leaveFree(60);
+        sendTwoLongTexts(scene, MIB);
+        scene.world.runFor(6500);
+        assertThat(scene.results().stream().filter(length -> length == MIB)).hasSizeLessThan(90);
+
+        ballast.clear();
+        scene.world.runFor(30_000);
+        assertThat(status(scene).stoppedQueries()).isEmpty();
+        assertThat(scene.results().stream().filter(length -> length == MIB)).hasSize(90);
+        assertThat(scene.windows().map(ResultLine.Window::end)).isSorted().doesNotHaveDuplicates();
+    }
+
+    @Test
+    @OwnHeap(mib = 640)
+    void oneThatNeverFindsAnyStopsOnlyItsQuery() {
+        Scene scene = sceneWith(4096, LONGEST);
+        leaveFree(60);
+        sendTwoLongTexts(scene, MIB);
+        assertOnlyItIsStopped(scene);
+    }
+
+    @Test
+    @OwnHeap(mib = 2048)
+    void panesDoNotMultiplyALongTextPastWhatAQueryMayHold() {
+        Scene scene = sceneWith(512, LONGEST);
+        sendTwoLongTexts(scene, 8 * MIB);
+        assertOnlyItIsStopped(scene);
+        assertThat(Runtime.getRuntime().totalMemory()).isLessThan(512L * MIB);
+    }
+
+    @Test
+    @OwnHeap(mib = 640)
+    void aFoldThatFindsNoMemoryIsDoneAgain() {
+        String copies = IntStream.range(0, 50).mapToObj(n -> "t AS c" + n).collect(Collectors.joining(", "));
+        Scene scene = sceneWith(4096, "SELECT " + copies + " FROM notes");
+        scene.machine(0).setBackgroundWaitMicros(2_000_000);
+        send(scene, "z".repeat(MIB));
+        scene.world.runFor(500);
+        assertThat(status(scene).heavyQueries()).isNotEmpty();
+        leaveFree(40);
+        scene.machine(0).setBackgroundWaitMicros(0);
+        scene.world.runFor(15_000);
+        assertThat(scene.windows()).isEmpty();
+
+        ballast.clear();
+        scene.world.runFor(30_000);
+        assertThat(scene.windows())
+                .singleElement()
+                .matches(window -> window.rows().length() > 50 * MIB);
+    }
+
+    private static Scene sceneWith(long heapMib, String select) {
+        Scene scene = new Scene(
+                new Shape(1, 1, 2, 256L * MIB, heapMib * MIB, Shape.ofNodes(1).shardBudget()), COUNT);
+        scene.sql(0, "CREATE STREAM notes (t VARCHAR); CREATE QUERY p AS " + select);
+        scene.subscribe(0, "p");
+        scene.world.runFor(2000);
+        return scene;
+    }
+
+    /** Panes are gathered by the sixty, so one of the two comes after at least thirty others. They are in ninety windows. */
+    private static void sendTwoLongTexts(Scene scene, int length) {
+        for (int pane = 0; pane <= 90; pane++) {
+            scene.world.runFor(110 - scene.world.nowMs() % 100);
+            send(scene, pane == 60 || pane == 90 ? "z".repeat(length) : "a");
+        }
+    }
+
+    private static void send(Scene scene, String text) {
+        Bytes body = Bytes.of(("t\n" + text + "\n").getBytes(StandardCharsets.UTF_8));
+        scene.await(scene.node(0).ingest("notes", RecordFormat.CSV, body, null));
+    }
+
+    private void leaveFree(int mib) {
+        Runtime runtime = Runtime.getRuntime();
+        System.gc();
+        long freeMib = (runtime.maxMemory() - runtime.totalMemory() + runtime.freeMemory()) / MIB;
+        for (long left = freeMib; left > mib; left--) {
+            ballast.add(new byte[MIB]);
+        }
+    }
+
+    private static void assertOnlyItIsStopped(Scene scene) {
+        scene.world.runFor(60_000);
+        assertThat(scene.lines).filteredOn(ResultLine.Stopped.class::isInstance).hasSize(1);
+        assertThat(status(scene).stoppedQueries()).hasSize(1);
+        assertThat(status(scene).shards()).allMatch(shard -> shard.lagMs() < 2000);
+        scene.lines.clear();
+        scene.subscribe(0);
+        scene.await(scene.ingest(0, 1, 7));
+        scene.world.runFor(2000);
+        assertThat(scene.results()).containsExactly(7L);
+    }
+
+    private static ClusterStatus status(Scene scene) {
+        return scene.await(scene.node(0).status());
+    }
+}
