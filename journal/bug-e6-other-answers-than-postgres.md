@@ -37,3 +37,19 @@ SQL that depends on which is refused until it casts them.
 
 **Cost.** Two bytes a plan, and one more for each column if any has a flavour. An alarm cannot be replaced by one that reports a date in place of a time. A rounded integer from an older query still
 divides as an integer.
+
+## Groups among alternatives
+
+**How it showed.** RE2 divided `abcd` among `(a|ab)(c|bcd)(d*)` as `a`, `bcd` and nothing. PostgreSQL gives `ab`, `c` and `d`. It was on the first list of known bugs.
+
+**Cause.** Among the longest matches RE2 takes the first way at each choice, and PostgreSQL makes each part in turn the longest. No bar is needed: `(a?(?:ab)?)b?` differs too.
+
+**Fix.** Where groups are used, `RegexCaptures` searches the pattern's automaton for a text that the two could divide differently. If there is one, lists of plain words are put longest first, and if there still is,
+the pattern is refused. Stored patterns are not looked at again.
+
+**Dropped.** Refusing every bar would refuse `(import|export)_(.*)`. Asking only that no alternative begins another misses `(a?(?:abb|b))b*`. Dividing the match as PostgreSQL does would not take linear time.
+
+**Test.** `PostgresAnswersTest`. Random patterns against PostgreSQL 15 found three more cases, which are refused: a lazy quantifier on a group that captures, a group that is both lazy and greedy, and a repeat of what
+can be empty. In the last run, 173,436 accepted patterns gave its groups for each of 80 texts.
+
+**Cost.** The search refused 25,227 more in that run, and only 8,841 of those were seen to differ. It gives up, and refuses, after 200,000 steps.

@@ -5,7 +5,6 @@ import static dev.millrace.cli.PostgresCluster.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.millrace.testkit.KnownBug;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -65,7 +64,6 @@ class PostgresAnswersTest {
     }
 
     @Test
-    @KnownBug("E6")
     void eachGroupOfAPatternTakesTheLongestThatItCan() throws SQLException {
         assertThat(rows(jdbc, "SELECT REGEXP_REPLACE('abcd', '(a|ab)(c|bcd)(d*)', '\\1,\\2,\\3')"))
                 .containsExactly("ab,c,d");

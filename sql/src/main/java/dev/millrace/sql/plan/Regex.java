@@ -40,13 +40,28 @@ public final class Regex {
     }
 
     /**
-     * Refuses a pattern that would not give PostgreSQL's answer.
+     * Gives a spelling of the pattern that has PostgreSQL's answers, or refuses it.
      *
      * @param locates it matters where a match ends, and not only whether there is one
      * @param captures the text of its groups matters too
      * @throws IllegalArgumentException with a message for whoever wrote the pattern
      */
-    public void checkFaithful(boolean locates, boolean captures) {
+    public static String faithful(String source, String flags, boolean locates, boolean captures) {
+        Regex regex = new Regex(source, flags);
+        regex.checkParts(locates, captures);
+        if (!captures || regex.groups() == 0 || !RegexCaptures.mayDiffer(regex.dialect)) {
+            return source;
+        }
+        String reordered = RegexCaptures.withLongestWordsFirst(source);
+        if (RegexCaptures.mayDiffer(new Regex(reordered, flags).dialect)) {
+            throw new IllegalArgumentException(
+                    "groups are not supported where a choice could leave text to a later part that an earlier one could take;"
+                            + " put the longer alternative first, or a separator between the parts");
+        }
+        return reordered;
+    }
+
+    private void checkParts(boolean locates, boolean captures) {
         if (dialect.hasEscapeInRange()) {
             throw new IllegalArgumentException(
                     "an escape is not supported beside a - in brackets; put a plain - last, and list an escaped character by itself");
@@ -56,6 +71,9 @@ public final class Regex {
         } else if (captures && dialect.repeatsUnevenCapture()) {
             throw new IllegalArgumentException(
                     "capturing within a repeated group that has a quantifier or | is not supported; begin such a group with (?:");
+        } else if (captures && dialect.hasUnevenLaziness()) {
+            throw new IllegalArgumentException(
+                    "a lazy quantifier is not supported on a group that captures, or in one group with a greedy one; give it a group of its own");
         }
     }
 

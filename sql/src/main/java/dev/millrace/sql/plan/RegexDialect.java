@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Respells a regular expression of PostgreSQL's for RE2, and refuses what the two would read differently. It also measures it
@@ -15,7 +16,7 @@ final class RegexDialect {
     private static final Pattern NAMED_CLASS = Pattern.compile("\\[:(\\w+):]");
 
     /** @param choices how many quantifiers and bars have been read */
-    private record Mark(long size, int choices, int captures) {}
+    private record Mark(long size, int choices, int captures, int lazyParts, int greedyParts) {}
 
     private final String source;
     private final boolean ignoresCase;
@@ -28,14 +29,17 @@ final class RegexDialect {
     private long lastAtom;
     private boolean quantified;
     private boolean lazy;
-    private boolean hasLazyPart;
-    private boolean hasGreedyPart;
+    private int lazyParts;
+    private int greedyParts;
     private boolean hasAlternatives;
     private boolean hasEscapeInRange;
     private boolean endsAnchored;
     private int choices;
     private int captures;
-    private boolean lastAtomCapturesUnevenly;
+    /** How things stood where the last atom began, if it is a group. */
+    private @Nullable Mark lastGroup;
+
+    private boolean hasUnevenLaziness;
     private boolean repeatsUnevenCapture;
 
     /** To ignore case, letters become small ones, as those of the text must. */
@@ -71,12 +75,17 @@ final class RegexDialect {
 
     /** Whether RE2, which lets each quantifier choose, may end a match elsewhere than PostgreSQL, which takes the shortest or longest whole. */
     boolean mixesPreferences() {
-        return hasLazyPart && (hasAlternatives || !lazy || (hasGreedyPart && !endsAnchored));
+        return lazyParts > 0 && (hasAlternatives || !lazy || (greedyParts > 0 && !endsAnchored));
     }
 
     /** Whether a group is repeated in rounds that may differ in length. RE2 and PostgreSQL divide the text among those differently. */
     boolean repeatsUnevenCapture() {
         return repeatsUnevenCapture;
+    }
+
+    /** Whether a group is both lazy and greedy, or captures under a lazy quantifier. PostgreSQL takes a group's text as a whole. */
+    boolean hasUnevenLaziness() {
+        return hasUnevenLaziness;
     }
 
     private void readOne() {
@@ -106,23 +115,33 @@ final class RegexDialect {
             default -> out.appendCodePoint(ignoresCase ? LetterCase.lower(point) : point);
         }
         lastAtom = size - before;
-        lastAtomCapturesUnevenly = opened != null && choices > opened.choices && captures > opened.captures;
+        lastGroup = opened;
+        checkLastGroup();
+    }
+
+    private void checkLastGroup() {
+        hasUnevenLaziness |=
+                lastGroup != null && lazyParts > lastGroup.lazyParts && greedyParts > lastGroup.greedyParts;
     }
 
     private void quantify(String quantifier) {
         boolean shortest = skip("?");
         lazy |= shortest && !quantified;
         quantified = true;
+        if (lastGroup != null && captures > lastGroup.captures) {
+            repeatsUnevenCapture |= choices > lastGroup.choices && !quantifier.equals("?");
+            hasUnevenLaziness |= shortest;
+        }
         choices++;
-        repeatsUnevenCapture |= lastAtomCapturesUnevenly && !quantifier.equals("?");
         endsAnchored = false;
-        hasLazyPart |= shortest;
-        hasGreedyPart |= !shortest && !quantifier.matches("\\{\\d+}");
+        lazyParts += shortest ? 1 : 0;
+        greedyParts += !shortest && !quantifier.matches("\\{\\d+}") ? 1 : 0;
+        checkLastGroup();
         out.append(quantifier).append(shortest ? "?" : "");
     }
 
     private void openGroup(long sizeBefore) {
-        open.push(new Mark(sizeBefore, choices, captures));
+        open.push(new Mark(sizeBefore, choices, captures, lazyParts, greedyParts));
         boolean isCapture = !skip("?:");
         captures += isCapture ? 1 : 0;
         out.append(isCapture ? "(" : "(?:");

@@ -32,7 +32,7 @@ final class Regexes {
                 && Scalars.constant(flags, "flags", place).contains("g")) {
             throw SqlErrors.bad(place, "only REGEXP_REPLACE takes the flag g");
         }
-        compile(all.get(1), flags, function != Scalar.REGEXP_LIKE, readsGroups(function, all), place);
+        all.set(1, faithful(all.get(1), flags, function != Scalar.REGEXP_LIKE, readsGroups(function, all), place));
         all.add(2, flags);
         return Scalars.checked(function, all, place);
     }
@@ -46,9 +46,9 @@ final class Regexes {
 
     /** The first group of the first match, or all of the match if there are no groups. */
     static Expr substring(Expr text, Expr pattern, Token place) {
-        Expr group = Scalars.integer(
-                Math.min(1, compile(pattern, NO_FLAGS, true, true, place).groups()));
-        return Scalars.checked(Scalar.REGEXP_SUBSTR, List.of(text, pattern, NO_FLAGS, ONE, ONE, group), place);
+        Expr.TextLiteral spelt = faithful(pattern, NO_FLAGS, true, true, place);
+        Expr group = Scalars.integer(Math.min(1, new Regex(spelt.value(), "").groups()));
+        return Scalars.checked(Scalar.REGEXP_SUBSTR, List.of(text, spelt, NO_FLAGS, ONE, ONE, group), place);
     }
 
     /** The last argument, once the flags are taken out, is the group or the replacement. */
@@ -61,12 +61,13 @@ final class Regexes {
                                 && !GROUP_REFERENCE.matcher(text.value()).find());
     }
 
-    private static Regex compile(Expr pattern, Expr flags, boolean locates, boolean captures, Token place) {
+    private static Expr.TextLiteral faithful(Expr pattern, Expr flags, boolean locates, boolean captures, Token place) {
         try {
-            Regex regex =
-                    new Regex(Scalars.constant(pattern, "pattern", place), Scalars.constant(flags, "flags", place));
-            regex.checkFaithful(locates, captures);
-            return regex;
+            return new Expr.TextLiteral(Regex.faithful(
+                    Scalars.constant(pattern, "pattern", place),
+                    Scalars.constant(flags, "flags", place),
+                    locates,
+                    captures));
         } catch (IllegalArgumentException mistake) {
             throw SqlErrors.bad(place, String.valueOf(mistake.getMessage()));
         }
