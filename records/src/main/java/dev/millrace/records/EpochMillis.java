@@ -1,6 +1,8 @@
 package dev.millrace.records;
 
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.temporal.Temporal;
 
 /** Tells a TIMESTAMP's epoch milliseconds from a recent time that was counted in another unit. */
 public final class EpochMillis {
@@ -13,6 +15,12 @@ public final class EpochMillis {
     public static final long FIRST_BEYOND_DOUBT = LAST_RECENT / 1000 + 1;
 
     public static final long LAST_BEYOND_DOUBT = FIRST_RECENT * 1000 - 1;
+
+    /** A spreadsheet's numbers for the days from 1990 through 2059. As milliseconds, they are within the first minute of 1970. */
+    private static final long FIRST_DAY = 32_874;
+
+    private static final long LAST_DAY = 58_440;
+    private static final LocalDate DAY_ZERO = LocalDate.of(1899, 12, 30);
 
     private EpochMillis() {}
 
@@ -31,12 +39,29 @@ public final class EpochMillis {
         return value;
     }
 
+    /** A whole second is rather of a program that counts its time from 0. */
+    public static boolean isDayNumber(long value) {
+        return value >= FIRST_DAY && value <= LAST_DAY && value % 1000 != 0;
+    }
+
+    /** As {@link #checked}, for a number that was written as text, and so may have come from a spreadsheet. */
+    public static long checkedInText(long value) {
+        if (isDayNumber(value)) {
+            throw wrongUnit(value, "a spreadsheet's day number", DAY_ZERO.plusDays(value));
+        }
+        return checked(value);
+    }
+
+    private static MillraceException wrongUnit(long value, String unit, Temporal meant) {
+        return new MillraceException(
+                ErrorCode.BAD_RECORD,
+                "'" + value + "' is in the wrong unit: as " + unit + " it is " + meant
+                        + ", but a TIMESTAMP is in milliseconds, which makes it " + Instant.ofEpochMilli(value));
+    }
+
     private static void refuseIfRecent(long value, long ms, String unit) {
         if (isRecent(ms)) {
-            throw new MillraceException(
-                    ErrorCode.BAD_RECORD,
-                    "'" + value + "' is in the wrong unit: as " + unit + " since 1970 it is " + Instant.ofEpochMilli(ms)
-                            + ", but a TIMESTAMP is in milliseconds, which makes it " + Instant.ofEpochMilli(value));
+            throw wrongUnit(value, unit + " since 1970", Instant.ofEpochMilli(ms));
         }
     }
 }

@@ -93,15 +93,18 @@ abstract class RegularScanner {
         return isNumeric(type) && (tryShortWhole(column, word) || tryLongNumber(column));
     }
 
-    /** So short a number cannot be a time in the wrong unit. */
     private boolean tryShortWhole(int column, long word) {
         int length = Words.before(nonDigits(word));
         if (!isShortNumber(word, length, length)) {
             return false;
         }
         at += length;
-        rows.putLong(column, valueOf(word, length));
+        putWhole(column, valueOf(word, length));
         return true;
+    }
+
+    private void putWhole(int column, long value) {
+        rows.putLong(column, types[column] == ColumnType.TIMESTAMP ? EpochMillis.checkedInText(value) : value);
     }
 
     private boolean tryShortDecimal(int column, long word) {
@@ -158,7 +161,7 @@ abstract class RegularScanner {
         if (type == ColumnType.DOUBLE) {
             rows.putDouble(column, decimal(value, Math.max(0, last - point - 1)));
         } else {
-            rows.putLong(column, type == ColumnType.TIMESTAMP ? EpochMillis.checked(value) : value);
+            putWhole(column, value);
         }
         at = last;
         return true;

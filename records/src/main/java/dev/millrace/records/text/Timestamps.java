@@ -22,7 +22,7 @@ public final class Timestamps {
     /** As {@link #parse}, for a record. Its number may have been a float, and must not be plainly in another unit. */
     static long parseInRecord(char[] text, int offset, int length) {
         if (isWholeNumber(text, offset, length)) {
-            return EpochMillis.checked(TextValues.parseLong(text, offset, length));
+            return EpochMillis.checkedInText(TextValues.parseLong(text, offset, length));
         }
         String written = new String(text, offset, length);
         String plain = TextValues.withoutExponent(written);
@@ -31,7 +31,7 @@ public final class Timestamps {
         } else if (!WITH_FRACTION.matcher(plain).matches()) {
             return parseCalendar(written);
         }
-        long ms = EpochMillis.checked(
+        long ms = EpochMillis.checkedInText(
                 new BigDecimal(plain).setScale(0, RoundingMode.FLOOR).longValue());
         // A small number with a fraction is more likely a spreadsheet's day than an instant of 1970.
         return EpochMillis.isRecent(ms) ? ms : TextValues.parseLong(text, offset, length);

@@ -41,11 +41,25 @@ class EpochUnitsTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"46389, 2027-01-02", "32874, 1990-01-01", "58440, 2059-12-31", "46389.0, 2027-01-02"})
+    void aSpreadsheetsDayIsRefusedInText(String day, String date) {
+        for (String body : List.of("{\"ts\":%s}", "{\"ts\": \"%s\"}", "{\"ts\":1}\n{\"ts\":2}\n{\"ts\":%s}\n")) {
+            assertThatThrownBy(() -> RecordFormat.NDJSON.parse(SCHEMA, text(body.formatted(day))))
+                    .hasMessageContaining("day number it is " + date);
+        }
+        assertThatThrownBy(() -> RecordFormat.CSV.parse(SCHEMA, text("ts\n" + day + "\n")))
+                .hasMessageContaining("day number it is " + date);
+    }
+
+    @ParameterizedTest
     @CsvSource({
         "1.801384200123e+12, 1801384200123",
         "1.8013842e12, 1801384200000",
         "1801384200123.75, 1801384200123",
         "5000, 5000",
+        "45000, 45000",
+        "59999, 59999",
+        "\"1970-01-01T00:00:46.389Z\", 46389",
         "-1801384200, -1801384200",
         "\"1970-01-21T00:00Z\", 1728000000"
     })

@@ -3,12 +3,10 @@ package dev.millrace.simulator.measured;
 import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.ON_DATA;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.millrace.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** Numbers that a spreadsheet writes for times. */
 final class DayNumbersTest {
-    @KnownBug("W13")
     @Test
     void aSpreadsheetsDayNumberIsNotTakenFor1970() {
         Desk desk = new Desk(ON_DATA);

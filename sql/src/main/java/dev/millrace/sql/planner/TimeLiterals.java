@@ -61,7 +61,7 @@ public final class TimeLiterals {
     private static @Nullable String wrongUnitOf(@Nullable Expr number) {
         try {
             if (number instanceof Expr.LongLiteral count) {
-                EpochMillis.checked(count.value());
+                EpochMillis.checkedInText(count.value());
             }
             return null;
         } catch (MillraceException wrongUnit) {
