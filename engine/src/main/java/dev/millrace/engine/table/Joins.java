@@ -46,6 +46,11 @@ public final class Joins {
      */
     public record Probe(String table, List<Expr> key) {}
 
+    /** Hears of the values in one row's key that could not be computed. */
+    public interface FaultListener {
+        void faulted(Probe probe, int row, int faults);
+    }
+
     private record Field(int column, ColumnType type) {}
 
     private static final class JoinedColumn {
@@ -115,7 +120,7 @@ public final class Joins {
 
     /** Adds the joined columns to the selected rows of a block. */
     public void fill(ColumnBatch block, int[] rows, int count, Tables tables, long acceptedAt) {
-        fill(block, rows, count, tables, row -> acceptedAt, probe -> true, (probe, work) -> {});
+        fill(block, rows, count, tables, row -> acceptedAt, probe -> true, (probe, work) -> {}, (probe, row, faults) -> {});
     }
 
     /** As the other, with a time for each row. The columns of a join that is not wanted are NULL, and each other's work is told. */
@@ -126,7 +131,8 @@ public final class Joins {
             Tables tables,
             IntToLongFunction times,
             Predicate<Probe> wanted,
-            ObjLongConsumer<Probe> worked) {
+            ObjLongConsumer<Probe> worked,
+            FaultListener listener) {
         if (joins.isEmpty()) {
             return;
         }
@@ -150,6 +156,7 @@ public final class Joins {
                 int size = to - from;
                 int[] some = from == 0 ? rows : Arrays.copyOfRange(rows, from, to);
                 Arrays.setAll(key, part -> evaluator.evaluate(probe.key().get(part), block, some, size));
+                reportFaults(probe, some, size, listener);
                 table.find(time, key, some, size, found);
                 evaluator.release();
                 columns.forEach((field, joined) -> {
@@ -164,6 +171,15 @@ public final class Joins {
             }
             worked.accept(probe, effort.work() - began);
         });
+    }
+
+    private void reportFaults(Probe probe, int[] rows, int count, FaultListener listener) {
+        for (int i = 0; i < count && evaluator.hasFaults(); i++) {
+            if (evaluator.faultsAt(rows[i]) > 0) {
+                listener.faulted(probe, rows[i], evaluator.faultsAt(rows[i]));
+            }
+        }
+        evaluator.takeFaults();
     }
 
     /** Where the rows end that see the table as it is at this time, which is the first one's. */

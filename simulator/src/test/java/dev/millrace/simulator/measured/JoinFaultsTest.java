@@ -5,12 +5,10 @@ import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.ON_DATA;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.status.ClusterStatus;
-import dev.millrace.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** Arithmetic that fails in the key of a join. */
 final class JoinFaultsTest {
-    @KnownBug("W13")
     @Test
     void aFaultInAJoinKeyIsCounted() {
         Desk desk = new Desk(ON_DATA + "CREATE TABLE t (id BIGINT PRIMARY KEY, name VARCHAR);"
@@ -18,5 +16,25 @@ final class JoinFaultsTest {
         desk.send(HISTORY);
 
         assertThat(desk.status().arithmeticFaults()).containsExactly(new ClusterStatus.QueryFaults("q", 1));
+    }
+
+    @Test
+    void eachQueryThatSharesTheJoinCountsItForTheRowsThatItReads() {
+        String joined = " JOIN t ON t.id = 10 / (kw - 1)";
+        String windows = " FROM TUMBLE(s, ts, INTERVAL '1' SECOND)" + joined + " GROUP BY window_end;";
+        Desk desk = new Desk(ON_DATA + "CREATE TABLE t (id BIGINT PRIMARY KEY, name VARCHAR);"
+                + ("CREATE QUERY every_row AS SELECT name FROM s" + joined + ";")
+                + ("CREATE QUERY above_5 AS SELECT COUNT(*) FILTER (WHERE kw > 5)" + windows)
+                + ("CREATE QUERY above_6 AS SELECT COUNT(*) FILTER (WHERE kw > 6)" + windows)
+                + "CREATE QUERY sound AS SELECT name FROM s JOIN t ON t.id = kw");
+        desk.send(HISTORY, HISTORY + 1);
+        desk.send(HISTORY + 10_000);
+        desk.send(HISTORY);
+
+        assertThat(desk.status().arithmeticFaults())
+                .containsExactlyInAnyOrder(
+                        new ClusterStatus.QueryFaults("every_row", 4),
+                        new ClusterStatus.QueryFaults("above_5", 3),
+                        new ClusterStatus.QueryFaults("above_6", 3));
     }
 }
