@@ -180,6 +180,12 @@ public final class Node implements Backend {
     }
 
     @Override
+    public CompletableFuture<Long> time() {
+        return onLoop(reply -> parts.ticks.afterFreshTick(
+                () -> reply.complete(parts.ticks.view().time()), reply::completeExceptionally));
+    }
+
+    @Override
     public CompletableFuture<ClusterStatus> status() {
         return onLoop(parts.status::status);
     }

@@ -148,6 +148,11 @@ final class CheckedSession implements Session {
     }
 
     @Override
+    public CompletableFuture<Long> time() {
+        return checked(node::time, Role.values());
+    }
+
+    @Override
     public CompletableFuture<ClusterStatus> status() {
         return evenIfCutOff(node::status, Role.READ);
     }

@@ -77,6 +77,9 @@ public interface NodeApi {
     /** With every change that was acknowledged before the call. */
     CompletableFuture<LiveNames> liveNames();
 
+    /** The cluster's time, as of a tick after the call. */
+    CompletableFuture<Long> time();
+
     CompletableFuture<ClusterStatus> status();
 
     /** Rates and rankings, which the cluster works out only while it is asked about once a second. */

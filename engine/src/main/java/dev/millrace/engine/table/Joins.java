@@ -120,7 +120,15 @@ public final class Joins {
 
     /** Adds the joined columns to the selected rows of a block. */
     public void fill(ColumnBatch block, int[] rows, int count, Tables tables, long acceptedAt) {
-        fill(block, rows, count, tables, row -> acceptedAt, probe -> true, (probe, work) -> {}, (probe, row, faults) -> {});
+        fill(
+                block,
+                rows,
+                count,
+                tables,
+                row -> acceptedAt,
+                probe -> true,
+                (probe, work) -> {},
+                (probe, row, faults) -> {});
     }
 
     /** As the other, with a time for each row. The columns of a join that is not wanted are NULL, and each other's work is told. */

@@ -65,7 +65,8 @@ public final class RandomRows {
     }
 
     private static boolean isInAnotherUnit(long time) {
-        return EpochMillis.isDayNumber(time) || LongStream.of(time * 1000, time / 1000, time / 1_000_000).anyMatch(EpochMillis::isRecent);
+        return EpochMillis.isDayNumber(time)
+                || LongStream.of(time * 1000, time / 1000, time / 1_000_000).anyMatch(EpochMillis::isRecent);
     }
 
     public static EncodedRows encode(RowsWriter writer, List<List<Object>> rows) {

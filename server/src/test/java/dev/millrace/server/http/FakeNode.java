@@ -193,6 +193,11 @@ final class FakeNode implements Session, Gate {
     }
 
     @Override
+    public CompletableFuture<Long> time() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<ClusterStatus> status() {
         return completedFuture(new ClusterStatus(
                 "a:1",

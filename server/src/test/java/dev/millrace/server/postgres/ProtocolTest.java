@@ -31,7 +31,6 @@ import dev.millrace.server.runtime.Sockets;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.QueryPlan;
-import dev.millrace.testkit.KnownBug;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -133,7 +132,6 @@ class ProtocolTest {
     }
 
     /** This cluster's time is in 1970. */
-    @KnownBug("W13")
     @Test
     void nowIsTheClustersTimeWithNoFromToo() throws Exception {
         assertThat(client.query("SELECT 1 WHERE now() < TIMESTAMP '1971-01-01 00:00:00'")
@@ -301,6 +299,7 @@ class ProtocolTest {
                 getClass().getClassLoader(), parts, (node, method, arguments) -> switch (method.getName()) {
                     case "admit" -> completedFuture(node);
                     case "caller" -> Caller.ANYONE;
+                    case "time" -> completedFuture(NOW);
                     case "keptResults" ->
                         completedFuture(new KeptResults(QUERY, 1, 0, 0, NOW, NOW, KeptResults.LeftOut.NONE));
                     case "subscribe" -> {

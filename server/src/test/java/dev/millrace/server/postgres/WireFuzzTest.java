@@ -129,7 +129,7 @@ class WireFuzzTest {
                                             .toList(),
                                     COLUMNS,
                                     Collections.nCopies(COLUMNS.size(), Flavour.PLAIN)),
-                            new ReadPlanner.Constants(values, SessionFacts.NONE, 0));
+                            new ReadPlanner.Constants(values, SessionFacts.NONE, () -> 0));
                 }
                 case "SET" -> new Settings(Map.of(), Caller.ANYONE, new Replies()).set(outline);
                 default -> Outline.insertedRows(outline.with(values, flavours));

@@ -138,7 +138,10 @@ final class RegexAutomaton {
             branches.add(readBranch());
             canBeEmpty |= earlierCanBeEmpty;
         }
-        return next -> add(null, NOWHERE, branches.stream().map(branch -> branch.applyAsInt(next)).toList());
+        return next -> add(
+                null,
+                NOWHERE,
+                branches.stream().map(branch -> branch.applyAsInt(next)).toList());
     }
 
     private IntUnaryOperator readBranch() {
@@ -190,9 +193,8 @@ final class RegexAutomaton {
     private IntUnaryOperator repeated(IntUnaryOperator part, Matcher quantifier) {
         String sign = quantifier.group(1);
         int least = sign != null ? (sign.equals("+") ? 1 : 0) : Integer.parseInt(quantifier.group(2));
-        String limit = sign != null
-                ? (sign.equals("?") ? "1" : "")
-                : quantifier.group(quantifier.group(3) == null ? 2 : 4);
+        String limit =
+                sign != null ? (sign.equals("?") ? "1" : "") : quantifier.group(quantifier.group(3) == null ? 2 : 4);
         int most = limit.isEmpty() ? ENDLESS : Integer.parseInt(limit);
         boolean isLazy = quantifier.group(5) != null;
         repeatsEmptyGroup |= canBeEmpty && most != 1;

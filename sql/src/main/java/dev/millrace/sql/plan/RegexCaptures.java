@@ -99,7 +99,8 @@ final class RegexCaptures {
 
     private void step() {
         if (++steps > MOST_STEPS) {
-            throw new IllegalArgumentException("this pattern has too many choices for its groups to be used; match it in parts");
+            throw new IllegalArgumentException(
+                    "this pattern has too many choices for its groups to be used; match it in parts");
         }
     }
 }

@@ -141,13 +141,16 @@ final class ReadBinder implements Resolver {
     }
 
     private @Nullable Expr constant(String function) {
-        Expr now = new Expr.LongLiteral(constants.now(), ColumnType.TIMESTAMP);
         String fact = constants.facts().functions().get(function);
         return switch (function) {
-            case "NOW", "CURRENT_TIMESTAMP" -> now;
-            case "CURRENT_DATE" -> flavours.as(Flavour.DATE, Calendar.startOfDay(now));
+            case "NOW", "CURRENT_TIMESTAMP" -> now();
+            case "CURRENT_DATE" -> flavours.as(Flavour.DATE, Calendar.startOfDay(now()));
             default -> fact == null ? null : new Expr.TextLiteral(fact);
         };
+    }
+
+    private Expr now() {
+        return new Expr.LongLiteral(constants.now().getAsLong(), ColumnType.TIMESTAMP);
     }
 
     private ReadPlan.Groups groups(Expr where) {

@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -63,8 +64,8 @@ public final class ReadPlanner {
         }
     }
 
-    /** What is the same in every row. There is a constant for each parameter, from {@code $1}. */
-    public record Constants(List<Expr> parameters, SessionFacts facts, long now) {}
+    /** What is the same in every row. There is a constant for each parameter, from {@code $1}. The time is asked for only if it is used. */
+    public record Constants(List<Expr> parameters, SessionFacts facts, LongSupplier now) {}
 
     private final ReadContext read;
     private final Flavours flavours;

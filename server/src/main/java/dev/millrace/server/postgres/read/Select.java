@@ -36,6 +36,7 @@ public final class Select {
     private @Nullable TableVersion table;
     private @Nullable Select inner;
     private @Nullable ReadPlan innerPlan;
+    private @Nullable Long askedTime;
     private ReadPlanner.Input input = ReadPlanner.Input.NONE;
 
     /** Looks up what it reads, which waits for a tick. */
@@ -63,7 +64,7 @@ public final class Select {
             innerPlan = inner.plan(parameters, facts);
             input = ReadPlanner.Input.of(innerPlan.columns());
         }
-        return planner.plan(input, new ReadPlanner.Constants(parameters, facts, now()));
+        return planner.plan(input, new ReadPlanner.Constants(parameters, facts, this::now));
     }
 
     /** The version of a table that its rows come from, if any. */
@@ -76,10 +77,19 @@ public final class Select {
         return skip(rowsBeforeOffset(plan), plan.offset());
     }
 
+    /** The cluster's time. */
     private long now() {
-        return kept != null
-                ? kept.time()
-                : table != null ? table.time() : inner != null ? inner.now() : System.currentTimeMillis();
+        if (kept != null) {
+            return kept.time();
+        } else if (table != null) {
+            return table.time();
+        } else if (inner != null) {
+            return inner.now();
+        }
+        if (askedTime == null) {
+            askedTime = context.interruption().await(context.node().time());
+        }
+        return askedTime;
     }
 
     /** A live query goes before a table of its name, and that before a query that was dropped. */
