@@ -7,7 +7,10 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.errors.InvalidMetadataException;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -77,9 +80,33 @@ final class KafkaBroker implements AutoCloseable {
 
     String createTopic(String name) throws Exception {
         try (Admin admin = admin()) {
-            admin.createTopics(List.of(new NewTopic(name, 3, (short) 1))).all().get();
+            create(admin, new NewTopic(name, 3, (short) 1));
         }
         return name;
+    }
+
+    static void create(Admin admin, NewTopic topic) throws Exception {
+        admin.createTopics(List.of(topic)).all().get();
+        awaitPartitions(admin, topic.name(), topic.numPartitions());
+    }
+
+    /** The controller answers before the broker has made them. A producer that writes meanwhile can lose its first batch. */
+    static void awaitPartitions(Admin admin, String topic, int count) throws Exception {
+        Map<TopicPartition, OffsetSpec> all = new HashMap<>();
+        for (int partition = 0; partition < count; partition++) {
+            all.put(new TopicPartition(topic, partition), OffsetSpec.latest());
+        }
+        while (true) {
+            try {
+                admin.listOffsets(all).all().get();
+                return;
+            } catch (ExecutionException failure) {
+                if (!(failure.getCause() instanceof InvalidMetadataException)) {
+                    throw failure;
+                }
+                Thread.sleep(10);
+            }
+        }
     }
 
     Admin admin() {

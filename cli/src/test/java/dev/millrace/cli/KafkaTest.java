@@ -227,7 +227,7 @@ class KafkaTest {
         client.sql("CREATE TABLE sites (id INT, name VARCHAR, PRIMARY KEY (id))");
         NewTopic topic = new NewTopic("sites", 1, (short) 1)
                 .configs(Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
-        admin.createTopics(List.of(topic)).all().get();
+        KafkaBroker.create(admin, topic);
         try (KafkaProducer<String, String> producer = broker.producer(Map.of());
                 KafkaConsumer<String, String> consumer = broker.consumer("sites")) {
             producer.send(new ProducerRecord<>("sites", "1", "{\"id\": 1, \"name\": \"old\"}"))
@@ -262,7 +262,7 @@ class KafkaTest {
                         "0",
                         "delete.retention.ms",
                         "1"));
-        admin.createTopics(List.of(topic)).all().get();
+        KafkaBroker.create(admin, topic);
         send("poles", 0, "1", "{\"id\": 1}");
         try (ChildJvm first = connector("in", "poles", "--topic=poles")) {
             await(() -> Logs.sizeOf(client, "poles") > 0);
@@ -690,6 +690,7 @@ class KafkaTest {
         admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(count)))
                 .all()
                 .get();
+        KafkaBroker.awaitPartitions(admin, topic, count);
     }
 
     private static void deleteTopic(String topic) throws Exception {
@@ -759,11 +760,9 @@ class KafkaTest {
     }
 
     private static void createTopics(int partitions, String... names) throws Exception {
-        admin.createTopics(Stream.of(names)
-                        .map(name -> new NewTopic(name, partitions, (short) 1))
-                        .toList())
-                .all()
-                .get();
+        for (String name : names) {
+            KafkaBroker.create(admin, new NewTopic(name, partitions, (short) 1));
+        }
     }
 
     private static void killNodes() {
