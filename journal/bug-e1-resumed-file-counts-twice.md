@@ -33,6 +33,13 @@ stream's columns, so a mended file looked new. And a checksum of text says nothi
 An independent review doubled rows in four more ways, now closed: a new saving followed by a move, since only the path had a pointer; `--producer-id` added halfway; following the advice to run
 "the same command" when that had `--restart`; and a script that retried when the loser of two commands at once failed in tidying up.
 
+An independent tester of the clients found two more:
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A first part that a cut link held up arrived after a second command had finished, and counted again | A finished file's position is empty again, which was what a first part required | A command first stores a position before the first row, and every position names the command that stored it | `aPartThatArrivesAfterALaterCommandHasFinishedIsRefused` |
+| A node paused during the tidying up, `ingest` exited with 3, and the retry sent the whole file | The position was already gone | Such a failure is only noted, and the exit code is 0 | `aFileThatIsAllInSucceedsThoughItCannotBeForgotten` |
+
 ## Tests
 
 `ResumingTest`: `aFileGoesOnOnceAStrayQuoteIsMendedAndItIsMoved`, `aFileGoesOnAfterItIsSavedAnotherWayAndAColumnIsAdded`, `aFileStopsIfItsAcceptedRowsNowReadOtherwise`,
@@ -40,6 +47,6 @@ An independent review doubled rows in four more ways, now closed: a new saving f
 
 ## Cost
 
-Every row is decoded once more for the digest, and a file takes about ten more small requests. A new file at the path of an unfinished one needs `--restart`.
+Every row is decoded once more for the digest, and a file takes about a dozen more small requests. A new file at the path of an unfinished one needs `--restart`.
 A file that is both moved and changed in its first 64 KiB is another file. A position of 0.2.0 has only its old checksums, so it does not notice a changed option.
 A file that 0.2.0 abandoned stops new files for its stream until `--forget-old-files` is given once. `--restart` does not forget it, since it may be another file that is still to be finished.

@@ -29,6 +29,7 @@ import java.util.Locale;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -182,6 +183,41 @@ class ResumingTest {
             subscription.await();
             assertThat(heard).containsExactly("quiet", "the end of quiet");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"overtaken, --json, --json, 1", "overtaken_again, --producer-id=id, --restart, 2"})
+    void aPartThatArrivesAfterALaterCommandHasFinishedIsRefused(
+            String stream, String option, String another, int copies) throws IOException {
+        succeed("sql", url, "CREATE STREAM " + stream + " (n INT, note VARCHAR)");
+        String file = write(stream + ".csv", 10, -1);
+        if (copies > 1) {
+            succeed("ingest", url, stream, file, option);
+        }
+        Function<String, String[]> command = to -> Stream.of("ingest", to, stream, file, option, another)
+                .distinct()
+                .toArray(String[]::new);
+        try (Relay relay = new Relay(
+                address, request -> request.bodyPublisher().orElseThrow().contentLength() > PADDING.length())) {
+            assertThat(run(command.apply("--url=" + relay.url())).code()).isNotZero();
+            succeed(command.apply(url));
+            assertThat(relay.release()).containsExactly(409);
+        }
+        assertThat(numbersIn(stream)).hasSize(10 * copies);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"opening", "like", "at"})
+    void aFileThatIsAllInSucceedsThoughItCannotBeForgotten(String source) throws IOException {
+        String stream = "untidy_" + source;
+        succeed("sql", url, "CREATE STREAM " + stream + " (n INT, note VARCHAR)");
+        try (Relay relay =
+                new Relay(address, request -> request.uri().toString().matches(".*source=file-" + source + ".*&to="))) {
+            var outcome = run("ingest", "--url=" + relay.url(), stream, write(stream + ".csv", 10, -1));
+            assertThat(outcome.code()).as(outcome.err()).isZero();
+            assertThat(outcome.err()).contains("could not be forgotten");
+        }
+        assertThat(numbersIn(stream)).hasSize(10);
     }
 
     @Test

@@ -83,14 +83,16 @@ final class Delivery {
         lateInAnyOrder += unstamped;
     }
 
-    /** Moves a source's position, with no rows, unless another command has moved it first. */
-    void tryToMove(String source, String from, String to) {
+    /** Moves a source's position, with no rows, unless another command has moved it first. Returns whether it did. */
+    boolean tryToMove(String source, String from, String to) {
         try {
             await(producer.send(new EncodedRows(Bytes.EMPTY, 0), new Condition.Move(source, from, to)));
+            return true;
         } catch (MillraceException error) {
             if (error.code() != ErrorCode.POSITION_MOVED) {
                 throw error;
             }
+            return false;
         }
     }
 

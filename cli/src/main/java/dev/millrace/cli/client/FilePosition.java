@@ -24,7 +24,8 @@ record FilePosition(Unit unit, long count, long checksum) {
     static final FilePosition NO_PARTS = new FilePosition(Unit.PARTS, 0, 0);
 
     private static final String ROWS_MARK = "r";
-    private static final Pattern TEXT = Pattern.compile("(" + ROWS_MARK + ")?(\\d{1,18})_(\\p{XDigit}{1,16})");
+    private static final Pattern TEXT =
+            Pattern.compile("(" + ROWS_MARK + ")?(\\d{1,18})_(\\p{XDigit}{1,16})(_\\p{XDigit}+)?");
     private static final long ODD_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     static FilePosition parse(String text) {
@@ -53,8 +54,12 @@ record FilePosition(Unit unit, long count, long checksum) {
                 Unit.PARTS, count + 1, checksum * ODD_MULTIPLIER + Integer.toUnsignedLong(part.checksum()));
     }
 
-    /** The cluster forgets a position that is empty. */
     String text() {
-        return count == 0 ? "" : (unit == Unit.ROWS ? ROWS_MARK : "") + count + "_" + Long.toHexString(checksum);
+        return (unit == Unit.ROWS ? ROWS_MARK : "") + count + "_" + Long.toHexString(checksum);
+    }
+
+    /** As one command stores it. No other stores the same text, so a request that is long under way cannot find it there again. */
+    String textOf(long command) {
+        return text() + "_" + Long.toHexString(command);
     }
 }

@@ -50,16 +50,13 @@ final class FileSource {
         pointers.values().stream()
                 .filter(source -> !source.isEmpty() && !restarts)
                 .forEach(candidates::add);
-        String found = candidates.stream()
-                .filter(source -> !delivery.position(source).isEmpty())
-                .findFirst()
-                .orElse(name == null ? own : NAMED + name);
+        String found = candidates.stream().filter(this::hasRows).findFirst().orElse(name == null ? own : NAMED + name);
         if (name != null && !isNamed(found) && !restarts) {
             throw new CommandFailure("this file, or one at its path, was begun without --producer-id. Nothing was sent."
                     + " Finish it without, or give --restart to send it all, beside the records that were accepted");
         }
         String source = name == null ? found : NAMED + name;
-        if (!restarts && delivery.position(source).isEmpty()) {
+        if (!restarts && !hasRows(source)) {
             new OldFiles(delivery).checkNoneIsUnfinished();
         }
         pointers.replaceAll((pointer, before) -> {
@@ -67,6 +64,18 @@ final class FileSource {
             return source;
         });
         return source;
+    }
+
+    /** A position before the first row is taken away, so that a first part that is still under way will be refused. */
+    private boolean hasRows(String source) {
+        while (true) {
+            String position = delivery.position(source);
+            if (FilePosition.parse(position).count() > 0) {
+                return true;
+            } else if (position.isEmpty() || delivery.tryToMove(source, position, "")) {
+                return false;
+            }
+        }
     }
 
     /** To be called once the file has all been sent. */

@@ -130,7 +130,13 @@ public final class IngestCommand extends ClientCommand {
         sendAll(records, upload::send);
         upload.checkComplete();
         report(upload.sentBefore(), delivery.late());
-        upload.forget();
+        try {
+            upload.forget();
+        } catch (MillraceException failure) {
+            // To fail would ask for another run, which might find the file forgotten and send it all again.
+            err().println("The file is all in, but could not be forgotten: " + failure.getMessage()
+                    + ". To send it again, or another file from its path, you may need --restart");
+        }
     }
 
     private void sendAll(Parts<EncodedRows> records, Consumer<RecordFile.Part<EncodedRows>> send) throws IOException {

@@ -8,6 +8,7 @@ import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
 import dev.millrace.records.encoding.RowsDigest;
+import java.security.SecureRandom;
 
 /**
  * Sends a file's parts to a stream, less the rows that it took before. Those must read as they did then, value for value, so a
@@ -16,11 +17,15 @@ import dev.millrace.records.encoding.RowsDigest;
 final class Upload {
     private final Delivery delivery;
     private final FileSource file;
+    private final long command = new SecureRandom().nextLong();
     private boolean restarts;
     private String source = "";
     private RowsDigest rowsRead;
     private FilePosition partsRead = FilePosition.NO_PARTS;
     private FilePosition stored = FilePosition.START;
+    /** Empty while the cluster keeps no position. */
+    private String storedText = "";
+
     private long sentBefore;
 
     Upload(Delivery delivery, FileSource file, Schema schema, boolean restarts) {
@@ -34,7 +39,7 @@ final class Upload {
         partsRead = partsRead.after(part);
         if (source.isEmpty()) {
             source = file.find(part, restarts);
-            stored = FilePosition.parse(delivery.position(source));
+            noteStored(delivery.position(source));
         }
         EncodedRows rest = passOverTaken(part.content());
         while (rest.rowCount() > 0 && !tryToSend(rest)) {
@@ -55,8 +60,8 @@ final class Upload {
 
     /** To be called once the user has been told that all is sent. From then on, a file with no name is new again. */
     void forget() {
-        if (!FileSource.isNamed(source) && stored.count() > 0) {
-            delivery.tryToMove(source, stored.text(), "");
+        if (!FileSource.isNamed(source) && !storedText.isEmpty()) {
+            delivery.tryToMove(source, storedText, "");
         }
         file.forgetPointers();
     }
@@ -88,22 +93,38 @@ final class Upload {
 
     /** The last request of a command that was killed may have moved the position since it was read. */
     private boolean tryToSend(EncodedRows rows) {
+        if (storedText.isEmpty() && !tryToBegin()) {
+            return false;
+        }
         RowsDigest through = rowsRead.copy();
         through.add(rows, rows.rowCount());
-        FilePosition to = FilePosition.of(through);
+        String to = FilePosition.of(through).textOf(command);
         try {
-            delivery.send(rows, new Condition.Move(source, stored.text(), to.text()));
+            delivery.send(rows, new Condition.Move(source, storedText, to));
         } catch (MillraceException error) {
             if (error.code() != ErrorCode.POSITION_MOVED) {
                 throw error;
             }
-            stored = FilePosition.parse(delivery.position(source));
+            noteStored(delivery.position(source));
             return false;
         }
         rowsRead = through;
-        stored = to;
+        noteStored(to);
         restarts = false;
         return true;
+    }
+
+    /** No rows go from the empty position, since a finished file returns to it. */
+    private boolean tryToBegin() {
+        String start = FilePosition.START.textOf(command);
+        boolean begun = delivery.tryToMove(source, "", start);
+        noteStored(begun ? start : delivery.position(source));
+        return begun;
+    }
+
+    private void noteStored(String text) {
+        storedText = text;
+        stored = FilePosition.parse(text);
     }
 
     private CommandFailure changed() {
