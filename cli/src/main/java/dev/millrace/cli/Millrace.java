@@ -28,6 +28,7 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
@@ -84,6 +85,12 @@ public final class Millrace {
     }
 
     static int run(PrintWriter out, PrintWriter err, String... args) {
+        // Java puts this character in place of any bytes that it cannot decode.
+        if (Stream.of(args).anyMatch(argument -> argument.contains("\uFFFD"))) {
+            err.println("millrace: an argument is not text in this locale's encoding; set LC_ALL to an installed locale"
+                    + " that matches the terminal, or give statements in a file");
+            return CommandLine.ExitCode.USAGE;
+        }
         return commandLine(args).setOut(out).setErr(err).execute(args);
     }
 
