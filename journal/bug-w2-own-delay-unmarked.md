@@ -25,9 +25,28 @@
 - A killed node that had been given up on took connections for 2 s as it started again, and rows that waited there were late and unmarked. The outside checker found that. An open port now begins a new wait.
 - Just after all nodes were paused, the leader's time seemed ahead of the voters' old readings. That had always marked measured windows, and would now have told of losses. A lead marks nothing while the watermark is held.
 
+## A stall's first half second
+
+Results are final within 300 ms, and a silent node was noticed after 450 ms. So a window on `accepted_at` that closed in between was short, with no mark. Nothing
+can tell a stall from a hiccup that soon, so the window now waits for the answer.
+
+A node that has had rows in the last 5 minutes sends the leader a `Vouch` every 50 ms, up the tree and outside the log. It says how long its oldest request is overdue.
+While one is missing, each tick has `Unsealed`, and shards with windows close none past that time. A later `RowsDelayed` reaches back to it. A node that is silent for 0.35 s, or
+refuses connections, has stalled. Alerts do not wait, so a derived stream's watermark does: seed 14 found their readers unmarked. A new leader presumes that every node takes rows until it hears otherwise.
+
+| Option | Why not |
+|---|---|
+| Call 100 ms a stall | A pause of the collector would mark a healthy run |
+| Hold the ticks back | Every other node's rows would be accepted late too, and a hiccup would leave that unmarked |
+| Leave the verdict to the reports | Tried first. A killed node's window came after 451 ms and a paused one's after 252, where `RerunsTest` allows 250. With a verdict after 0.4 s it was 253 |
+
+The cost: 20 small messages a second from each such node. When one pauses, windows of all streams wait for as long, up to 0.35 s, where a rerun used to hide that.
+They also wait by as much as a request takes over 0.2 s. It has not been measured on a large cluster. `StallOnsetTest` holds it.
+
 ## What is left
 
-Results are final within 300 ms, and a silent node is noticed after 450 ms. So a window on `accepted_at` that closes in the first half second of one node's stall has no mark.
+A window can still lack, unmarked, a stalled node's rows of its last 70 ms, or 0.2 s if only requests stand still. That is as long as a healthy node may take.
+The first rows that a node gets in 5 minutes are covered only from 0.5 s into a stall. So is a timer on `accepted_at` in an alarm on records, which does not wait.
 
 ## Tests
 

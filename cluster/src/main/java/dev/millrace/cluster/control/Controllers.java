@@ -8,6 +8,7 @@ import dev.millrace.cluster.sequencer.Control;
 import dev.millrace.cluster.sequencer.Decision;
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.ticks.Vouch;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Submission;
@@ -27,6 +28,7 @@ public final class Controllers implements Control {
     private final ClusterView view;
     private final Reports reports;
     private final SilenceWatch silenceWatch;
+    private final Doubts doubts;
     private final Housekeeping housekeeping;
     private final TickPace pace;
     private final NodeHealth health;
@@ -45,6 +47,7 @@ public final class Controllers implements Control {
         this.view = view;
         reports = new Reports(clock);
         silenceWatch = new SilenceWatch(view, reports, messenger::isRefusedBy, messenger::silenceMs);
+        doubts = new Doubts(clock, view, reports, messenger::isRefusedBy);
         housekeeping = new Housekeeping(view, reports);
         pace = new TickPace(view, reports);
         health = new NodeHealth(view, reports);
@@ -72,15 +75,18 @@ public final class Controllers implements Control {
         lastReviewTime = 0;
         reports.startListening();
         silenceWatch.onLeaderChanged();
+        doubts.onLeaderChanged();
         health.forget();
     }
 
     @Override
-    public void hear(List<Envelope> envelopes, List<NodeReport> nodeReports) {
+    public void hear(List<Envelope> envelopes, List<NodeReport> nodeReports, List<Vouch> vouches) {
+        vouches.forEach(doubts::onVouch);
         envelopes.forEach(pace::onSubmission);
         for (NodeReport report : nodeReports) {
             reports.add(report);
             silenceWatch.onReport(report);
+            doubts.onReport(report);
             if (report.address().equals(messenger.address())) {
                 List<String> others = new ArrayList<>(view.voters());
                 others.remove(report.address());
@@ -92,6 +98,7 @@ public final class Controllers implements Control {
     @Override
     public void decide(Consensus raft, long previousTime, long time, List<Decision> decisions) {
         silenceWatch.review(previousTime, time, decisions::add);
+        doubts.review(previousTime, time, decisions::add);
         // A review must see what the previous one decided.
         if (clock.steadyMs() < reviewAtMs || view.time() < lastReviewTime) {
             return;

@@ -42,7 +42,7 @@ final class SilenceWatch {
     private static final long STALLED_TICKS_MS = 400;
 
     /** What the log takes for a stall. */
-    private static final long STALL = Patience.MOST_MS + 1;
+    static final long STALL = Patience.MOST_MS + 1;
 
     /** After this long away, a member is taken to have no requests in its sockets that anybody still waits for. */
     private static final long ANY_STREAM_MS = 5 * 60_000;

@@ -4,6 +4,8 @@ import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.ticks.Vouch;
+import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Patience;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
@@ -14,6 +16,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +35,8 @@ public final class HoldUps {
     private static final long CHECK_GAP_MS = 50;
     private static final long TELLING_GAP_MS = 250;
 
+    private static final long VOUCHING_MS = 5 * 60_000;
+
     /** A large body takes its own time to read, which is no stall. */
     private static final long BYTES_IN_A_MS = 8 << 10;
 
@@ -43,10 +48,12 @@ public final class HoldUps {
         final long sinceMs;
         final long patienceMs;
         final long stallMs;
+        final boolean isDerived;
 
         Unanswered(@Nullable StreamInfo stream, long sinceMs, long patienceMs, long bodyBytes) {
             stallMs = Patience.STALL_MS + bodyBytes / BYTES_IN_A_MS;
             streamId = stream == null ? null : stream.id();
+            isDerived = stream != null && stream.schema().isDerived();
             this.sinceMs = sinceMs;
             this.patienceMs = patienceMs;
         }
@@ -69,6 +76,10 @@ public final class HoldUps {
     private final Deque<Long> signsUnderWay = new ArrayDeque<>();
 
     private boolean isLookingUp;
+
+    /** Empty once it has given its last. */
+    private OptionalLong vouchesUntilMs = OptionalLong.empty();
+
     private long checkedAtMs;
 
     /** When the loop's timers last ran on time. Whatever came since may have waited unseen from then. */
@@ -105,6 +116,9 @@ public final class HoldUps {
                 streamName == null ? Patience.leastIn(ticks.view().catalog()) : Patience.of(stream),
                 bodyBytes);
         unanswered.add(request);
+        if (streamName != null && !request.isDerived) {
+            vouchesUntilMs = OptionalLong.of(nowMs + VOUCHING_MS);
+        }
         reply.whenComplete((done, failure) -> {
             unanswered.remove(request);
             Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
@@ -187,6 +201,29 @@ public final class HoldUps {
                 .filter(request -> nowMs - request.sinceMs > Math.min(request.patienceMs, request.stallMs))
                 .toList()
                 .forEach(request -> tell(new Topic(request.streamId, nowMs - request.sinceMs > request.stallMs), 0));
+        vouch(nowMs);
+    }
+
+    private void vouch(long nowMs) {
+        Member self = ticks.self();
+        if (self == null || vouchesUntilMs.isEmpty()) {
+            return;
+        }
+        long overdueMs = unanswered.stream()
+                .takeWhile(request -> nowMs - request.sinceMs > Patience.LEAST_MS)
+                .filter(request -> !request.isDerived && !isMarked(request.streamId))
+                .mapToLong(request -> Patience.STALL_MS - Patience.LEAST_MS + nowMs - request.sinceMs - request.stallMs)
+                .reduce(0, Math::max);
+        boolean isLast = nowMs >= vouchesUntilMs.getAsLong();
+        ticks.vouch(new Vouch(self.id(), overdueMs, isLast));
+        if (isLast) {
+            vouchesUntilMs = OptionalLong.empty();
+        }
+    }
+
+    /** Nothing need then wait for its requests, so a stream that is being refused holds up no other's results. */
+    private boolean isMarked(@Nullable Integer streamId) {
+        return streamId != null && ticks.view().spells(streamId).delayedBefore() > ticks.view().time();
     }
 
     private void tell(Topic topic, long retryAfterMs) {

@@ -3,6 +3,7 @@ package dev.millrace.cluster.sequencer;
 import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.ticks.Vouch;
 import dev.millrace.cluster.view.Submission;
 import java.util.List;
 
@@ -11,7 +12,7 @@ public interface Control {
     /** What was heard under the last leader is no longer evidence. */
     void onLeaderChanged();
 
-    void hear(List<Envelope> envelopes, List<NodeReport> reports);
+    void hear(List<Envelope> envelopes, List<NodeReport> reports, List<Vouch> vouches);
 
     /**
      * Adds to the proposal for the tick with this time. It may steer the voters too.

@@ -27,7 +27,8 @@ public sealed interface Decision
                 Decision.GiveUpQuery,
                 Decision.Room,
                 Decision.Confirm,
-                Decision.TrimProducers {
+                Decision.TrimProducers,
+                Decision.Doubt {
     /** Only release 0.1.0 admitted a {@code reservist}. */
     record Admit(String address, String rack, long startId, boolean reservist) implements Decision {}
 
@@ -83,6 +84,9 @@ public sealed interface Decision
 
     /** Rows of any stream may be waiting for a tick or a node that is this overdue, and perhaps for longer than a hold may last. */
     record AllHeldUp(long overdueMs, boolean pastBound) implements Decision {}
+
+    /** A stall may have begun this long before the tick, so the windows since are to stay open. */
+    record Doubt(long ms) implements Decision {}
 
     /** Stops a query where its shard did, or just after this tick if that is earlier. */
     record StopQuery(QueryStop stop) implements Decision {}

@@ -96,8 +96,20 @@ final class DerivedRule {
             restless.clear();
             return;
         }
-        restless.removeIf(streamId -> view.derived().get(streamId) == null || !move(streamId, previousTime));
+        long limit = firstUnsealed(changes, previousTime);
+        restless.removeIf(streamId -> view.derived().get(streamId) == null || !move(streamId, previousTime, limit));
         passOnMarks(List.copyOf(changes), previousTime);
+    }
+
+    /** Alerts do not wait while a stall is in doubt, so their readers must, until any mark that reaches back has been passed on. */
+    private long firstUnsealed(List<Change> changes, long previousTime) {
+        return changes.stream()
+                .mapToLong(change -> change instanceof Change.Unsealed unsealed
+                        ? unsealed.sealedThrough()
+                        : change instanceof Change.RowsDelayed delayed && delayed.span().from() < previousTime
+                                ? delayed.span().from()
+                                : Long.MAX_VALUE)
+                .reduce(Long.MAX_VALUE, Math::min);
     }
 
     /** At the end of a tick. Readers go before what they read, so one pass from the top drops all that has been left unread. */
@@ -201,7 +213,7 @@ final class DerivedRule {
     }
 
     /** The watermark pauses at the start of each mark, so the mark reaches no window that ends before it. Returns whether there is more to do. */
-    private boolean move(int streamId, long previousTime) {
+    private boolean move(int streamId, long previousTime, long limit) {
         State state = view.derived().state(streamId);
         long watermark = view.watermarks(streamId).at(view.time());
         if (watermark >= state.place().through()) {
@@ -211,7 +223,10 @@ final class DerivedRule {
             // This very tick may give a failed stream another reader.
             return state.failure() != null && view.follows(Edition.THIRD);
         }
-        long next = state.place().through();
+        if (watermark >= limit) {
+            return true;
+        }
+        long next = Math.min(limit, state.place().through());
         for (Mark mark : state.marks().all()) {
             if (mark.from() > watermark) {
                 next = Math.min(next, mark.from());

@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
 /**
  * Keeps the cluster's own delays from making rows late. Each sign that rows are held up stops their stream's clock until
  * retries have had time to land. A spell that outlasts the bound lets the clock go, and marks the windows instead. Windows on
- * {@code accepted_at} have no clock to stop, so a stall marks them at once.
+ * {@code accepted_at} have no clock to stop, so a stall marks them, back to the last that was sealed.
  */
 public final class HoldRule {
     /** A spell that is this old is marked, and a hold that has run this long is not lengthened. */
@@ -82,6 +82,16 @@ public final class HoldRule {
         if (until(time, 0) > until(view.time(), 0)) {
             view.stranded().forEach(stranded -> markStranded(stranded, time));
         }
+        for (Decision decision : proposal.decisions()) {
+            if (decision instanceof Decision.Doubt doubt && hasUnmarkedStreamAt(time)) {
+                make.accept(new Change.Unsealed(time, Math.max(view.sealedThrough(), time - doubt.ms())));
+            }
+        }
+    }
+
+    private boolean hasUnmarkedStreamAt(long time) {
+        return view.catalog().liveStreams().stream()
+                .anyMatch(stream -> takesRecords(stream) && view.spells(stream.id()).delayedBefore() < time);
     }
 
     private boolean jumps(Decision.OutOfStep off, long time) {
@@ -106,7 +116,7 @@ public final class HoldRule {
 
     private void markDelay(StreamInfo stream, long until) {
         if (takesRecords(stream) && until > view.spells(stream.id()).delayedBefore()) {
-            make.accept(new Change.RowsDelayed(stream.id(), new Gap(view.time(), until)));
+            make.accept(new Change.RowsDelayed(stream.id(), new Gap(view.sealedThrough(), until)));
         }
     }
 

@@ -10,6 +10,7 @@ import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Root;
 import dev.millrace.cluster.ticks.TickLink;
+import dev.millrace.cluster.ticks.Vouch;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Submission;
@@ -161,9 +162,9 @@ public final class Sequencer implements Root {
     }
 
     @Override
-    public void take(List<Envelope> envelopes, List<NodeReport> nodeReports) {
+    public void take(List<Envelope> envelopes, List<NodeReport> nodeReports, List<Vouch> vouches) {
         noteLeader();
-        control.hear(envelopes, nodeReports);
+        control.hear(envelopes, nodeReports, vouches);
         boolean wasIdle = waiting.isEmpty();
         envelopes.forEach(waiting::add);
         if (wasIdle && !waiting.isEmpty() && consensus != null && consensus.isLeader()) {

@@ -461,6 +461,7 @@ public final class SequencerState {
             keeper.archivedThrough(archived.index());
         } else if (!(decision instanceof Decision.OutOfStep
                 || decision instanceof Decision.Confirm
+                || decision instanceof Decision.Doubt
                 || decision instanceof Decision.AllHeldUp)) {
             make(((Decision.Make) decision).change());
         }

@@ -83,7 +83,11 @@ final class ShardRun {
 
     private final long startedAt;
     private long nextTickIndex;
+    private long readThrough;
+
+    /** Earlier than that while a stall is in doubt. See {@link Change.Unsealed}. */
     private long sealedThrough;
+
     private long advancedTo;
     private long queryVersion = -1;
     private long mapChangedAt;
@@ -117,7 +121,7 @@ final class ShardRun {
         meter = new CostMeter(shard, context, windows, start.time(), checkpoints::hasten);
         startedAt = start.time();
         nextTickIndex = start.nextTickIndex();
-        sealedThrough = advancedTo = start.time();
+        readThrough = sealedThrough = advancedTo = start.time();
         inbox.closeThrough(start.time());
         ticks.view().editions().forEach(windows::changeRulesAt);
         for (StreamInfo stream : ticks.view().catalog().streams()) {
@@ -254,7 +258,7 @@ final class ShardRun {
 
     /** See {@link Chaser#chase}. */
     boolean chase(RerunRequests reruns) {
-        return chaser.chase(sealedThrough, shard.isForked() ? turnDelayMs() : 0, reruns);
+        return chaser.chase(readThrough, shard.isForked() ? turnDelayMs() : 0, reruns);
     }
 
     private boolean mayStep() {
@@ -308,7 +312,7 @@ final class ShardRun {
         if (isEmptied()) {
             // Nothing in them can matter any more, and a thousand dropped forks would each decode them all.
             nextTickIndex = ticks.view().tickIndex() + 1;
-            sealedThrough = ticks.view().time();
+            readThrough = sealedThrough = ticks.view().time();
             openTickTimes.clear();
             return;
         }
@@ -364,6 +368,7 @@ final class ShardRun {
             }
         }
         List<Long> ended = new ArrayList<>(0);
+        long sealed = tick.time();
         for (Change change : tick.changes()) {
             if (change instanceof Change.QueryCreated created && map.hasHad(shard, created.query())) {
                 windows.add(created.query().registration());
@@ -395,6 +400,8 @@ final class ShardRun {
             } else if (change instanceof Change.RowsDelayed delayed
                     && shard.lane().hasWindows()) {
                 windows.markDelay(delayed);
+            } else if (change instanceof Change.Unsealed unsealed && shard.lane().hasWindows()) {
+                sealed = unsealed.sealedThrough();
             } else if (change instanceof Change.TailLost lost) {
                 inbox.expectNothingFor(new Gap(lost.since(), tick.time()));
             } else if (change instanceof Change.WatermarkHeld held) {
@@ -410,7 +417,8 @@ final class ShardRun {
         tables.supply(advancedTo, tick.index(), windows::useTable);
         ended.forEach(tables::remove);
         nextTickIndex++;
-        sealedThrough = tick.time();
+        readThrough = tick.time();
+        sealedThrough = Math.max(sealedThrough, sealed);
         openTickTimes.add(tick.time());
     }
 

@@ -20,7 +20,7 @@ public interface Root {
     List<String> rememberedVoters();
 
     /** Called only while {@link #leader} is this node. */
-    void take(List<Envelope> envelopes, List<NodeReport> reports);
+    void take(List<Envelope> envelopes, List<NodeReport> reports, List<Vouch> vouches);
 
     /** A tick that the sequencer still keeps because too few voters have it in their histories. */
     @Nullable

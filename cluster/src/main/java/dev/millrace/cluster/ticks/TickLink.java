@@ -129,6 +129,11 @@ public final class TickLink implements Ticks {
     }
 
     @Override
+    public void vouch(Vouch vouch) {
+        uplink.add(List.of(), List.of(), List.of(vouch));
+    }
+
+    @Override
     public void afterFreshTick(Runnable then, Consumer<MillraceException> otherwise) {
         submit(new Submission.Barrier(), outcome -> {
             if (outcome instanceof Outcome.Done) {
@@ -233,7 +238,7 @@ public final class TickLink implements Ticks {
         if (!from.equals(environment.address())) {
             children.onFollow(from, follow);
         }
-        passUp(new Upward(0, List.of(), List.of(follow.report())));
+        passUp(new Upward(0, List.of(), List.of(follow.report()), List.of()));
     }
 
     private void onRun(String from, TickRun run) {
@@ -363,7 +368,7 @@ public final class TickLink implements Ticks {
     }
 
     private void sendUp(List<Envelope> envelopes) {
-        uplink.add(envelopes, List.of());
+        uplink.add(envelopes, List.of(), List.of());
     }
 
     private long nowMs() {

@@ -41,6 +41,9 @@ public interface Ticks {
      */
     void submit(Submission submission, Consumer<Outcome> then);
 
+    /** Sends it to the leader once. It is not logged, and has no receipt. */
+    void vouch(Vouch vouch);
+
     /** Waits until the view holds a tick that was committed after this call, or gives up with an error to pass on. */
     void afterFreshTick(Runnable then, Consumer<MillraceException> otherwise);
 

@@ -40,5 +40,5 @@ final class TreeMessages {
     record ViewPiece(Bytes bytes) implements Bulk {}
 
     /** The count of hops stops a message from circling between nodes that each take the other for the leader. */
-    record Upward(int hops, List<Envelope> envelopes, List<NodeReport> reports) {}
+    record Upward(int hops, List<Envelope> envelopes, List<NodeReport> reports, List<Vouch> vouches) {}
 }

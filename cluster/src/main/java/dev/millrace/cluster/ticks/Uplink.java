@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 final class Uplink {
     private static final int MAX_HOPS = 6;
     private static final long REPORT_WAIT_MS = 100;
+    private static final long VOUCH_WAIT_MS = 10;
 
     private final Environment environment;
     private final Messenger messenger;
@@ -22,8 +23,10 @@ final class Uplink {
     private final Supplier<String> parent;
     private final List<Envelope> envelopes = new ArrayList<>();
     private final List<NodeReport> reports = new ArrayList<>();
+    private final List<Vouch> vouches = new ArrayList<>();
     private int hops;
     private Loop.Timer nextFlush = () -> {};
+    private long flushAtMs = Long.MAX_VALUE;
     private long quietUntilMs;
 
     Uplink(Environment environment, Messenger messenger, Root root, Topology topology, Supplier<String> parent) {
@@ -38,38 +41,45 @@ final class Uplink {
     /** For what a child has sent. */
     void take(Upward message) {
         if (leads()) {
-            root.take(message.envelopes(), message.reports());
+            root.take(message.envelopes(), message.reports(), message.vouches());
         } else if (message.hops() < MAX_HOPS) {
             hops = Math.max(hops, message.hops() + 1);
-            add(message.envelopes(), message.reports());
+            add(message.envelopes(), message.reports(), message.vouches());
         }
     }
 
     /** It goes on a later turn of the loop. */
-    void add(List<Envelope> moreEnvelopes, List<NodeReport> moreReports) {
-        if (envelopes.isEmpty() && !moreEnvelopes.isEmpty()) {
-            flushAfter(leads() ? 0 : quietUntilMs - environment.clock().steadyMs());
-        } else if (envelopes.isEmpty() && reports.isEmpty() && !moreReports.isEmpty()) {
-            flushAfter(REPORT_WAIT_MS);
+    void add(List<Envelope> moreEnvelopes, List<NodeReport> moreReports, List<Vouch> moreVouches) {
+        if (!moreEnvelopes.isEmpty()) {
+            flushWithin(leads() ? 0 : quietUntilMs - environment.clock().steadyMs());
+        } else if (envelopes.isEmpty()) {
+            flushWithin(moreVouches.isEmpty() ? REPORT_WAIT_MS : VOUCH_WAIT_MS);
         }
+        vouches.addAll(moreVouches);
         envelopes.addAll(moreEnvelopes);
         reports.addAll(moreReports);
     }
 
     /** Always by a timer, as reports go. Behind a backlog of tasks, a node would seem well while it could not say that it is not. */
-    private void flushAfter(long waitMs) {
-        nextFlush.cancel();
-        nextFlush = environment.loop().schedule(Math.max(0, waitMs), this::flush);
+    private void flushWithin(long waitMs) {
+        long atMs = environment.clock().steadyMs() + Math.max(0, waitMs);
+        if (atMs < flushAtMs) {
+            flushAtMs = atMs;
+            nextFlush.cancel();
+            nextFlush = environment.loop().schedule(Math.max(0, waitMs), this::flush);
+        }
     }
 
     /** With no parent it all goes, since the senders try again. */
     private void flush() {
-        Upward gathered = new Upward(hops, List.copyOf(envelopes), List.copyOf(reports));
+        Upward gathered = new Upward(hops, List.copyOf(envelopes), List.copyOf(reports), List.copyOf(vouches));
+        flushAtMs = Long.MAX_VALUE;
+        vouches.clear();
         envelopes.clear();
         reports.clear();
         hops = 0;
         if (leads()) {
-            root.take(gathered.envelopes(), gathered.reports());
+            root.take(gathered.envelopes(), gathered.reports(), gathered.vouches());
         } else if (!parent.get().equals(messenger.address())) {
             sendUp(gathered);
         }
@@ -85,13 +95,13 @@ final class Uplink {
         for (Envelope envelope : gathered.envelopes()) {
             boolean isStatements = envelope.submission() instanceof Submission.Definitions;
             if (isStatements && hasStatements) {
-                messenger.send(parent.get(), new Upward(gathered.hops(), List.copyOf(part), List.of()));
+                messenger.send(parent.get(), new Upward(gathered.hops(), List.copyOf(part), List.of(), List.of()));
                 part.clear();
             }
             hasStatements |= isStatements;
             part.add(envelope);
         }
-        messenger.send(parent.get(), new Upward(gathered.hops(), part, gathered.reports()));
+        messenger.send(parent.get(), new Upward(gathered.hops(), part, gathered.reports(), gathered.vouches()));
     }
 
     private boolean leads() {

@@ -68,7 +68,8 @@ public sealed interface Change
                 Change.PurgedEnds,
                 Change.StreamsForgotten,
                 Change.RowsDelayed,
-                Change.StrandedChanged {
+                Change.StrandedChanged,
+                Change.Unsealed {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -206,6 +207,9 @@ public sealed interface Change
 
     /** In this span the cluster delays some of the stream's rows, or they land. That distorts its windows on {@code accepted_at}. */
     record RowsDelayed(int streamId, Gap span) implements Change {}
+
+    /** The tick with this time closes windows only through an earlier one, since a later {@link RowsDelayed} may reach back so far. */
+    record Unsealed(long time, long sealedThrough) implements Change {}
 
     /** By how much the typical shard has stayed later than it may be. Credit shrinks by it. */
     record ShardsLate(long ms) implements Change {}

@@ -53,6 +53,7 @@ public final class ClusterView {
     private List<Integer> slow = List.of();
     private List<Absence> absences = List.of();
     private List<Stranded> stranded = List.of();
+    private Change.@Nullable Unsealed unsealed;
     private long tickPeriodMs = FIRST_TICK_PERIOD_MS;
     private Change.Cut cut = new Change.Cut(0, 1);
     private long shardsLateMs;
@@ -168,6 +169,11 @@ public final class ClusterView {
 
     public List<Stranded> stranded() {
         return stranded;
+    }
+
+    /** No later tick marks a window on {@code accepted_at} that ends by this time. */
+    public long sealedThrough() {
+        return unsealed != null && unsealed.time() == time ? unsealed.sealedThrough() : time;
     }
 
     public List<Absence> absences() {
@@ -373,6 +379,8 @@ public final class ClusterView {
             absences = changed.absences();
         } else if (change instanceof Change.StrandedChanged changed) {
             stranded = changed.stranded();
+        } else if (change instanceof Change.Unsealed latest) {
+            unsealed = latest;
         } else if (change instanceof Change.RowsDelayed delayed) {
             spells.computeIfAbsent(delayed.streamId(), id -> new Spells()).apply(delayed);
         } else if (change instanceof Change.NewRules changed) {
@@ -453,6 +461,9 @@ public final class ClusterView {
         changes.add(new Change.SlowChanged(slow));
         changes.add(new Change.AbsencesChanged(absences));
         changes.add(new Change.StrandedChanged(stranded));
+        if (sealedThrough() < time) {
+            changes.add(new Change.Unsealed(time, sealedThrough()));
+        }
         changes.add(new Change.PaceChanged(tickPeriodMs));
         tokens.all().forEach(token -> changes.add(new Change.TokenChanged(token)));
         members.forEach(member -> changes.add(new Change.MemberChanged(member)));

@@ -93,7 +93,7 @@ class ParentChoiceTest {
         }
 
         @Override
-        public void take(List<Envelope> envelopes, List<NodeReport> reports) {
+        public void take(List<Envelope> envelopes, List<NodeReport> reports, List<Vouch> vouches) {
             throw new AssertionError("this node does not lead");
         }
 

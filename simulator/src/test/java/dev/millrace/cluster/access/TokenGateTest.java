@@ -6,6 +6,7 @@ import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.ticks.Vouch;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
@@ -123,6 +124,9 @@ final class TokenGateTest {
         public Tick recent(long index) {
             throw new UnsupportedOperationException();
         }
+
+        @Override
+        public void vouch(Vouch vouch) {}
 
         @Override
         public void afterFreshTick(Runnable then, Consumer<MillraceException> otherwise) {

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.log;
 
 import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.ticks.Vouch;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
@@ -224,6 +225,9 @@ final class FakeSequencer {
         public void submit(Submission submission, Consumer<Outcome> then) {
             pending.add(new Pending(this, submission, then));
         }
+
+        @Override
+        public void vouch(Vouch vouch) {}
 
         @Override
         public void afterFreshTick(Runnable then, Consumer<MillraceException> otherwise) {

@@ -10,6 +10,7 @@ import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.ticks.Vouch;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Fork;
 import dev.millrace.cluster.view.Member;
@@ -183,6 +184,9 @@ final class ScriptedNode implements Ticks {
     public void submit(Submission submission, Consumer<Outcome> then) {
         throw new AssertionError("delivery submits nothing");
     }
+
+    @Override
+    public void vouch(Vouch vouch) {}
 
     @Override
     public void afterFreshTick(Runnable then, Consumer<MillraceException> otherwise) {

@@ -7,30 +7,125 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.simulator.fleet.Host;
-import dev.millrace.testkit.KnownBug;
+import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.simulator.world.Machine;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Windows on {@code accepted_at} that close before a stall is old enough to be called one. */
 final class StallOnsetTest {
-    @KnownBug("W2")
-    @Test
-    void aWindowThatClosesAsANodeStallsIsMarked() {
-        Desk desk = new Desk(ON_CLOCK + count("q", "TUMBLE(s, accepted_at, INTERVAL '200 ms')"));
-        String leader = desk.status().leader();
-        Host entry = desk.fleet.hosts().stream()
-                .filter(host -> !host.address().equals(leader))
-                .findFirst()
-                .orElseThrow();
-        desk.world.every(10, () -> desk.sendThrough(entry));
-        desk.world.runFor(1_900 - desk.now() % 1_000);
-        long pausedAt = desk.now();
-        entry.machine().pause();
-        desk.world.runFor(2_000);
-        entry.machine().resume();
-        desk.world.runFor(1_000);
+    private static final String RULES = ON_CLOCK
+            + count("q", "TUMBLE(s, accepted_at, INTERVAL '200 ms')")
+            + "CREATE QUERY layered AS SELECT COUNT(*) FROM q GROUP BY window_end;"
+            + "CREATE QUERY alert AS SELECT kw FROM s;"
+            + count("overAlert", "TUMBLE(alert, window_end, INTERVAL '200 ms')")
+            + "CREATE ALARM low ON TUMBLE(s, accepted_at, INTERVAL '200 ms') RAISE WHEN COUNT(*) < 15;";
 
-        assertThat(Desk.only(ResultLine.Window.class, desk.follow(new Cursor("q", pausedAt))))
-                .first()
-                .matches(ResultLine.Window::gap);
+    enum Stall {
+        PAUSED,
+        KILLED,
+        CUT_OFF
+    }
+
+    enum Seat {
+        LEADER,
+        VOTER,
+        NONE
+    }
+
+    private Desk desk;
+    private Host host;
+    private Machine entry;
+
+    @ParameterizedTest
+    @CsvSource({
+        "PAUSED, VOTER, 3",
+        "PAUSED, LEADER, 3",
+        "PAUSED, NONE, 9",
+        "PAUSED, NONE, 40",
+        "KILLED, VOTER, 3",
+        "KILLED, LEADER, 3",
+        "CUT_OFF, VOTER, 3",
+        "CUT_OFF, LEADER, 3"
+    })
+    void aWindowThatClosesAsANodeStallsIsMarked(Stall stall, Seat seat, int nodes) {
+        begin(nodes, seat);
+        long stalledAt = desk.now();
+        switch (stall) {
+            case PAUSED -> entry.pause();
+            case KILLED -> {
+                host.hold();
+                entry.kill();
+            }
+            case CUT_OFF -> desk.world.network().isolate(entry.address());
+        }
+        desk.world.runFor(2_000);
+        entry.resume();
+        host.release();
+        desk.world.network().heal();
+        desk.world.runFor(5_000);
+
+        for (String name : List.of("q", "layered", "overAlert", "low")) {
+            assertThat(windows(name, stalledAt)).as(name).first().matches(ResultLine.Window::gap);
+        }
+        assertThat(windows("q", stalledAt - 1_000)).filteredOn(window -> window.end() < stalledAt).noneMatch(ResultLine.Window::gap);
+    }
+
+    @Test
+    void requestsThatStandStillMarkTheWindowsFromWhenTheyWereOverdue() {
+        begin(3, Seat.VOTER);
+        long stalledAt = desk.now();
+        entry.disk().setLatencyMicros(1_500_000, 100);
+        desk.world.runFor(2_000);
+        entry.disk().setLatencyMicros(1_000, 100);
+        desk.world.runFor(5_000);
+
+        assertThat(windows("q", stalledAt + 250)).isNotEmpty().allMatch(window -> window.gap() || Desk.valuesOf(window).get(0) >= 15);
+        assertThat(windows("low", stalledAt + 250)).allMatch(ResultLine.Window::gap);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 120, 280})
+    void aHiccupMarksNothingAndDelaysResultsNoLongerThanItLasts(long pauseMs) {
+        begin(3, Seat.VOTER);
+        long pausedAt = desk.now();
+        entry.pause();
+        desk.world.runFor(pauseMs);
+        entry.resume();
+        List<ResultLine> lines = desk.follow(new Cursor("q", pausedAt - 1_000));
+
+        assertThat(Desk.windowsIn(lines)).last().matches(window -> window.end() >= desk.now() - 300);
+        desk.world.runFor(3_000);
+        assertThat(Desk.only(ResultLine.Window.class, lines)).noneMatch(ResultLine.Window::gap);
+    }
+
+    @Test
+    void aNodeThatClientsHaveLeftHoldsNoWindowOpen() {
+        desk = new Desk(RULES);
+        desk.send(desk.now());
+
+        assertThat(desk.world.runUntil(() -> desk.view(0).sealedThrough() < desk.view(0).time(), 310_000)).isFalse();
+    }
+
+    /** It ends halfway through a window. */
+    private void begin(int nodes, Seat seat) {
+        desk = new Desk(Shape.ofNodes(nodes), RULES);
+        desk.world.runFor(3_000);
+        String leader = desk.status().leader();
+        List<String> voters = desk.view(0).voters();
+        host = desk.fleet.hosts().stream()
+                .filter(each -> seat == (each.address().equals(leader) ? Seat.LEADER : voters.contains(each.address()) ? Seat.VOTER : Seat.NONE))
+                .reduce((first, last) -> last)
+                .orElseThrow();
+        entry = host.machine();
+        desk.world.every(10, () -> desk.sendThrough(host));
+        desk.world.runFor(2_900 - desk.now() % 1_000);
+    }
+
+    private List<ResultLine.Window> windows(String name, long after) {
+        return Desk.only(ResultLine.Window.class, desk.follow(new Cursor(name, after)));
     }
 }
