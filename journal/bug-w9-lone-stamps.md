@@ -22,8 +22,13 @@ The rule starts with the third edition. What is learnt is in the sequencer's sna
 | A default `max_jump` of 26 hours | Weekly readings stick in the same way |
 | Keep an unbelieved reading from its alarm until the watermark reaches it | After a real hole, a real sag would wait for 100 rows |
 
-**What is left.** A wrong stamp that is the last thing sent before a pause cannot be told from the row that ends a replay, and is believed. A wrong stamp may still end
-a hold of its own key early, and a hold that it begins waits for the key's next reading.
+**A hold that a wrong stamp begins** waited for the key's next reading, or for the watermark to get there. From the fourth edition the alarm notes where the data was. If the
+watermark goes on for the length of the hold, and is still nearer to there than to the stamp, the hold counts from there and its change is marked. Clamping the stamp at once would
+raise early after every real hole. A watermark on the clock needs none of this, since it reaches any stamp that counts within `max_ahead`.
+
+**What is left.** A wrong stamp may still end a hold of its own key early. And one that is the last thing sent before a pause is believed. No rule can mend that while a later row
+ends a replay: until the pause is over, the two logs are the same bytes. One needs the last windows closed and unmarked, and the other needs them open. A closed window is final,
+and no line may follow `progress`, so it cannot be marked afterwards. The producer sees `"late"` in its reply, and a small `max_jump` keeps such a stamp from being believed.
 
 **An independent review found four more ways.**
 
@@ -34,6 +39,6 @@ a hold of its own key early, and a hold that it begins waits for the key's next 
 | A stall past the hold's bound counted as a pause | No pause runs while the stream's rows are delayed |
 | 12 wrong rows outweighed 30 meters that sent 5 rows a request | The rows against a jump add up across requests |
 
-**Tests.** `DataClockTest`, `MeasuredAlarmTest` and `ReportedTimeFaultsTest`. What is left is in `SmallWrongValuesTest`.
+**Tests.** `DataClockTest`, `MeasuredAlarmTest` and `ReportedTimeFaultsTest`. What is left is in `WrongStampsTest`.
 
 **Cost.** The windows that a far later row closes come 2 s later. An entry node sorts each request whose stamps span over a minute, where that was a day.

@@ -202,6 +202,40 @@ class MeasuredAlarmTest {
     }
 
     @Test
+    void aHoldThatAWrongStampBeginsCountsFromWhereTheDataWas() {
+        AlarmRig rig = afterASagFarAhead(new AlarmRig(REPLAYED, SAG)).moveWatermark(900_300, 14_000);
+        assertThat(rig.changesBy(900_400)).isEmpty();
+
+        assertThat(rig.moveWatermark(900_500, 14_001).changesBy(900_600)).containsExactly("1 raised 14000 11000 200.0");
+        rig.send(900_700, reading(16_000, 1, 230)).moveWatermark(900_800, 20_000);
+        assertThat(rig.changesBy(900_900)).last().isEqualTo("1 cleared 17000 16000 230.0");
+        assertThat(rig.marked()).containsExactly(900_500L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {300_000, 499_000})
+    void aHoldAfterARealHoleCountsFromItsOwnStamp(long jumpedTo) {
+        AlarmRig rig = afterASagFarAhead(new AlarmRig(REPLAYED, SAG)).moveWatermark(900_300, jumpedTo);
+        assertThat(rig.changesBy(900_400)).isEmpty();
+
+        assertThat(rig.moveWatermark(900_500, 504_000).changesBy(900_600)).containsExactly("1 raised 503000 500000 200.0");
+    }
+
+    @Test
+    void theLogOfAnEarlierReleaseStillWaitsForAWrongStamp() {
+        AlarmRig rig = afterASagFarAhead(new AlarmRig(REPLAYED, SAG).begin(Edition.FOURTH, 900_150));
+
+        assertThat(rig.moveWatermark(900_300, 20_000).changesBy(900_400)).isEmpty();
+    }
+
+    private static AlarmRig afterASagFarAhead(AlarmRig rig) {
+        return rig.send(900_000, reading(11_000, 2, 230))
+                .moveWatermark(900_001, 10_000)
+                .send(900_100, reading(500_000, 1, 200))
+                .restartAt(900_200);
+    }
+
+    @Test
     void aKeyThatAStampFarAheadRaisedStillClears() {
         AlarmRig rig =
                 new AlarmRig(LIVE, BAND).send(100, reading(50_000, 1, 150)).send(1000, reading(1000, 1, 230));

@@ -41,12 +41,15 @@ abstract class ConditionAlarm implements Alarm {
         long latest;
         Bytes report = Bytes.EMPTY;
 
+        /** How far the stream had come, if the hold's first stamp was too far ahead of that to be believed. Else 0. */
+        long doubtedAt;
+
         /** On windows: how long the hold has stood still, and the end of the latest window with rows. */
         long pausedMs;
 
         long heardAt;
 
-        /** On windows: whether the hold and the raise rest on a gap, and whether one is keeping the key as it is. */
+        /** Whether the hold and the raise rest on a gap, and on windows whether one is keeping the key as it is. */
         boolean holdHasGap;
 
         boolean raiseHasGap;
@@ -71,6 +74,7 @@ abstract class ConditionAlarm implements Alarm {
     private static final int HOLD_HAS_GAP = 2;
     private static final int RAISE_HAS_GAP = 4;
     private static final int HELD_BACK = 8;
+    private static final int DOUBTED = 16;
 
     /** Its objects, and its entries in the map and the sets. */
     private static final int BYTES_BESIDE_A_KEY = 270;
@@ -82,6 +86,10 @@ abstract class ConditionAlarm implements Alarm {
     final NavigableSet<KeyState> raising = new TreeSet<>(OLDEST_FIRST);
 
     final NavigableSet<KeyState> clearing = new TreeSet<>(OLDEST_FIRST);
+
+    /** Those of either whose first stamp is in doubt, in the order of {@link #doubtEndsAt}. */
+    final NavigableSet<KeyState> doubted =
+            new TreeSet<>(Comparator.comparingLong(this::doubtEndsAt).thenComparing(state -> state.key));
 
     final AlarmRule.OnCondition rule;
     final Judge judge;
@@ -186,10 +194,14 @@ abstract class ConditionAlarm implements Alarm {
             out.putByte((state.onHold ? ON_HOLD : 0)
                     | (state.holdHasGap ? HOLD_HAS_GAP : 0)
                     | (state.raiseHasGap ? RAISE_HAS_GAP : 0)
-                    | (state.heldBack ? HELD_BACK : 0));
+                    | (state.heldBack ? HELD_BACK : 0)
+                    | (state.doubtedAt > 0 ? DOUBTED : 0));
             if (state.onHold) {
                 out.putSigned(state.since).putSigned(state.latest).putBytes(state.report);
                 out.putUnsigned(state.pausedMs);
+            }
+            if (state.doubtedAt > 0) {
+                out.putUnsigned(state.doubtedAt);
             }
         }
     }
@@ -218,6 +230,9 @@ abstract class ConditionAlarm implements Alarm {
                 state.report = Bytes.of(in.getBytes().toArray());
                 state.pausedMs = secondFormat ? in.getUnsigned() : 0;
             }
+            if ((flags & DOUBTED) != 0) {
+                doubt(state, in.getUnsigned());
+            }
             recount(state);
         }
     }
@@ -237,6 +252,31 @@ abstract class ConditionAlarm implements Alarm {
 
     final long holdMs(KeyState state) {
         return (state.raisedBy == null ? rule.raise() : rule.clear()).holdMs();
+    }
+
+    final void doubt(KeyState state, long streamTime) {
+        state.doubtedAt = streamTime;
+        doubted.add(state);
+    }
+
+    /** When the hold is over if it began where the stream was. */
+    final long doubtEndsAt(KeyState state) {
+        return state.doubtedAt + holdMs(state);
+    }
+
+    final void endDoubt(KeyState state) {
+        if (state.doubtedAt > 0) {
+            doubted.remove(state);
+            state.doubtedAt = 0;
+        }
+    }
+
+    /** Takes the hold to have begun where the stream was. That is a guess, so its change is marked. */
+    final void backdate(KeyState state) {
+        long since = state.doubtedAt;
+        leaveHold(state);
+        beginHold(state, since);
+        state.holdHasGap = true;
     }
 
     /** Raises or clears a key whose hold is over. */
@@ -321,6 +361,7 @@ abstract class ConditionAlarm implements Alarm {
     }
 
     private void leaveHold(KeyState state) {
+        endDoubt(state);
         if (state.onHold) {
             state.onHold = false;
             (state.raisedBy == null ? raising : clearing).remove(state);

@@ -5,6 +5,7 @@ import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.StampSummary;
 import dev.millrace.records.Watermark;
 import dev.millrace.sql.plan.AlarmRule;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The time that an alarm's holds follow. */
@@ -45,6 +46,11 @@ sealed interface HoldClock permits HoldClock.OfLog, HoldClock.OfData {
     long horizon(long end);
 
     Surroundings log();
+
+    /** The newest believed stamp, if a stamp can be any distance ahead of it and still count. */
+    default OptionalLong dataReached(long end) {
+        return OptionalLong.empty();
+    }
 
     /** The stamps that count as they come, in the result that ends here, are those through this one. */
     default long believedThrough(long end) {
@@ -94,6 +100,11 @@ sealed interface HoldClock permits HoldClock.OfLog, HoldClock.OfData {
             long believed =
                     Math.max(0, reached(end)) + rule.delayMs() + Math.min(StampSummary.NEAR_MS, rule.maxJumpMs());
             return Math.min(believed, end + rule.delayMs());
+        }
+
+        @Override
+        public OptionalLong dataReached(long end) {
+            return reached(end) > 0 ? OptionalLong.of(reached(end) + rule.delayMs()) : OptionalLong.empty();
         }
 
         @Override

@@ -66,10 +66,15 @@ final class RecordAlarm extends ConditionAlarm {
             change(state, dueAt(state));
             state = stateOf(key);
         }
-        if (state != null) {
-            step(state, state.isRaised() ? !raises && judge.meets(rule.clear(), readings, row) : raises, readings, row);
-        } else if (raises) {
-            step(keep(key), true, readings, row);
+        if (state == null && !raises) {
+            return;
+        }
+        KeyState kept = state == null ? keep(key) : state;
+        boolean wasOnHold = kept.onHold;
+        step(kept, kept.isRaised() ? !raises && judge.meets(rule.clear(), readings, row) : raises, readings, row);
+        long end = readings.end();
+        if (!wasOnHold && kept.onHold && time > clock.horizon(end) && rules.appliesToClose(Edition.FOURTH, end)) {
+            clock.dataReached(end).ifPresent(streamTime -> doubt(kept, streamTime));
         }
     }
 
@@ -84,6 +89,7 @@ final class RecordAlarm extends ConditionAlarm {
             return;
         }
         long reached = clock.reached(end);
+        settleDoubts(end);
         List<KeyState> over = new ArrayList<>();
         for (NavigableSet<KeyState> onHold : List.of(raising, clearing)) {
             for (KeyState state : onHold) {
@@ -94,7 +100,23 @@ final class RecordAlarm extends ConditionAlarm {
             }
         }
         over.sort(Comparator.comparingLong(this::dueAt).thenComparing(state -> state.key));
-        over.forEach(state -> change(state, dueAt(state)));
+        for (KeyState state : over) {
+            change(state, dueAt(state));
+            state.holdHasGap = false;
+        }
+    }
+
+    /** A stream that has gone on for a whole hold, and is still nearer to where it was, has not jumped to the stamp. */
+    private void settleDoubts(long end) {
+        while (!doubted.isEmpty() && doubtEndsAt(doubted.first()) < clock.reached(end)) {
+            KeyState state = doubted.first();
+            long streamTime = clock.dataReached(end).orElseThrow();
+            if (state.since > clock.horizon(end) && state.since - streamTime > streamTime - state.doubtedAt) {
+                backdate(state);
+            } else {
+                endDoubt(state);
+            }
+        }
     }
 
     @Override
@@ -104,8 +126,9 @@ final class RecordAlarm extends ConditionAlarm {
 
     @Override
     public long nextEnd() {
+        long doubtEnd = doubted.isEmpty() ? NEVER : clock.endThatPasses(doubtEndsAt(doubted.first()));
         return Math.min(
-                Math.min(nextEndOf(raising), nextEndOf(clearing)),
+                Math.min(doubtEnd, Math.min(nextEndOf(raising), nextEndOf(clearing))),
                 Math.min(newest.nextEnd(), reviews == null ? NEVER : reviews.nextEnd()));
     }
 

@@ -24,6 +24,9 @@ final class SerialSag {
     private long since = NONE;
     private long raisedAt = NONE;
 
+    /** Where the data was when a stamp that was not believed began the hold. */
+    private long dataWasAt = NONE;
+
     private SerialSag(long key) {
         this.key = key;
     }
@@ -37,17 +40,20 @@ final class SerialSag {
             long end = acceptedAt + 1;
             long horizon = SerialRun.DELAY_MS
                     + (followsData ? Math.min(end, serial.watermarkAt(end) + SerialRun.JUMP_MS) : end);
+            long watermark = serial.watermarkAt(end);
+            long dataAt = followsData && watermark > 0 ? watermark + SerialRun.DELAY_MS : NONE;
             requests.stream()
                     .flatMap(sent -> sent.rows().stream())
                     .filter(row -> row.key() == key && !serial.isLate(row, acceptedAt))
                     .sorted(Comparator.comparing(Reading::ts))
-                    .forEach(row -> sag.take(Objects.requireNonNull(row.ts()), row.value(), horizon));
+                    .forEach(row -> sag.take(Objects.requireNonNull(row.ts()), row.value(), horizon, dataAt));
+            sag.judgeHold(watermark, horizon, dataAt);
         });
         sag.passTo(serial.watermarkAt(now));
         return sag.changes;
     }
 
-    private void take(long stamp, long value, long horizon) {
+    private void take(long stamp, long value, long horizon, long dataAt) {
         if (hides(newest, stamp, horizon)) {
             return;
         }
@@ -57,11 +63,26 @@ final class SerialSag {
         }
         passTo(stamp);
         if (raisedAt == NONE) {
-            since = value >= -200 ? NONE : since == NONE ? stamp : Math.min(since, stamp);
+            if (value >= -200) {
+                since = NONE;
+            } else if (since == NONE || stamp < since) {
+                since = stamp;
+                dataWasAt = stamp > horizon ? dataAt : NONE;
+            }
             passTo(stamp + 1);
         } else if (value > 300) {
             raisedAt = NONE;
             changes.add(new Change(key, "cleared", stamp, stamp));
+        }
+    }
+
+    private void judgeHold(long watermark, long horizon, long dataAt) {
+        if (since != NONE && dataWasAt != NONE && dataWasAt + HOLD_MS < watermark) {
+            if (since > horizon && 2 * dataAt < dataWasAt + since) {
+                since = dataWasAt;
+                passTo(watermark);
+            }
+            dataWasAt = NONE;
         }
     }
 

@@ -22,7 +22,6 @@ final class WrongStampsTest {
         assertThat(desk.send(HISTORY + 100).late()).isZero();
     }
 
-    @KnownBug("W9")
     @Test
     void aHoldThatAWrongStampBeginsEndsWithNoFurtherReading() {
         Desk desk = new Desk(ON_DATA + "CREATE ALARM a ON s PER kw RAISE WHEN kw > 1 FOR 5 SECONDS");
