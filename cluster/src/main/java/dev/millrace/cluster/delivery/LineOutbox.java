@@ -78,7 +78,7 @@ final class LineOutbox {
 
     LineOutbox(Subscriber subscriber, Environment environment, Allowance allowance, RowSource rows, Runnable onSent) {
         this.subscriber = subscriber;
-        loop = environment.loop();
+        loop = environment.loop().ahead();
         clock = environment.clock();
         timings = environment.timings();
         openedAtWallMs = clock.wallMs();

@@ -50,7 +50,7 @@ final class OpenSubscription implements Subscription {
             Subscriber subscriber) {
         this.all = all;
         isForUser = subscriber.isUser();
-        loop = environment.loop();
+        loop = environment.loop().ahead();
         this.view = view;
         allowance = all.newAllowance();
         outbox = new LineOutbox(

@@ -13,6 +13,11 @@ public interface Loop extends Executor {
         execute(task);
     }
 
+    /** The same loop, for tasks that must not wait behind a backlog of others. They keep their order only among themselves. */
+    default Loop ahead() {
+        return this;
+    }
+
     /** Runs the task after each gap of this length, for the life of the node. */
     default void every(long gapMs, Runnable task) {
         schedule(gapMs, () -> {

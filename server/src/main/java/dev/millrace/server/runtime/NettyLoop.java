@@ -18,6 +18,8 @@ public final class NettyLoop implements Loop {
     private final EventLoop thread;
     private final Consumer<Throwable> onFailure;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final Queue<Runnable> tasksAhead = new ConcurrentLinkedQueue<>();
+    private final Loop ahead = new Ahead();
     private final AtomicBoolean turnComing = new AtomicBoolean();
     private final AtomicBoolean polling = new AtomicBoolean();
 
@@ -41,9 +43,12 @@ public final class NettyLoop implements Loop {
     @Override
     public void executeSoon(Runnable task) {
         tasks.add(task);
-        if (!polling.get() && polling.compareAndSet(false, true)) {
-            thread.execute(this::poll);
-        }
+        askForPoll();
+    }
+
+    @Override
+    public Loop ahead() {
+        return ahead;
     }
 
     @Override
@@ -74,28 +79,62 @@ public final class NettyLoop implements Loop {
         }
     }
 
+    private void askForPoll() {
+        if (!polling.get() && polling.compareAndSet(false, true)) {
+            thread.execute(this::poll);
+        }
+    }
+
+    private boolean hasTasks() {
+        return !tasks.isEmpty() || !tasksAhead.isEmpty();
+    }
+
     private void poll() {
-        if (tasks.isEmpty()) {
+        if (!hasTasks()) {
             polling.set(false);
         } else {
             schedule(POLL_GAP_MS, this::poll);
         }
-        if (!tasks.isEmpty()) {
+        if (hasTasks()) {
             askForTurn();
         }
     }
 
     private void takeTurn() {
+        runForATurn(tasksAhead);
+        runForATurn(tasks);
+        turnComing.set(false);
+        if (hasTasks() && turnComing.compareAndSet(false, true)) {
+            Sockets.afterPolling(thread, this::takeTurn);
+        }
+    }
+
+    private void runForATurn(Queue<Runnable> queue) {
         long began = System.nanoTime();
-        for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+        for (Runnable task = queue.poll(); task != null; task = queue.poll()) {
             runNow(task);
             if (System.nanoTime() - began > TURN_NANOS) {
                 break;
             }
         }
-        turnComing.set(false);
-        if (!tasks.isEmpty() && turnComing.compareAndSet(false, true)) {
-            Sockets.afterPolling(thread, this::takeTurn);
+    }
+
+    private final class Ahead implements Loop {
+        @Override
+        public void execute(Runnable task) {
+            tasksAhead.add(task);
+            askForTurn();
+        }
+
+        @Override
+        public void executeSoon(Runnable task) {
+            tasksAhead.add(task);
+            askForPoll();
+        }
+
+        @Override
+        public Timer schedule(long delayMs, Runnable task) {
+            return NettyLoop.this.schedule(delayMs, task);
         }
     }
 }
