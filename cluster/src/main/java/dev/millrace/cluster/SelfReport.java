@@ -41,6 +41,7 @@ final class SelfReport {
                 environment.cpuCount(),
                 parts.timedProducers.recent(),
                 parts.log.holdUps().untoldMs(),
+                parts.log.clockWitness().testimony(),
                 health);
     }
 

@@ -107,6 +107,7 @@ public final class Controllers implements Control {
         lastReviewTime = time;
         Consumer<Change> make = change -> decisions.add(new Decision.Make(change));
         housekeeping.review(raft.voters(), decisions::add);
+        reports.streamsWithOnlyLateRows(view).forEach(streamId -> decisions.add(new Decision.ClocksSeemFast(streamId)));
         pace.review(make);
 
         health.review(make);

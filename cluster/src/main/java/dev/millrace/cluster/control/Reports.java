@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -98,6 +100,22 @@ public final class Reports implements Evidence {
                 .sorted()
                 .toArray();
         return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+    }
+
+    /** Since the cluster's time last jumped. One row on time, at any node, shows that the others are merely stragglers. */
+    Set<Integer> streamsWithOnlyLateRows(ClusterView view) {
+        List<NodeReport.Testimony> all = view.topology().active().stream()
+                .filter(Member::up)
+                .map(this::of)
+                .filter(Objects::nonNull)
+                .map(NodeReport::testimony)
+                .toList();
+        Set<Integer> streamIds = new TreeSet<>();
+        if (clock.steadyMs() - listeningSinceMs > 2 * view.topology().reportPeriodMs()) {
+            all.forEach(each -> streamIds.addAll(each.late()));
+            all.forEach(each -> each.onTime().forEach(streamIds::remove));
+        }
+        return streamIds;
     }
 
     /** What the shard's replicas last said of it. Some may have said nothing. */

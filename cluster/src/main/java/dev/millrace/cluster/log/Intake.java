@@ -35,15 +35,17 @@ final class Intake {
     private final Parsers parsing;
     private final Packer packer;
     private final HoldUps holdUps;
+    private final ClockWitness clockWitness;
     private final MemoryAccount.Share memory;
     private final MemoryAccount.Share tables;
     private long recordsEntered;
     private long recordsLate;
     private long requestsRefused;
 
-    Intake(Environment environment, Messenger messenger, Ticks ticks, BatchStore store, HoldUps holdUps) {
+    Intake(Environment environment, Messenger messenger, Ticks ticks, BatchStore store, HoldUps holdUps, ClockWitness clockWitness) {
 
         this.holdUps = holdUps;
+        this.clockWitness = clockWitness;
 
         this.ticks = ticks;
         this.store = store;
@@ -214,6 +216,7 @@ final class Intake {
             if (!ack.duplicate() && stamps.neededHold(ack.acceptedAt(), watermark, HoldUps.BACKLOG_MS)) {
                 holdUps.onCatchingUp(streamId);
             }
+            clockWitness.onAccepted(streamId, stamps, ack.acceptedAt(), late > 0);
             reply.complete(ack.withLate(late));
         }
 

@@ -30,6 +30,7 @@ public final class Log {
     private final Batches batches;
     private final TickStore history;
     private final HoldUps holdUps;
+    private final ClockWitness clockWitness;
     private final Intake intake;
     private final Auditor auditor;
     private final PageReader pages;
@@ -43,7 +44,8 @@ public final class Log {
         batches = new Batches(loop, messenger, view, store, cache);
         history = new TickStore(environment, messenger, ticks);
         holdUps = new HoldUps(environment, ticks);
-        intake = new Intake(environment, messenger, ticks, store, holdUps);
+        clockWitness = new ClockWitness(view);
+        intake = new Intake(environment, messenger, ticks, store, holdUps, clockWitness);
         auditor = new Auditor(environment, ticks, history, store, batches);
         pages = new PageReader(ticks, history, batches, environment.memory());
         ticks.addListener(new Ticks.Listener() {
@@ -140,6 +142,10 @@ public final class Log {
 
     public HoldUps holdUps() {
         return holdUps;
+    }
+
+    public ClockWitness clockWitness() {
+        return clockWitness;
     }
 
     /** For slow or full disks, since this start. */

@@ -77,7 +77,7 @@ final class AgreedClock {
             return median;
         }
         long medianMs = median.getAsLong();
-        long agreedMs = doubtIfJumped(Math.abs(ownMs - medianMs) <= TOLERANCE_MS ? ownMs : medianMs, ownMs, steadyMs);
+        long agreedMs = doubtIfJumped(medianMs + trusted(ownMs - medianMs), ownMs, steadyMs);
         runningOffsetMs = OptionalLong.of(agreedMs - steadyMs);
         return OptionalLong.of(agreedMs);
     }
@@ -94,6 +94,12 @@ final class AgreedClock {
                                 + Objects.requireNonNull(readings.get(voter))
                                         .getLast()
                                         .heldStepMs()));
+    }
+
+    /** Past the tolerance the trust fades, so that time does not jump as the leader's clock drifts off. */
+    private static long trusted(long leadMs) {
+        long sizeMs = Math.abs(leadMs);
+        return Long.signum(leadMs) * Math.max(0, Math.min(sizeMs, 2 * TOLERANCE_MS - sizeMs));
     }
 
     /** Of two middle clocks it takes the earlier: time can never go back. */

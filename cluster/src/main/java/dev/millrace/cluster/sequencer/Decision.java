@@ -28,7 +28,8 @@ public sealed interface Decision
                 Decision.Room,
                 Decision.Confirm,
                 Decision.TrimProducers,
-                Decision.Doubt {
+                Decision.Doubt,
+                Decision.ClocksSeemFast {
     /** Only release 0.1.0 admitted a {@code reservist}. */
     record Admit(String address, String rack, long startId, boolean reservist) implements Decision {}
 
@@ -87,6 +88,9 @@ public sealed interface Decision
 
     /** A stall may have begun this long before the tick, so the windows since are to stay open. */
     record Doubt(long ms) implements Decision {}
+
+    /** Since the time last jumped, this stream has had rows that the jump made late, and none on time. */
+    record ClocksSeemFast(int streamId) implements Decision {}
 
     /** Stops a query where its shard did, or just after this tick if that is earlier. */
     record StopQuery(QueryStop stop) implements Decision {}

@@ -53,6 +53,10 @@ public final class HoldRule {
                 if (isThird && (all.pastBound() || all.overdueMs() > Patience.MOST_MS)) {
                     view.catalog().liveStreams().forEach(stream -> markDelay(stream, until(time, 0)));
                 }
+            } else if (decision instanceof Decision.ClocksSeemFast fast) {
+                view.catalog().liveStreams().stream()
+                        .filter(stream -> stream.id() == fast.streamId())
+                        .forEach(stream -> mark(stream, view.spells(stream.id()).holds().clockAt(view.time()), until(time, 0), true));
             } else if (decision instanceof Decision.OutOfStep off
                     && off.distortsStamps()
                     && (!isThird || jumps(off, time))) {

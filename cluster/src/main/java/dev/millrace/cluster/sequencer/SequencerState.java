@@ -462,6 +462,7 @@ public final class SequencerState {
         } else if (!(decision instanceof Decision.OutOfStep
                 || decision instanceof Decision.Confirm
                 || decision instanceof Decision.Doubt
+                || decision instanceof Decision.ClocksSeemFast
                 || decision instanceof Decision.AllHeldUp)) {
             make(((Decision.Make) decision).change());
         }

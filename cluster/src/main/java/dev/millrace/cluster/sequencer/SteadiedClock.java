@@ -20,7 +20,13 @@ public final class SteadiedClock {
     /** A step of more than this starts the doubt afresh. Smaller ones must not put off a correction for ever. */
     private static final long NEW_DOUBT_MS = 1000;
 
-    /** The wall clock shows {@code timeMs + heldStepMs}. */
+    /** A small step is taken a millisecond at a time, so that it stretches no window by over 1%. */
+    private static final long SLEW_GAP_MS = 100;
+
+    /** Taken at once, a step of up to this could be lost in the rounding of ticks, and leave no mark. */
+    private static final long MOST_SLEWED_MS = 300;
+
+    /** The wall clock shows {@code timeMs + heldStepMs}, give or take {@link #STEP_MS}. */
     public record Reading(long timeMs, long heldStepMs) {}
 
     private final Clock clock;
@@ -30,6 +36,7 @@ public final class SteadiedClock {
 
     private long seenOffsetMs;
     private long doubtEndsAtMs;
+    private long slewedAtMs;
 
     /** What it believes has agreed with the cluster's time. */
     private boolean confirmed;
@@ -37,23 +44,34 @@ public final class SteadiedClock {
     SteadiedClock(Clock clock) {
         this.clock = clock;
         believedOffsetMs = seenOffsetMs = clock.wallMs() - clock.steadyMs();
+        slewedAtMs = clock.steadyMs();
     }
 
     public Reading read() {
         long steadyMs = clock.steadyMs();
         long offsetMs = clock.wallMs() - steadyMs;
-        if (Math.abs(offsetMs - believedOffsetMs) <= STEP_MS) {
-            believedOffsetMs = offsetMs;
-        } else if (seenOffsetMs == believedOffsetMs || Math.abs(offsetMs - seenOffsetMs) > NEW_DOUBT_MS) {
+        long slewMs = (steadyMs - slewedAtMs) / SLEW_GAP_MS;
+        slewedAtMs += slewMs * SLEW_GAP_MS;
+        long stepMs = offsetMs - believedOffsetMs;
+        if (Math.abs(stepMs) <= STEP_MS) {
+            slewBy(stepMs, slewMs);
+        } else if (Math.abs(seenOffsetMs - believedOffsetMs) <= STEP_MS || Math.abs(offsetMs - seenOffsetMs) > NEW_DOUBT_MS) {
             doubtEndsAtMs = steadyMs + DOUBT_MS;
             LOG.warn("The clock is {} ms from where it was. That is ignored for now", offsetMs - believedOffsetMs);
+        } else if (steadyMs >= doubtEndsAtMs && Math.abs(stepMs) <= MOST_SLEWED_MS) {
+            slewBy(stepMs, slewMs);
         } else if (steadyMs >= doubtEndsAtMs) {
             LOG.warn("The clock has kept its step of {} ms, so it is believed", offsetMs - believedOffsetMs);
             confirmed = false;
             believedOffsetMs = offsetMs;
         }
         seenOffsetMs = offsetMs;
-        return new Reading(steadyMs + believedOffsetMs, offsetMs - believedOffsetMs);
+        long heldMs = offsetMs - believedOffsetMs;
+        return new Reading(steadyMs + believedOffsetMs, Math.abs(heldMs) <= STEP_MS ? 0 : heldMs);
+    }
+
+    private void slewBy(long stepMs, long mostMs) {
+        believedOffsetMs += Math.max(-mostMs, Math.min(mostMs, stepMs));
     }
 
     /** A clock that was wrong may step towards the cluster's time at once. A right one may not, since ticks can be stale. */

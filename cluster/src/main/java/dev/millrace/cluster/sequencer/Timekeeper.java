@@ -58,7 +58,7 @@ final class Timekeeper {
         boolean jumps = time - lastTime - ranMs > TOLERANCE_MS;
         // As when a new leader's clocks are behind the old one's by less than the election took.
         boolean losesTime = ranMs - (time - lastTime) > 2 * TOLERANCE_MS;
-        slowed = time - agreedMs > TOLERANCE_MS;
+        slowed = time - agreedMs > (slowed && lastTickWasOwn ? 0 : TOLERANCE_MS);
         leadMs = Math.max(time, agreedMs) - shownMs;
         Kind kind = null;
         if (slowed || losesTime || (jumps && lastTickWasOwn)) {

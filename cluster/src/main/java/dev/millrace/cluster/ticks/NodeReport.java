@@ -30,7 +30,11 @@ public record NodeReport(
         int cores,
         List<Stranded.Sender> senders,
         long untoldMs,
+        Testimony testimony,
         Health health) {
+
+    /** Since the cluster's time last jumped: the streams that have had a row on time here, and those with only rows that the jump made late. */
+    public record Testimony(List<Integer> onTime, List<Integer> late) {}
 
     /**
      * How the node's parts are doing.

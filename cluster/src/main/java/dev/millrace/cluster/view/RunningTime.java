@@ -4,6 +4,7 @@ import dev.millrace.engine.time.Gap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The log's time less its skips: the stretches that it jumped over while no steady clock saw them pass. Everything that
@@ -54,12 +55,20 @@ public final class RunningTime {
         return running + totalBefore(passed);
     }
 
+    public @Nullable Gap lastSkip() {
+        return ends.length == 0 ? null : skip(ends.length - 1);
+    }
+
     List<Gap> skips() {
         List<Gap> skips = new ArrayList<>();
         for (int skip = 0; skip < ends.length; skip++) {
-            skips.add(new Gap(ends[skip] - totalsMs[skip] + totalBefore(skip), ends[skip]));
+            skips.add(skip(skip));
         }
         return skips;
+    }
+
+    private Gap skip(int skip) {
+        return new Gap(ends[skip] - totalsMs[skip] + totalBefore(skip), ends[skip]);
     }
 
     private long totalBefore(int skip) {

@@ -9,6 +9,7 @@ import dev.millrace.records.encoding.RowsReader;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +69,16 @@ public final class Stamps {
             late += rule.isLate(stamp, acceptedAt, watermark) ? 1 : 0;
         }
         return late;
+    }
+
+    /** How far even the newest row is behind a watermark on the clock that nothing holds. Empty if there is no such watermark or stamp. */
+    public OptionalLong behindClockMs(long acceptedAt) {
+        return rule.followsData()
+                ? OptionalLong.empty()
+                : Arrays.stream(stamps)
+                        .filter(stamp -> !rule.isLate(stamp, acceptedAt, 0))
+                        .map(stamp -> rule.behind(acceptedAt) - stamp)
+                        .min();
     }
 
     /** Whether only a hold of a watermark on the clock kept even the newest row from being over this much too late. */

@@ -9,18 +9,18 @@ import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.testkit.KnownBug;
+import java.util.Comparator;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clock faults that are too small, or too widely shared, to look like one. */
 final class SmallClockFaultsTest {
-    @KnownBug("W13")
     @Test
     void rowsThatAreLateSinceAllNodesStartedWithFastClocksAreToldOf() {
-        Desk desk = new Desk(ON_CLOCK + countPer("1 s"));
-        for (Host host : desk.fleet.hosts()) {
-            host.machine().setClockErrorMs(10_000);
-            host.machine().kill();
-        }
+        Desk desk = restartedWithClocksAhead(10_000);
         desk.world.runFor(45_000);
         long stamp = desk.now();
         desk.send(stamp);
@@ -30,18 +30,90 @@ final class SmallClockFaultsTest {
                 .anyMatch(line -> line instanceof ResultLine.Window || line instanceof ResultLine.Lost);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {5_000, 10_000, 60_000})
+    void noWindowOfASteadyMeterIsPassedOverInSilence(long errorMs) {
+        Desk desk = restartedWithClocksAhead(errorMs);
+        desk.world.runFor(2_000);
+        long from = desk.now();
+        for (int second = 0; second < 100; second++) {
+            desk.send(desk.now());
+            desk.world.runFor(1_000);
+        }
+
+        List<ResultLine> lines = desk.follow(new Cursor("q", 0L));
+        for (long stamp = from + 1_000; stamp < desk.now() - 5_000; stamp += 1_000) {
+            long at = stamp;
+            assertThat(lines)
+                    .as("at %d", at - from)
+                    .anyMatch(line -> line instanceof ResultLine.Lost lost
+                            ? lost.from() <= at && at < lost.to()
+                            : line instanceof ResultLine.Window window && window.start() <= at && at < window.end());
+        }
+    }
+
+    @Test
+    void aStragglerAfterAShutdownMarksNothingOnceAnyNodeHasHadARowOnTime() {
+        Desk desk = new Desk(ON_CLOCK + countPer("1 s"));
+        desk.fleet.hosts().forEach(Host::hold);
+        desk.fleet.hosts().forEach(host -> host.machine().kill());
+        desk.world.runFor(10_000);
+        desk.fleet.hosts().forEach(Host::release);
+        desk.world.runFor(10_000);
+        desk.send(desk.now());
+        desk.world.runFor(1_000);
+        assertThat(desk.send(desk.now() - 5_000).late()).isOne();
+        desk.world.runFor(5_000);
+
+        assertThat(desk.view(0).spells(0).markedBefore()).isZero();
+    }
+
     @KnownBug("W13")
     @Test
-    void aStepOfUnder100MsMarksTheWindowThatItStretches() {
-        Desk desk = new Desk(ON_CLOCK + count("q", "TUMBLE(s, accepted_at, INTERVAL '200 ms')"));
-        desk.world.every(10, () -> desk.sendThrough(desk.fleet.hosts().get(0)));
-        desk.world.runFor(2_000);
-        long steppedAt = desk.now();
-        desk.fleet.hosts().forEach(host -> host.machine().setClockErrorMs(-90));
-        desk.world.runFor(2_000);
+    void rowsThatFastClocksMakeLateAreToldOfThoughOthersAreOnTime() {
+        Desk desk = restartedWithClocksAhead(1_500);
+        desk.world.runFor(45_000);
+        desk.send(desk.now());
+        desk.world.runFor(3_000);
+        long stamp = desk.now() - 900;
+        desk.send(stamp);
+        desk.world.runFor(4_000);
 
-        assertThat(Desk.only(ResultLine.Window.class, desk.follow(new Cursor("q", steppedAt - 500))))
-                .isNotEmpty()
-                .allMatch(window -> window.gap() || Desk.valuesOf(window).get(0) <= 25);
+        assertThat(desk.follow(new Cursor("q", stamp)))
+                .anyMatch(line -> line instanceof ResultLine.Window || line instanceof ResultLine.Lost);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-90, 3", "90, 3", "-40, 3", "-90, 1", "90, 1", "90, 2", "-130, 3", "130, 3", "-400, 3"})
+    void aSmallStepStretchesNoWindowThatIsNotMarked(long stepMs, int nodes) {
+        Desk desk = new Desk(ON_CLOCK + count("q", "TUMBLE(s, accepted_at, INTERVAL '200 ms')"));
+        String leader = desk.status().leader();
+        boolean isDoubted = Math.abs(stepMs) > 100;
+        Runnable step = () -> desk.fleet.hosts().stream()
+                .sorted(Comparator.comparing(host -> !host.address().equals(leader)))
+                .limit(nodes)
+                .forEach(host -> host.machine().setClockErrorMs(stepMs));
+        desk.world.after(2_000, step);
+        desk.world.runFor(isDoubted ? 298_000 : 0);
+        long from = desk.now() + 1_000;
+        desk.world.every(10, () -> desk.sendThrough(desk.fleet.hosts().get(0)));
+        desk.world.runFor(20_000);
+
+        // One tick's rows may fall on either side of a window's end.
+        assertThat(Desk.only(ResultLine.Window.class, desk.follow(new Cursor("q", from))))
+                .hasSizeGreaterThan(80)
+                .allMatch(window -> (isDoubted && window.gap()) || Math.abs(Desk.valuesOf(window).get(0) - 20) <= 3)
+                .last()
+                .matches(window -> !window.gap());
+        assertThat(desk.send(0).acceptedAt() - desk.now() - (nodes > 1 ? stepMs : 0)).isBetween(-70L, 50L);
+    }
+
+    private static Desk restartedWithClocksAhead(long errorMs) {
+        Desk desk = new Desk(ON_CLOCK + countPer("1 s"));
+        for (Host host : desk.fleet.hosts()) {
+            host.machine().setClockErrorMs(errorMs);
+            host.machine().kill();
+        }
+        return desk;
     }
 }

@@ -1,0 +1,29 @@
+# W13: small clock steps, and fast clocks on all nodes, left no mark
+
+Both were in the first list of known bugs. The tests are in `SmallClockFaultsTest`.
+
+## Steps under 100 ms
+
+A step of 90 ms back put 29 rows into a window of 20. It cannot be marked, since ticks are up to 50 ms apart and a healthy cluster would have marks. It need not happen, though.
+
+| Cause | Fix |
+|---|---|
+| `SteadiedClock` took a small step at once | It slews by 1%. So it does for an adopted step of up to 300 ms, which the rounding of ticks could hide |
+| The leader went from its own clock to the median in one jump of 60 ms | Its trust in its own fades between 60 and 120 ms |
+| The last 100 ms of a stretch at half speed had no mark | The mark lasts until the clocks have caught up |
+
+Slewing the agreed time instead would also keep each late reading's error for seconds. The cost: stamps are off by up to the step for 10 s after it.
+
+## Fast clocks at a start
+
+All nodes restarted with clocks 10 s fast. Every row was late from then on, and subscribers saw only empty time.
+
+To the nodes that is a longer shutdown. Marking on any late row would let one straggler mark its stream for good. So each node's `ClockWitness` reports which streams have had a row on time
+since the time last jumped, and which only rows that the jump made late. The leader marks a stream that has only the second kind, on every node. A backlog that is flushed after a long
+shutdown is marked in the same way until its first current row.
+
+## What is left
+
+- Clocks that are fast by less than the delay make only some rows late. The nodes get the same bytes as with right clocks, a longer shutdown and one straggler, which must mark nothing.
+  A new cluster has no jump to go by, and its late rows may be history.
+- A change of leader can lose up to 200 ms unmarked. That is a stall too short to count.
