@@ -2,11 +2,16 @@ package dev.millrace.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.Node;
 import dev.millrace.cluster.definitions.KeptResults;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.Ack;
+import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
+import dev.millrace.records.Priority;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import java.nio.charset.StandardCharsets;
@@ -22,6 +27,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A query over results, while those cannot get through to it. */
 class HeldUpReadersTest {
     private static final int ROWS = 2_000;
+    private static final long FLOOD_MS = 16_000;
+    private static final long REQUEST_GAP_MS = 5;
     private static final long REPLAY_START = 1_700_000_000_000L;
 
     private final Scene scene = new Scene(3, "SELECT id FROM s");
@@ -33,24 +40,42 @@ class HeldUpReadersTest {
                 "CREATE QUERY total AS SELECT COUNT(*) AS n FROM TUMBLE(q, window_end, INTERVAL '1' SECOND) GROUP BY window_end");
     }
 
-    @Test
-    void aFloodThatIsRefusedDoesNotKeepResultsOut() {
+    /** The links are full, so results are seconds late. But they keep coming, wherever in a window the flood begins. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 500})
+    void aFloodThatIsRefusedDoesNotKeepResultsOut(long startMs) {
+        scene.world.runFor(startMs);
         scene.world.network().setBandwidth((from, to) -> true, 1 << 20);
         scene.subscribe(1, "total");
         SplittableRandom random = new SplittableRandom(1);
         List<CompletableFuture<Ack>> replies = new ArrayList<>();
-        for (int request = 0; request < 1_500; request++) {
-            replies.add(scene.ingest(request % 3, random.longs(ROWS)));
-            scene.world.runFor(3);
+        for (int request = 0; request < FLOOD_MS / REQUEST_GAP_MS; request++) {
+            int node = request % 3;
+            scene.world.after(request * REQUEST_GAP_MS, () -> replies.add(scene.ingest(node, random.longs(ROWS))));
         }
-        assertThat(scene.results()).as("windows given during the flood").isNotEmpty();
-        scene.world.runFor(10_000);
+        long end = scene.world.wallMs() + FLOOD_MS;
+        followUntil(end - FLOOD_MS / 2);
+        int early = scene.results().size();
+        followUntil(end);
+        assertThat(early).as("windows in the first half of the flood").isPositive();
+        assertThat(scene.results().size() - early).as("windows in the second").isPositive();
+        scene.world.network().setBandwidth((from, to) -> true, 1 << 30);
+        followUntil(end + 15_000);
 
         assertThat(replies).allMatch(CompletableFuture::isDone).anyMatch(CompletableFuture::isCompletedExceptionally);
         long accepted = replies.stream()
                 .filter(reply -> !reply.isCompletedExceptionally())
                 .count();
-        assertThat(scene.results().stream().mapToLong(Long::longValue).sum()).isEqualTo(accepted * ROWS);
+        long unknown = replies.stream().filter(HeldUpReadersTest::hasUnknownOutcome).count();
+        ClusterView view = ((Node) scene.node(0)).view();
+        assertThat(scene.results().stream().mapToLong(Long::longValue).sum())
+                .isEqualTo(view.nextOffset(0))
+                .isBetween(accepted * ROWS, (accepted + unknown) * ROWS);
+        // Without it they would come less often, and in some floods not at all.
+        assertThat(view.catalog().liveStreams())
+                .filteredOn(stream -> stream.schema().isDerived())
+                .extracting(StreamInfo::priorityOf)
+                .containsExactly(Priority.HIGH);
     }
 
     @Test
@@ -96,6 +121,21 @@ class HeldUpReadersTest {
         assertThat(scene.lines)
                 .anyMatch(ResultLine.Stopped.class::isInstance)
                 .noneMatch(ResultLine.Ended.class::isInstance);
+    }
+
+    /** As a client does, it resumes when a node that is called slow sends it away. */
+    private void followUntil(long time) {
+        for (int node = 2; scene.world.wallMs() < time; scene.world.runFor(100)) {
+            if (scene.lines.removeIf(ResultLine.Failed.class::isInstance)) {
+                long after = scene.windows().mapToLong(ResultLine.Window::end).max().orElse(0);
+                scene.subscribe(node++ % 3, "total", after);
+            }
+        }
+    }
+
+    private static boolean hasUnknownOutcome(CompletableFuture<Ack> reply) {
+        return reply.handle((ack, error) -> error instanceof MillraceException failure && failure.code().httpStatus() == 503)
+                .join();
     }
 
     private void closeTwoWindowsUnderTwoLayers() {
