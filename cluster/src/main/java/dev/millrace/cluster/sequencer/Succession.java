@@ -1,6 +1,7 @@
 package dev.millrace.cluster.sequencer;
 
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.MissedRows;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.WindowClock;
 import dev.millrace.engine.time.WindowGrid;
@@ -27,7 +28,7 @@ record Succession(WindowGrid leaving, WindowGrid coming, QueryInfo query, QueryI
 
     boolean isDue(ClusterView view) {
         long time = query.clock().endAt(view.time(), view);
-        return areLevelAt(view.time(), view) && isDueAt(time);
+        return areLevelAt(view.time(), view) && isDueAt(time, time, view);
     }
 
     /** The first end at which it was due, if the clock has passed both that and a later window's since the last tick. */
@@ -44,7 +45,7 @@ record Succession(WindowGrid leaving, WindowGrid coming, QueryInfo query, QueryI
         long lastPartial = coming.lastPartialEnd(understudy.registration().completeFrom());
         long end = coarser.firstEndAfter(Math.max(from, Math.max(query.givesEndsAfter(), lastPartial) - 1));
         for (int tried = 0; end <= to && tried < MOST_ENDS_TRIED; tried++, end = coarser.firstEndAfter(end)) {
-            if (isDueAt(end)) {
+            if (isDueAt(end, to, view)) {
                 boolean passedMore = Math.min(leaving.firstEndAfter(end), coming.firstEndAfter(end)) <= to;
                 return passedMore ? OptionalLong.of(end) : OptionalLong.empty();
             }
@@ -57,10 +58,18 @@ record Succession(WindowGrid leaving, WindowGrid coming, QueryInfo query, QueryI
         return query.clock().endAt(time, view) == understudy.clock().endAt(time, view);
     }
 
-    private boolean isDueAt(long end) {
-        return coming.startOf(coming.firstEndAfter(end))
-                        >= understudy.registration().completeFrom()
-                && leaving.lastEndAtOrBefore(end) == coming.lastEndAtOrBefore(end);
+    private boolean isDueAt(long end, long reached, ClusterView view) {
+        long start = coming.startOf(coming.firstEndAfter(end));
+        return start >= understudy.registration().completeFrom()
+                && leaving.lastEndAtOrBefore(end) == coming.lastEndAtOrBefore(end)
+                && view.missedRows().of(understudy).stream()
+                        .allMatch(missed -> missed.last() < start || goesOnWithout(missed, reached));
+    }
+
+    /** The data has moved on, and is still nearer to where it was. So those rows are from a wrong clock, and may never be reached. */
+    private boolean goesOnWithout(MissedRows.Stretch missed, long reached) {
+        long movedMs = reached - understudy.givesEndsAfter();
+        return movedMs > 0 && missed.first() - reached > movedMs;
     }
 
     /** Why it would not be due in any reasonable time, if so. */

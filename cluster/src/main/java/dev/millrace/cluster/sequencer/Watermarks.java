@@ -3,6 +3,7 @@ package dev.millrace.cluster.sequencer;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Measured;
+import dev.millrace.cluster.view.MissedRows;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.WindowClock;
@@ -37,6 +38,9 @@ final class Watermarks {
     /** Those whose clocks are still under the rules before {@link Edition#THIRD}. */
     private final Set<Integer> outdated = new TreeSet<>();
 
+    /** By stream, the runs of the tick that is being made that were not believed as they came. */
+    private final Map<Integer, List<StampSummary.Run>> ahead = new TreeMap<>();
+
     Watermarks(ClusterView view) {
         this.view = view;
     }
@@ -58,6 +62,11 @@ final class Watermarks {
         if (request != null) {
             clockOf(streamId).observe(request, view.time());
             restless.add(streamId);
+            for (StampSummary.Run run : request.runs()) {
+                if (!clockOf(streamId).believes(run.to()) && view.follows(Edition.FOURTH)) {
+                    ahead.computeIfAbsent(streamId, id -> new ArrayList<>()).add(run);
+                }
+            }
         }
     }
 
@@ -79,6 +88,19 @@ final class Watermarks {
             if (!clock.awaitsClock()) {
                 streamIds.remove();
             }
+        }
+        ahead.forEach((streamId, runs) -> tellOfUnbelieved(streamId, runs, make));
+        ahead.clear();
+    }
+
+    private void tellOfUnbelieved(int streamId, List<StampSummary.Run> runs, Consumer<Change> make) {
+        List<MissedRows.Stretch> news = runs.stream()
+                .filter(run -> !clockOf(streamId).believes(run.to()))
+                .map(run -> new MissedRows.Stretch(run.from(), run.to()))
+                .filter(stamps -> !view.missedRows().isKnown(streamId, stamps))
+                .toList();
+        if (!news.isEmpty()) {
+            make.accept(new Change.StampsUnbelieved(streamId, news));
         }
     }
 

@@ -69,7 +69,9 @@ public sealed interface Change
                 Change.StreamsForgotten,
                 Change.RowsDelayed,
                 Change.StrandedChanged,
-                Change.Unsealed {
+                Change.Unsealed,
+                Change.StampsUnbelieved,
+                Change.RowsMissed {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -133,6 +135,12 @@ public sealed interface Change
 
     /** What one SQL statement writes to a table. It is no part of the view: every node's copy of the table takes it. */
     record RowsWritten(int tableId, Bytes rows, int[] kept) implements Change {}
+
+    /** The stream has taken rows with these stamps, too far ahead to move its watermark. */
+    record StampsUnbelieved(int streamId, List<MissedRows.Stretch> stamps) implements Change {}
+
+    /** Only in a snapshot. These queries were created after such rows. */
+    record RowsMissed(long[] queryIds, List<MissedRows.Stretch> stamps) implements Change {}
 
     /** The members that are degraded because they are down, or have not long been back. */
     record ReturningChanged(List<Integer> memberIds) implements Change {}

@@ -36,6 +36,7 @@ public final class ClusterView {
     private Catalog catalog = new Catalog();
     private Tokens tokens = new Tokens();
     private Purges purges = new Purges();
+    private MissedRows missedRows = new MissedRows();
     private DerivedStreams derived = new DerivedStreams();
     private final Int2LongOpenHashMap nextOffsets = new Int2LongOpenHashMap();
     private final List<Member> members = new ArrayList<>();
@@ -92,6 +93,10 @@ public final class ClusterView {
 
     public Purges purges() {
         return purges;
+    }
+
+    public MissedRows missedRows() {
+        return missedRows;
     }
 
     public Tokens tokens() {
@@ -327,6 +332,11 @@ public final class ClusterView {
                     .givingAfter(backdated.place(), backdated.end()));
         } else if (change instanceof Change.QueryCreated created) {
             catalog.put(created.query());
+            missedRows.onCreated(created.query());
+        } else if (change instanceof Change.StampsUnbelieved news) {
+            missedRows.add(news);
+        } else if (change instanceof Change.RowsMissed missed) {
+            missedRows.add(missed);
         } else if (change instanceof Change.QueryDropped dropped) {
             catalog.put(Objects.requireNonNull(catalog.query(dropped.queryId())).endingAt(dropped.endsAt()));
         } else if (change instanceof Change.QueryStopped stopped) {
@@ -344,6 +354,7 @@ public final class ClusterView {
             catalog.handOver(handover, this);
         } else if (change instanceof Change.WatermarkMoved moved) {
             trails.computeIfAbsent(moved.streamId(), id -> new WatermarkTrail()).add(moved.time(), moved.watermark());
+            missedRows.onMoved(moved);
         } else if (change instanceof Change.WatermarkHeld held) {
             spells.computeIfAbsent(held.streamId(), id -> new Spells()).apply(held, cut.time());
         } else if (change instanceof Change.WindowsMarked marked) {
@@ -357,6 +368,7 @@ public final class ClusterView {
             forgetBeforeCut();
             shardMap.forgetRetired();
             purges.forgetOthers(catalog);
+            missedRows.forgetOthers(catalog);
             losses.forgetBatchesNamedBy(cut.time());
             catalog.replacedRules().forgetBefore(cut.time(), catalog);
         } else if (change instanceof Change.QueriesExpired expired) {
@@ -491,6 +503,7 @@ public final class ClusterView {
         changes.add(catalog.forgotten().snapshot());
         trails.forEach((streamId, trail) -> changes.addAll(trail.toChanges(streamId)));
         spells.forEach((streamId, past) -> changes.addAll(past.toChanges(streamId)));
+        changes.addAll(missedRows.toChanges());
         long[] offsets = catalog.streams().stream()
                 .mapToLong(stream -> nextOffset(stream.id()))
                 .toArray();
@@ -502,6 +515,7 @@ public final class ClusterView {
         tokens = new Tokens();
         derived = new DerivedStreams();
         purges = new Purges();
+        missedRows = new MissedRows();
         editionStarts.clear();
         heavyLanes.clear();
         shardMap.clear();

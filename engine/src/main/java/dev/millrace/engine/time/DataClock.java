@@ -80,6 +80,10 @@ public final class DataClock {
         return watermark;
     }
 
+    public boolean believes(long stamp) {
+        return stamp <= newest;
+    }
+
     /** A query that starts now has missed no believed row of a window that starts at or after this, nor one that may soon be believed. */
     public long completeFrom() {
         return Math.max(newest, outliers.awaitLull() ? outliers.most() : NOTHING) + 1;

@@ -1,0 +1,95 @@
+package dev.millrace.simulator.measured;
+
+import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.DAY;
+import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.HISTORY;
+import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.HOUR;
+import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.ON_DATA;
+import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.count;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.view.ClusterView;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Queries are created and replaced while the stream has rows whose stamps are not yet believed. */
+final class MissedRowsTest {
+    private static final String HOURS = "TUMBLE(s, ts, INTERVAL '1' HOUR)";
+    private static final long STEP_MS = 30_000;
+
+    private final Desk desk = new Desk(ON_DATA + count("early", HOURS) + count("replaced", HOURS));
+
+    @ParameterizedTest
+    @CsvSource({"51, 60, false", "51, 1, false", "51, 60, true", "8, 5, true"})
+    void aWindowThatLacksThemIsMarkedAndAReplacementWaitsUntilItIsOver(long resumedHours, int rows, boolean inOneRequest) {
+        long resumed = HISTORY + resumedHours * HOUR;
+        long next = resumed + rows * STEP_MS;
+        desk.send(stamps(HISTORY, HISTORY + 2 * HOUR));
+        long[] last = stamps(HISTORY + 2 * HOUR, HISTORY + 3 * HOUR);
+        if (inOneRequest) {
+            desk.send(LongStream.concat(LongStream.of(last), LongStream.of(stamps(resumed, next))).toArray());
+        } else {
+            desk.send(last);
+            desk.send(stamps(resumed, next));
+        }
+        createAndReplace();
+        desk.send(stamps(next, resumed + 3 * HOUR));
+        desk.send(stamps(resumed + 3 * HOUR, resumed + 6 * HOUR));
+
+        assertThat(desk.windows("replaced")).hasSize(8).isEqualTo(desk.windows("early"));
+        assertThat(windows("replaced")).noneMatch(MissedRowsTest::isMarked);
+        assertThat(windows("early")).noneMatch(MissedRowsTest::isMarked);
+        assertThat(lastWindowsQueryOf("replaced")).isNotEqualTo(windows("replaced").get(0).query().id());
+        for (String name : List.of("created", "layered")) {
+            assertThat(windows(name))
+                    .filteredOn(window -> window.end() > resumed)
+                    .extracting(MissedRowsTest::isMarked)
+                    .as(name)
+                    .startsWith(true, false, false, false);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {2 * DAY, 365 * DAY})
+    void aLoneWrongStampMarksNoOtherWindowAndHoldsNoReplacementUp(long aheadMs) {
+        desk.send(stamps(HISTORY, HISTORY + 3 * HOUR));
+        desk.send(HISTORY + aheadMs);
+        createAndReplace();
+        desk.send(stamps(HISTORY + 3 * HOUR, HISTORY + 6 * HOUR));
+
+        assertThat(desk.view(0).catalog().understudies()).isEmpty();
+        assertThat(desk.windows("replaced")).isEqualTo(desk.windows("early"));
+        assertThat(windows("created")).hasSize(2).noneMatch(MissedRowsTest::isMarked);
+    }
+
+    private void createAndReplace() {
+        desk.sql(count("created", HOURS)
+                + "CREATE QUERY layered AS SELECT COUNT(*) FROM created GROUP BY window_end;"
+                + count("replaced", HOURS + " WHERE kw > 0").replace("CREATE", "CREATE OR REPLACE"));
+        ClusterView restored = new ClusterView();
+        restored.restore(desk.view(1).snapshot());
+        restored.catalog().rememberedQueries().forEach(query -> assertThat(restored.missedRows().of(query))
+                .isEqualTo(desk.view(1).missedRows().of(query)));
+    }
+
+    private long lastWindowsQueryOf(String name) {
+        List<ResultLine.Window> all = windows(name);
+        return all.get(all.size() - 1).query().id();
+    }
+
+    private List<ResultLine.Window> windows(String name) {
+        return Desk.only(ResultLine.Window.class, desk.follow(new Cursor(name, 0L)));
+    }
+
+    private static boolean isMarked(ResultLine.Window window) {
+        return window.gap() || window.isPartial();
+    }
+
+    private static long[] stamps(long from, long until) {
+        return LongStream.iterate(from, stamp -> stamp < until, stamp -> stamp + STEP_MS).toArray();
+    }
+}
