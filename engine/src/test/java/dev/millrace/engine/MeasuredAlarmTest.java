@@ -218,7 +218,8 @@ class MeasuredAlarmTest {
         AlarmRig rig = afterASagFarAhead(new AlarmRig(REPLAYED, SAG)).moveWatermark(900_300, jumpedTo);
         assertThat(rig.changesBy(900_400)).isEmpty();
 
-        assertThat(rig.moveWatermark(900_500, 504_000).changesBy(900_600)).containsExactly("1 raised 503000 500000 200.0");
+        assertThat(rig.moveWatermark(900_500, 504_000).changesBy(900_600))
+                .containsExactly("1 raised 503000 500000 200.0");
     }
 
     @Test

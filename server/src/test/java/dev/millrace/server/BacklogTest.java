@@ -39,7 +39,8 @@ class BacklogTest {
             while (!node.isReady().join()) {
                 Thread.sleep(20);
             }
-            node.sql("CREATE STREAM s (k INT); CREATE QUERY q AS SELECT k FROM s", null).join();
+            node.sql("CREATE STREAM s (k INT); CREATE QUERY q AS SELECT k FROM s", null)
+                    .join();
             AtomicInteger deliveries = new AtomicInteger();
             Subscription subscription = node.subscribe(List.of(new Cursor("q", null)), (lines, sent) -> {
                         deliveries.incrementAndGet();

@@ -66,7 +66,8 @@ class HeldUpReadersTest {
         long accepted = replies.stream()
                 .filter(reply -> !reply.isCompletedExceptionally())
                 .count();
-        long unknown = replies.stream().filter(HeldUpReadersTest::hasUnknownOutcome).count();
+        long unknown =
+                replies.stream().filter(HeldUpReadersTest::hasUnknownOutcome).count();
         ClusterView view = ((Node) scene.node(0)).view();
         assertThat(scene.results().stream().mapToLong(Long::longValue).sum())
                 .isEqualTo(view.nextOffset(0))
@@ -127,14 +128,16 @@ class HeldUpReadersTest {
     private void followUntil(long time) {
         for (int node = 2; scene.world.wallMs() < time; scene.world.runFor(100)) {
             if (scene.lines.removeIf(ResultLine.Failed.class::isInstance)) {
-                long after = scene.windows().mapToLong(ResultLine.Window::end).max().orElse(0);
+                long after =
+                        scene.windows().mapToLong(ResultLine.Window::end).max().orElse(0);
                 scene.subscribe(node++ % 3, "total", after);
             }
         }
     }
 
     private static boolean hasUnknownOutcome(CompletableFuture<Ack> reply) {
-        return reply.handle((ack, error) -> error instanceof MillraceException failure && failure.code().httpStatus() == 503)
+        return reply.handle((ack, error) -> error instanceof MillraceException failure
+                        && failure.code().httpStatus() == 503)
                 .join();
     }
 

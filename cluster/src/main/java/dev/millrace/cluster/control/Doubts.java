@@ -78,7 +78,8 @@ final class Doubts {
             presume(new Word(nowMs, nowMs - (time - previousTime), true));
         }
         isNewLeader = false;
-        words.keySet().removeIf(id -> view.member(id).isReserve() || view.member(id).standing() == Member.Standing.LOST);
+        words.keySet()
+                .removeIf(id -> view.member(id).isReserve() || view.member(id).standing() == Member.Standing.LOST);
         if (words.entrySet().removeIf(each -> hasStalled(view.member(each.getKey()), each.getValue(), nowMs))) {
             decide.accept(new Decision.AllHeldUp(SilenceWatch.STALL, false));
         }

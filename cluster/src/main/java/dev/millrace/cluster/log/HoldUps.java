@@ -223,7 +223,8 @@ public final class HoldUps {
 
     /** Nothing need then wait for its requests, so a stream that is being refused holds up no other's results. */
     private boolean isMarked(@Nullable Integer streamId) {
-        return streamId != null && ticks.view().spells(streamId).delayedBefore() > ticks.view().time();
+        return streamId != null
+                && ticks.view().spells(streamId).delayedBefore() > ticks.view().time();
     }
 
     private void tell(Topic topic, long retryAfterMs) {

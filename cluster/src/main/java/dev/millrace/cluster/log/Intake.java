@@ -42,7 +42,13 @@ final class Intake {
     private long recordsLate;
     private long requestsRefused;
 
-    Intake(Environment environment, Messenger messenger, Ticks ticks, BatchStore store, HoldUps holdUps, ClockWitness clockWitness) {
+    Intake(
+            Environment environment,
+            Messenger messenger,
+            Ticks ticks,
+            BatchStore store,
+            HoldUps holdUps,
+            ClockWitness clockWitness) {
 
         this.holdUps = holdUps;
         this.clockWitness = clockWitness;

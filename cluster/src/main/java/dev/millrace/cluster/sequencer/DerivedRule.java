@@ -106,7 +106,8 @@ final class DerivedRule {
         return changes.stream()
                 .mapToLong(change -> change instanceof Change.Unsealed unsealed
                         ? unsealed.sealedThrough()
-                        : change instanceof Change.RowsDelayed delayed && delayed.span().from() < previousTime
+                        : change instanceof Change.RowsDelayed delayed
+                                        && delayed.span().from() < previousTime
                                 ? delayed.span().from()
                                 : Long.MAX_VALUE)
                 .reduce(Long.MAX_VALUE, Math::min);

@@ -56,7 +56,8 @@ public final class HoldRule {
             } else if (decision instanceof Decision.ClocksSeemFast fast) {
                 view.catalog().liveStreams().stream()
                         .filter(stream -> stream.id() == fast.streamId())
-                        .forEach(stream -> mark(stream, view.spells(stream.id()).holds().clockAt(view.time()), until(time, 0), true));
+                        .forEach(stream -> mark(
+                                stream, view.spells(stream.id()).holds().clockAt(view.time()), until(time, 0), true));
             } else if (decision instanceof Decision.OutOfStep off
                     && off.distortsStamps()
                     && (!isThird || jumps(off, time))) {
@@ -95,7 +96,8 @@ public final class HoldRule {
 
     private boolean hasUnmarkedStreamAt(long time) {
         return view.catalog().liveStreams().stream()
-                .anyMatch(stream -> takesRecords(stream) && view.spells(stream.id()).delayedBefore() < time);
+                .anyMatch(stream ->
+                        takesRecords(stream) && view.spells(stream.id()).delayedBefore() < time);
     }
 
     private boolean jumps(Decision.OutOfStep off, long time) {

@@ -55,7 +55,8 @@ public final class SteadiedClock {
         long stepMs = offsetMs - believedOffsetMs;
         if (Math.abs(stepMs) <= STEP_MS) {
             slewBy(stepMs, slewMs);
-        } else if (Math.abs(seenOffsetMs - believedOffsetMs) <= STEP_MS || Math.abs(offsetMs - seenOffsetMs) > NEW_DOUBT_MS) {
+        } else if (Math.abs(seenOffsetMs - believedOffsetMs) <= STEP_MS
+                || Math.abs(offsetMs - seenOffsetMs) > NEW_DOUBT_MS) {
             doubtEndsAtMs = steadyMs + DOUBT_MS;
             LOG.warn("The clock is {} ms from where it was. That is ignored for now", offsetMs - believedOffsetMs);
         } else if (steadyMs >= doubtEndsAtMs && Math.abs(stepMs) <= MOST_SLEWED_MS) {

@@ -400,7 +400,8 @@ final class ShardRun {
             } else if (change instanceof Change.RowsDelayed delayed
                     && shard.lane().hasWindows()) {
                 windows.markDelay(delayed);
-            } else if (change instanceof Change.Unsealed unsealed && shard.lane().hasWindows()) {
+            } else if (change instanceof Change.Unsealed unsealed
+                    && shard.lane().hasWindows()) {
                 sealed = unsealed.sealedThrough();
             } else if (change instanceof Change.TailLost lost) {
                 inbox.expectNothingFor(new Gap(lost.since(), tick.time()));

@@ -230,6 +230,11 @@ public final class ClusterView {
         return lossAcceptedThrough;
     }
 
+    /** By an operator. One that the leader has given up on is lost too, but may well return. */
+    public boolean isDeclaredLost(Member member) {
+        return declarations.containsKey(member.id());
+    }
+
     /** Whether an operator has declared the member lost, and accepted the loss since. Only then does its silence prove that it has nothing. */
     public boolean isWrittenOff(Member member) {
         Change.DeclaredLost declared = declarations.get(member.id());

@@ -82,10 +82,11 @@ public final class MissedRows {
     /** They must follow the queries, which would else be taken for new ones. */
     List<Change> toChanges() {
         Map<List<Stretch>, List<Long>> alike = new LinkedHashMap<>();
-        byQuery.forEach((id, missed) -> alike.computeIfAbsent(missed, unused -> new ArrayList<>()).add(id));
+        byQuery.forEach((id, missed) ->
+                alike.computeIfAbsent(missed, unused -> new ArrayList<>()).add(id));
         List<Change> changes = new ArrayList<>();
-        alike.forEach((missed, ids) ->
-                changes.add(new Change.RowsMissed(ids.stream().mapToLong(Long::longValue).toArray(), missed)));
+        alike.forEach((missed, ids) -> changes.add(
+                new Change.RowsMissed(ids.stream().mapToLong(Long::longValue).toArray(), missed)));
         unbelieved.forEach((streamId, stamps) -> changes.add(new Change.StampsUnbelieved(streamId, stamps)));
         return changes;
     }

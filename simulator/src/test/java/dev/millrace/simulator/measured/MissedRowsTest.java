@@ -25,13 +25,15 @@ final class MissedRowsTest {
 
     @ParameterizedTest
     @CsvSource({"51, 60, false", "51, 1, false", "51, 60, true", "8, 5, true"})
-    void aWindowThatLacksThemIsMarkedAndAReplacementWaitsUntilItIsOver(long resumedHours, int rows, boolean inOneRequest) {
+    void aWindowThatLacksThemIsMarkedAndAReplacementWaitsUntilItIsOver(
+            long resumedHours, int rows, boolean inOneRequest) {
         long resumed = HISTORY + resumedHours * HOUR;
         long next = resumed + rows * STEP_MS;
         desk.send(stamps(HISTORY, HISTORY + 2 * HOUR));
         long[] last = stamps(HISTORY + 2 * HOUR, HISTORY + 3 * HOUR);
         if (inOneRequest) {
-            desk.send(LongStream.concat(LongStream.of(last), LongStream.of(stamps(resumed, next))).toArray());
+            desk.send(LongStream.concat(LongStream.of(last), LongStream.of(stamps(resumed, next)))
+                    .toArray());
         } else {
             desk.send(last);
             desk.send(stamps(resumed, next));
@@ -43,7 +45,8 @@ final class MissedRowsTest {
         assertThat(desk.windows("replaced")).hasSize(8).isEqualTo(desk.windows("early"));
         assertThat(windows("replaced")).noneMatch(MissedRowsTest::isMarked);
         assertThat(windows("early")).noneMatch(MissedRowsTest::isMarked);
-        assertThat(lastWindowsQueryOf("replaced")).isNotEqualTo(windows("replaced").get(0).query().id());
+        assertThat(lastWindowsQueryOf("replaced"))
+                .isNotEqualTo(windows("replaced").get(0).query().id());
         for (String name : List.of("created", "layered")) {
             assertThat(windows(name))
                     .filteredOn(window -> window.end() > resumed)
@@ -72,8 +75,10 @@ final class MissedRowsTest {
                 + count("replaced", HOURS + " WHERE kw > 0").replace("CREATE", "CREATE OR REPLACE"));
         ClusterView restored = new ClusterView();
         restored.restore(desk.view(1).snapshot());
-        restored.catalog().rememberedQueries().forEach(query -> assertThat(restored.missedRows().of(query))
-                .isEqualTo(desk.view(1).missedRows().of(query)));
+        restored.catalog()
+                .rememberedQueries()
+                .forEach(query -> assertThat(restored.missedRows().of(query))
+                        .isEqualTo(desk.view(1).missedRows().of(query)));
     }
 
     private long lastWindowsQueryOf(String name) {
@@ -90,6 +95,7 @@ final class MissedRowsTest {
     }
 
     private static long[] stamps(long from, long until) {
-        return LongStream.iterate(from, stamp -> stamp < until, stamp -> stamp + STEP_MS).toArray();
+        return LongStream.iterate(from, stamp -> stamp < until, stamp -> stamp + STEP_MS)
+                .toArray();
     }
 }

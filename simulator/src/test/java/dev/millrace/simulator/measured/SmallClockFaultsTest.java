@@ -102,10 +102,12 @@ final class SmallClockFaultsTest {
         // One tick's rows may fall on either side of a window's end.
         assertThat(Desk.only(ResultLine.Window.class, desk.follow(new Cursor("q", from))))
                 .hasSizeGreaterThan(80)
-                .allMatch(window -> (isDoubted && window.gap()) || Math.abs(Desk.valuesOf(window).get(0) - 20) <= 3)
+                .allMatch(window -> (isDoubted && window.gap())
+                        || Math.abs(Desk.valuesOf(window).get(0) - 20) <= 3)
                 .last()
                 .matches(window -> !window.gap());
-        assertThat(desk.send(0).acceptedAt() - desk.now() - (nodes > 1 ? stepMs : 0)).isBetween(-70L, 50L);
+        assertThat(desk.send(0).acceptedAt() - desk.now() - (nodes > 1 ? stepMs : 0))
+                .isBetween(-70L, 50L);
     }
 
     private static Desk restartedWithClocksAhead(long errorMs) {

@@ -71,7 +71,9 @@ final class StallOnsetTest {
         for (String name : List.of("q", "layered", "overAlert", "low")) {
             assertThat(windows(name, stalledAt)).as(name).first().matches(ResultLine.Window::gap);
         }
-        assertThat(windows("q", stalledAt - 1_000)).filteredOn(window -> window.end() < stalledAt).noneMatch(ResultLine.Window::gap);
+        assertThat(windows("q", stalledAt - 1_000))
+                .filteredOn(window -> window.end() < stalledAt)
+                .noneMatch(ResultLine.Window::gap);
     }
 
     @Test
@@ -83,7 +85,9 @@ final class StallOnsetTest {
         entry.disk().setLatencyMicros(1_000, 100);
         desk.world.runFor(5_000);
 
-        assertThat(windows("q", stalledAt + 250)).isNotEmpty().allMatch(window -> window.gap() || Desk.valuesOf(window).get(0) >= 15);
+        assertThat(windows("q", stalledAt + 250))
+                .isNotEmpty()
+                .allMatch(window -> window.gap() || Desk.valuesOf(window).get(0) >= 15);
         assertThat(windows("low", stalledAt + 250)).allMatch(ResultLine.Window::gap);
     }
 
@@ -107,7 +111,9 @@ final class StallOnsetTest {
         desk = new Desk(RULES);
         desk.send(desk.now());
 
-        assertThat(desk.world.runUntil(() -> desk.view(0).sealedThrough() < desk.view(0).time(), 310_000)).isFalse();
+        assertThat(desk.world.runUntil(
+                        () -> desk.view(0).sealedThrough() < desk.view(0).time(), 310_000))
+                .isFalse();
     }
 
     /** It ends halfway through a window. */
@@ -117,7 +123,10 @@ final class StallOnsetTest {
         String leader = desk.status().leader();
         List<String> voters = desk.view(0).voters();
         host = desk.fleet.hosts().stream()
-                .filter(each -> seat == (each.address().equals(leader) ? Seat.LEADER : voters.contains(each.address()) ? Seat.VOTER : Seat.NONE))
+                .filter(each -> seat
+                        == (each.address().equals(leader)
+                                ? Seat.LEADER
+                                : voters.contains(each.address()) ? Seat.VOTER : Seat.NONE))
                 .reduce((first, last) -> last)
                 .orElseThrow();
         entry = host.machine();
