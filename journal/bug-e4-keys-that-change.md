@@ -21,10 +21,12 @@ The first list of known bugs kept two cases. A meter that left a `WHERE` and cam
 values decide, in `Neighbours`: one counter's readings under another key lie within the step that spans them. Such a step is unknown if the other readings are in another group. If they were
 left out it is only marked, since `WHERE quality = 'good'` wants just that step.
 
-**Dropped.** Refusing two plain keys is sound, but refuses `GROUP BY feeder_id, meter_id`, which 0.2.0 allows. Judging by one step alone would take two meters of a large feeder for one now
-and then, so the evidence adds up. Marking each step that is longer than usual would keep the filter cheap, but would mark every meter that reports at uneven times.
+A filter inside another query hides its readings for good. So a plan records whether one may lie under it (`Absences`), and over such results a step that is longer than usual is marked.
 
-**Limits.** A lone key is taken to name the meter. A filter inside another query hides its readings for good. Two meters that share a key, report at different times and stay within a step
+**Dropped.** Refusing two plain keys is sound, but refuses `GROUP BY feeder_id, meter_id`, which 0.2.0 allows. Judging by one step alone would take two meters of a large feeder for one now
+and then, so the evidence adds up. Marking long steps in every query would keep the filter cheap, but would mark every meter that reports at uneven times.
+
+**Limits.** A lone key is taken to name the meter. A threshold inside another query, such as `feeder_id < 20`, is taken to be about the reading. Two meters that share a key, report at different times and stay within a step
 of each other give NULL.
 
 **Test.** `MetersTest`.

@@ -42,7 +42,7 @@ public sealed interface Statement
      *
      * @param text without any OR REPLACE
      * @param schema the stream's, as the plan reads it
-     * @param flavours as in a {@link StoredPlan}
+     * @param flavours as in a {@link StoredPlan}, and so is {@code readsAbsences}
      */
     record CreateQuery(
             Name name,
@@ -56,10 +56,11 @@ public sealed interface Statement
             long retentionMs,
             boolean replaces,
             @Nullable Derived derived,
-            @Nullable List<Flavour> flavours)
+            @Nullable List<Flavour> flavours,
+            boolean readsAbsences)
             implements Statement {
         public StoredPlan stored() {
-            return new StoredPlan(plan, flavours);
+            return new StoredPlan(plan, flavours, readsAbsences);
         }
 
         public ResultSchema results() {

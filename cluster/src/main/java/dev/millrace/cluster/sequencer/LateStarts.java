@@ -36,7 +36,7 @@ final class LateStarts {
         if (isLate
                 && query.name().isInternal()
                 && StoredPlan.decode(query.encodedPlan()).plan() instanceof QueryPlan.Sequence sequence) {
-            return query.withPlan(new StoredPlan(sequence.joiningLate(), null).encode());
+            return query.withPlan(StoredPlan.bare(sequence.joiningLate()).encode());
         }
         return query;
     }

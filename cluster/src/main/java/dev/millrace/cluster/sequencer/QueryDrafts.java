@@ -343,7 +343,7 @@ final class QueryDrafts {
                             + " same columns; to start afresh, use DROP and CREATE");
         }
         touch(create.name().key(), new Standing(new Written<>(alarm, create.text()), null));
-        byte[] barePlan = new StoredPlan(after, null).encode();
+        byte[] barePlan = StoredPlan.bare(after).encode();
         steps.accept(new Step(new Change.RuleReplaced(alarm.id(), time, barePlan), create.text()));
         return alarm;
     }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * that it gives is not sure, or seems to span use that belongs elsewhere.
  *
  * <pre>
- * under 0 | register | key          1 + the stamp of its last reading | the counter
+ * under 0 | register | key          1 + the stamp of its last reading | its shortest step in ms, or 0 | the counter
  * under 1 | register | key          the readings that were left out, as neighbours
  * under 2 | 0 | key                 what the lookbacks keep
  * under 3 + n | register | columns  the neighbours of the possible meter n
@@ -30,7 +30,10 @@ final class Steps extends Lookbacks {
     private static final int LEFT_OUT = 1;
     private static final int LOOKBACKS = 2;
     private static final int FIRST_METER = 3;
-    private static final byte[] UNSEEN = {0};
+    private static final byte[] UNSEEN = {0, 0};
+
+    /** A step that takes so many times as long as is usual lacks a reading. */
+    private static final double LONG_STEP = 1.75;
 
     private final QueryPlan.Sequence.Steps plan;
     private final int[][] meters;
@@ -80,6 +83,9 @@ final class Steps extends Lookbacks {
         Key own = entry(Bytes.of(key.bytes), register, COUNTER);
         ByteReader in = new ByteReader(Bytes.of(keptFor(own, UNSEEN)));
         long since = in.getUnsigned() - 1;
+        long shortestMs = in.getUnsigned();
+        long stepMs = since < 0 ? 0 : stamp - since;
+        boolean isLong = plan.usualSlideMs() > 0 && stepMs > LONG_STEP * Math.max(shortestMs, plan.usualSlideMs());
         Step step = null;
         if (since < 0) {
             counter.begin(values, position);
@@ -88,12 +94,13 @@ final class Steps extends Lookbacks {
             step = counter.advance(values, position);
         }
         bytes.truncate(0);
-        counter.write(bytes.putUnsigned(stamp + 1));
+        counter.write(bytes.putUnsigned(stamp + 1).putUnsigned(shortestMs == 0 || (stepMs > 0 && stepMs < shortestMs) ? stepMs : shortestMs));
         keep(own, bytes.view().toArray());
 
         Reading reading = new Reading(key.hashCode(), stamp, levelOf(values, position), counter.largestStep());
         boolean hasBase = step != null && step != Step.UNKNOWN;
         boolean isInDoubt = mayLackPast(since, stamp) || (since >= 0 && gaps.overlap(since, readings.end()));
+        isInDoubt |= hasBase && isLong && reading.level() > counter.base();
         isInDoubt |= hasBase && spansLeftOut(key, register, counter.base(), since, reading);
         for (int meter = 0; meter < meters.length; meter++) {
             Key shared =

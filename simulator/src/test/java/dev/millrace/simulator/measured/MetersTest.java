@@ -198,6 +198,29 @@ final class MetersTest {
         assertThat(shown(desk, "q")).isEqualTo(windows);
     }
 
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+            WHERE tariff = 0                                   | 1, 8!, 1
+            JOIN t USING (tariff) WHERE is_peak                | 1, 8!, 1
+            WHERE EXTRACT(MINUTE FROM ts) NOT BETWEEN 4 AND 5  | 1, 8!, 1
+            WHERE EXTRACT(MINUTE FROM ts) > 4                  | 4!, 1
+            WHERE v < 104 OR v > 105                           | 1, 8, 1
+            """)
+    void anAbsenceFromAnotherQuerysResultsIsMarked(String condition, String windows) {
+        String minutes = "SELECT k, MAX(v) AS v FROM TUMBLE(s, ts, INTERVAL '1' MINUTE) " + condition
+                + " GROUP BY window_end, k";
+        String used = " AS SELECT INCREASE(v) FROM TUMBLE(%s, window_end, INTERVAL '4' MINUTE) GROUP BY window_end, k"
+                + " HAVING INCREASE(v) > 0;";
+        Desk desk = new Desk(WITH_TARIFFS
+                + "CREATE TABLE t (tariff INT PRIMARY KEY, is_peak BOOLEAN); INSERT INTO t VALUES (0, TRUE), (1, FALSE);"
+                + ("CREATE QUERY minutes AS " + minutes + "; CREATE QUERY passed_on AS SELECT * FROM minutes;")
+                + ("CREATE QUERY inline" + used.formatted("(" + minutes + ")")));
+        desk.sql("CREATE QUERY named" + used.formatted("passed_on"));
+        sendWithTariffs(desk, "0 1 0 100, 1 1 0 101, 4 1 1 104, 5 1 1 105, 8 1 0 108, 9 1 0 109, 10 1 0 109, 11 1 0 109, 12 1 0 110");
+        assertThat(shown(desk, "inline")).isEqualTo(windows);
+        assertThat(shown(desk, "named")).isEqualTo(windows);
+    }
+
     @Test
     void whatAQueryLeavesOutDoesNotMarkIt() {
         Desk desk = new Desk(WITH_TARIFFS + "CREATE QUERY q AS SELECT INCREASE(v)" + FOURS

@@ -167,9 +167,10 @@ public sealed interface QueryPlan
          *
          * @param passes the test of the records that are given, and that the lookbacks see. Registers see the others too
          * @param meters the sets of the key's columns, short of all, that may name a meter by themselves
+         * @param usualSlideMs 0, unless it reads results that may leave a meter out for a while. It is then the slide of their windows
          */
         public record Steps(
-                List<Register> registers, Lookbacks lookbacks, List<Integer> passes, List<List<Integer>> meters)
+                List<Register> registers, Lookbacks lookbacks, List<Integer> passes, List<List<Integer>> meters, long usualSlideMs)
                 implements Addition {}
 
         /**
@@ -204,7 +205,7 @@ public sealed interface QueryPlan
                 return new Sequence(
                         source,
                         keyCount,
-                        new Steps(steps.registers, steps.lookbacks.joiningLate(), steps.passes, steps.meters));
+                        new Steps(steps.registers, steps.lookbacks.joiningLate(), steps.passes, steps.meters, steps.usualSlideMs));
             }
             return addition instanceof Lookbacks early ? new Sequence(source, keyCount, early.joiningLate()) : this;
         }

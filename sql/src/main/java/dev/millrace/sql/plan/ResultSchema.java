@@ -16,13 +16,15 @@ import java.util.stream.IntStream;
  * @param endColumns those that hold the window's end
  * @param nullColumns those that are always NULL, and so fit any type
  * @param flavours of each column
+ * @param mayHaveAbsences see {@link StoredPlan#mayHaveAbsences}
  */
 public record ResultSchema(
         List<Column> columns,
         Cadence cadence,
         List<Integer> endColumns,
         List<Integer> nullColumns,
-        List<Flavour> flavours) {
+        List<Flavour> flavours,
+        boolean mayHaveAbsences) {
     private static final Expr WINDOW_END = new Expr.Input(1, ColumnType.TIMESTAMP);
 
     /** What release 0.2.0 took the checksum of. */
@@ -39,7 +41,8 @@ public record ResultSchema(
                 Cadence.of(plan),
                 plan instanceof QueryPlan.Windowed ? positions(outputs, WINDOW_END::equals) : List.of(),
                 positions(outputs, Expr.NullLiteral.class::isInstance),
-                IntStream.range(0, types.size()).mapToObj(stored::flavourOf).toList());
+                IntStream.range(0, types.size()).mapToObj(stored::flavourOf).toList(),
+                stored.mayHaveAbsences());
     }
 
     /** The log holds it, so it leaves out which names are quoted, as release 0.2.0 did. Only flavours that were stored add to it. */

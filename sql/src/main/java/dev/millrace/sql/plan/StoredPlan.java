@@ -11,9 +11,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param flavours of the result's columns, or empty if all are plain. It is null for a subquery, which only its own statement reads, and
  *     for a query from before data format 4
+ * @param readsAbsences whether the results that it reads {@link #mayHaveAbsences}. It is stored only with the flavours
  */
-public record StoredPlan(QueryPlan plan, @Appended @Nullable List<Flavour> flavours) {
+public record StoredPlan(QueryPlan plan, @Appended @Nullable List<Flavour> flavours, @Appended boolean readsAbsences) {
     private static final Codec<StoredPlan> CODEC = Codec.of(StoredPlan.class);
+
+    public static StoredPlan bare(QueryPlan plan) {
+        return new StoredPlan(plan, null, false);
+    }
 
     public static StoredPlan decode(byte[] bytes) {
         return CODEC.decode(Bytes.of(bytes));
@@ -21,6 +26,11 @@ public record StoredPlan(QueryPlan plan, @Appended @Nullable List<Flavour> flavo
 
     public byte[] encode() {
         return (flavours == null ? Codec.of(QueryPlan.class).encode(plan) : CODEC.encode(this)).toArray();
+    }
+
+    /** Whether a filter, here or further down, may leave a meter out for a while. */
+    public boolean mayHaveAbsences() {
+        return readsAbsences || Absences.arePossibleUnder(plan.filter());
     }
 
     /** Whether what this says of its columns is true of the other's. */

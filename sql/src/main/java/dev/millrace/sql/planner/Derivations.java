@@ -117,7 +117,7 @@ final class Derivations {
                 name,
                 new StreamColumns(
                         schema,
-                        new StreamColumns.OfResults(columns, List.copyOf(conditions), hasOwnWindow ? null : cadence)),
+                        new StreamColumns.OfResults(columns, List.copyOf(conditions), hasOwnWindow ? null : cadence, mayHaveAbsences(inputs) ? cadence.slideMs() : 0)),
                 tableJoins,
                 new Statement.Derived(
                         derivation,
@@ -196,7 +196,11 @@ final class Derivations {
         List<Flavour> flavours = IntStream.range(0, columns.size())
                 .mapToObj(column -> flavourOf(union, column, columns.get(column).type()))
                 .toList();
-        return new ResultSchema(columns, first.cadence(), ends, nulls, flavours);
+        return new ResultSchema(columns, first.cadence(), ends, nulls, flavours, mayHaveAbsences(union));
+    }
+
+    private static boolean mayHaveAbsences(List<Branch> branches) {
+        return branches.stream().anyMatch(branch -> branch.schema().mayHaveAbsences());
     }
 
     private static Flavour flavourOf(List<Branch> union, int column, ColumnType type) {

@@ -69,7 +69,8 @@ final class Layers {
                     origin.derived(),
                     name.isInternal()
                             ? null
-                            : flavours.stream().allMatch(Flavour.PLAIN::equals) ? List.of() : flavours);
+                            : flavours.stream().allMatch(Flavour.PLAIN::equals) ? List.of() : flavours,
+                    origin.columns().mayHaveAbsences());
         }
     }
 
@@ -255,7 +256,7 @@ final class Layers {
         depthsBySubquery.put(name.key(), depth);
         return new Branch(
                 name,
-                ResultSchema.of(new StoredPlan(planned.plan(), planned.flavours()), planned.columnNames()),
+                ResultSchema.of(new StoredPlan(planned.plan(), planned.flavours(), origin.columns().mayHaveAbsences()), planned.columnNames()),
                 planned.as(name, place.getLine(), "", retentionMs, true),
                 place);
     }

@@ -93,7 +93,7 @@ final class Sequences {
                 : new Picks(columns, stamp, partition, counters, RowScope.unwrap(plan.filter()), place);
         addition = sessionGapMs != null
                 ? new QueryPlan.Sequence.Sessions(sessionGapMs)
-                : picks == null ? lookbacks() : steps(picks, place);
+                : picks == null ? lookbacks() : steps(picks, columns.usualSlideMs(), place);
     }
 
     static Watermark measured(@Nullable Watermark watermark, String user, Token place) {
@@ -165,7 +165,7 @@ final class Sequences {
                 false);
     }
 
-    private QueryPlan.Sequence.Steps steps(Picks sorted, Token place) {
+    private QueryPlan.Sequence.Steps steps(Picks sorted, long usualSlideMs, Token place) {
         Expr isOwn = sorted.ofWhere(Picks.Kind.EITHER);
         List<QueryPlan.Sequence.Register> registers = new ArrayList<>();
         for (Expr.Call step : lags.stream().filter(Sequences::isStep).toList()) {
@@ -184,7 +184,7 @@ final class Sequences {
                 List.copyOf(registers),
                 lookbacks(),
                 testOf(isOwn, sorted.ofWhere(Picks.Kind.STEPS)),
-                sorted.possibleMeters());
+                sorted.possibleMeters(), usualSlideMs);
     }
 
     private List<Integer> testOf(Expr... conditions) {

@@ -34,11 +34,13 @@ final class StreamColumns {
      *
      * @param conditions what its joins require beyond their keys
      * @param cadence null if the query has a window of its own. Otherwise it goes by the windows that it reads
+     * @param usualSlideMs 0, unless a filter under these results may leave a meter out for a while. It is then the slide of their windows
      */
     record OfResults(
             ResultColumns columns,
             List<Expr> conditions,
-            @Nullable Cadence cadence) {}
+            @Nullable Cadence cadence,
+            long usualSlideMs) {}
 
     private final Schema schema;
     private final @Nullable OfResults results;
@@ -124,6 +126,14 @@ final class StreamColumns {
     @Nullable
     OfResults results() {
         return results;
+    }
+
+    boolean mayHaveAbsences() {
+        return usualSlideMs() > 0;
+    }
+
+    long usualSlideMs() {
+        return results == null ? 0 : results.usualSlideMs;
     }
 
     /** Null unless the query reads results and has no window of its own. */
