@@ -18,7 +18,13 @@ An independent review found that a fault value of 4,294,967,295 was billed, and 
 
 **A first reading of 0.** The first list of known bugs kept this case: 0, 9100, 9101 billed 9,101. A first reading of 20, or of a fault value, did the same. Calling every first rise
 from 0 unknown would give NULL for each new meter. The engine cannot wait for the next reading either, since a step is final once its 200 ms have closed. But the window above can. So
-`Steps` gives such a step negated, and the query counts it only beside a sure step of its order. The mark is decided below, so a new meter's first window has it either way.
+`Steps` gives such a step negated, and the query counts it only beside a sure step of its order. The mark is decided below, so it cannot depend on that.
+
+**A failed attempt.** At first every such step was marked. That gave marks and NULLs in a healthy run for each register that starts at 0, where 0.2.0 was right, and failed the promise check. Now a
+step under 1,000 has no mark, and is NULL only beside steps of under a thousandth of it.
+
+**Still open.** A lifetime under 1,000 is billed if its window has no such step. No rule can mend that: a new meter that used 910 and an old one whose first reading dropped out both give 0, 910, and the
+window is final before the next reading. The one must give 910 with no mark, so the other does too. `MetersTest.aSmallLifetimeThatIsAloneInItsWindowIsNotBilled` shows it.
 
 That needed the step, and not the base, so new plans have `QueryPlan.Sequence.Steps`. Plans of data format 3 keep `Look.BASE` and their results.
 
@@ -26,4 +32,4 @@ That needed the step, and not the base, so new plans have `QueryPlan.Sequence.St
 
 **Test.** `MetersTest`, and the simulator's `SerialCounter`.
 
-**Cost.** About 20 more bytes a key, and two more aggregates. A register that starts at 0 marks its first window, which is NULL if it has no other step. A counter that truly loses under 10% counts nothing until it has regained it.
+**Cost.** About 20 more bytes a key, and two more aggregates. A register that goes from 0 to 1,000 or more marks that window, which is NULL if it has no other step. A counter that truly loses under 10% counts nothing until it has regained it.

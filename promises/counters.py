@@ -26,7 +26,7 @@ class Counter:
         else:
             step = 0 if _is_dip(self.peak, reading) else self._fall(reading)
         self.total += step or 0
-        if step and not has_risen and 100 * (reading - step) <= reading:
+        if step and step >= 1000 and not has_risen and 100 * (reading - step) <= reading:
             self.largest = 0
             return -step
         return step

@@ -37,6 +37,8 @@ final class Counter {
         SURE,
         /** It is measured from about 0, and the counter has made no step to judge it by. So it may be the whole register. */
         UNPROVEN,
+        /** The same, but so small that it is taken for use unless its window shows otherwise. */
+        SMALL,
         UNKNOWN
     }
 
@@ -77,6 +79,8 @@ final class Counter {
             return Step.UNKNOWN;
         } else if (hadStep || !isBelow(base, reading) || Math.abs(base()) > NEAR_ZERO * sizeOf(reading)) {
             return Step.SURE;
+        } else if (sizeOf(reading) - base() < Register.SMALL_STEP) {
+            return Step.SMALL;
         }
         largestStep = 0;
         return Step.UNPROVEN;
@@ -93,7 +97,7 @@ final class Counter {
 
     /** Writes the step to the reading that it has just taken, as a {@link Register} gives it. */
     void writeStep(Step step, ColumnVector readings, int row, ByteWriter out) {
-        int sign = step == Step.UNPROVEN ? -1 : 1;
+        int sign = step == Step.SURE ? 1 : -1;
         if (isDouble) {
             out.putByte(ResultValues.DOUBLE)
                     .putDouble(

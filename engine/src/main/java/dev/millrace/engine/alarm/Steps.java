@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each record that passes with the steps of its counters, and then as {@link Lookbacks} does. A line also has the mark if a step
- * that it gives is not sure, or seems to span use that belongs elsewhere.
+ * that it gives is unproven or unknown, or seems to span use that belongs elsewhere.
  *
  * <pre>
  * under 0 | register | key          1 + the stamp of its last reading | its shortest step in ms, or 0 | the counter
@@ -94,7 +94,8 @@ final class Steps extends Lookbacks {
             step = counter.advance(values, position);
         }
         bytes.truncate(0);
-        counter.write(bytes.putUnsigned(stamp + 1).putUnsigned(shortestMs == 0 || (stepMs > 0 && stepMs < shortestMs) ? stepMs : shortestMs));
+        counter.write(bytes.putUnsigned(stamp + 1)
+                .putUnsigned(shortestMs == 0 || (stepMs > 0 && stepMs < shortestMs) ? stepMs : shortestMs));
         keep(own, bytes.view().toArray());
 
         Reading reading = new Reading(key.hashCode(), stamp, levelOf(values, position), counter.largestStep());
@@ -113,7 +114,7 @@ final class Steps extends Lookbacks {
             neighbours.add(reading);
             keepNeighbours(shared);
         }
-        markIf(isGiven && (isInDoubt || (step != null && step != Step.SURE)));
+        markIf(isGiven && (isInDoubt || step == Step.UNPROVEN || step == Step.UNKNOWN));
         return step;
     }
 

@@ -8,6 +8,7 @@ import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.simulator.fleet.Host;
+import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -51,8 +52,11 @@ final class MetersTest {
             a first reading near 0        | BIGINT | 20 9100 9101 9102 9103                            | null!, 1
             a first fault value           | BIGINT | 4294967295 9100 9101 9102 9103                    | null!, 1
             a leap after a first 0        | BIGINT | 0 9100 9101 9102 9103 20000000                    | null!, null!
-            a new meter                   | BIGINT | 0 10 20 30 40                                     | 30!, 10
-            a reset of an idle meter      | DOUBLE | 9100 9100 5 10 15                                 | 10.0!, 5.0
+            a new meter                   | BIGINT | 0 10 20 30 40                                     | 30, 10
+            a new meter that is seldom read | BIGINT | 0 null null 999 1001                            | 999, 2
+            a new meter in small units    | BIGINT | 0 1000 2000 3000 4000                             | 3000!, 1000
+            a small lifetime              | DOUBLE | 0 910 910.25 910.5 911                            | null, 0.5
+            a reset of an idle meter      | DOUBLE | 9100 9100 5 10 15                                 | 10.0, 5.0
             """)
     void aCounterIsNeverBilledItsLifetime(String name, String type, String readings, String windows) {
         Desk desk = new Desk(STREAM.formatted(type) + "CREATE QUERY q" + USED);
@@ -65,6 +69,15 @@ final class MetersTest {
         Desk desk = new Desk(INTEGERS + "CREATE QUERY q" + USED);
         send(desk, 0, "0 9100 9101 9102");
         assertThat(shown(desk, "q")).isIn("2", "null!");
+    }
+
+    /** A new meter that used 910 gives the same readings, and its window is final before any other. */
+    @Test
+    @KnownBug("E4")
+    void aSmallLifetimeThatIsAloneInItsWindowIsNotBilled() {
+        Desk desk = new Desk(INTEGERS + "CREATE QUERY q" + USED);
+        send(desk, 2, "0 910 911 912");
+        assertThat(shown(desk, "q")).isIn("null!, 2", "910!, 2");
     }
 
     @Test
@@ -216,7 +229,9 @@ final class MetersTest {
                 + ("CREATE QUERY minutes AS " + minutes + "; CREATE QUERY passed_on AS SELECT * FROM minutes;")
                 + ("CREATE QUERY inline" + used.formatted("(" + minutes + ")")));
         desk.sql("CREATE QUERY named" + used.formatted("passed_on"));
-        sendWithTariffs(desk, "0 1 0 100, 1 1 0 101, 4 1 1 104, 5 1 1 105, 8 1 0 108, 9 1 0 109, 10 1 0 109, 11 1 0 109, 12 1 0 110");
+        sendWithTariffs(
+                desk,
+                "0 1 0 100, 1 1 0 101, 4 1 1 104, 5 1 1 105, 8 1 0 108, 9 1 0 109, 10 1 0 109, 11 1 0 109, 12 1 0 110");
         assertThat(shown(desk, "inline")).isEqualTo(windows);
         assertThat(shown(desk, "named")).isEqualTo(windows);
     }

@@ -18,7 +18,8 @@ final class Absences {
     private static boolean picks(Expr expr, boolean isLabel) {
         if (expr instanceof Expr.Call call) {
             return call.operator() == Operator.LOOKUP
-                    || call.operands().stream().anyMatch(operand -> picks(operand, ON_LABELS.contains(call.operator())));
+                    || call.operands().stream()
+                            .anyMatch(operand -> picks(operand, ON_LABELS.contains(call.operator())));
         }
         return expr instanceof Expr.Input
                 && (expr.type() == ColumnType.TIMESTAMP

@@ -170,7 +170,11 @@ public sealed interface QueryPlan
          * @param usualSlideMs 0, unless it reads results that may leave a meter out for a while. It is then the slide of their windows
          */
         public record Steps(
-                List<Register> registers, Lookbacks lookbacks, List<Integer> passes, List<List<Integer>> meters, long usualSlideMs)
+                List<Register> registers,
+                Lookbacks lookbacks,
+                List<Integer> passes,
+                List<List<Integer>> meters,
+                long usualSlideMs)
                 implements Addition {}
 
         /**
@@ -184,6 +188,9 @@ public sealed interface QueryPlan
             public static final long UNKNOWN_INTEGER = Long.MIN_VALUE;
 
             public static final double UNKNOWN_DOUBLE = -Double.MAX_VALUE;
+
+            /** A first step under this is most likely a new meter's, and gives no mark. */
+            public static final double SMALL_STEP = 1000;
         }
 
         /** Stored by position, so new ones go last. Each gives NULL for a key's first record. */
@@ -205,7 +212,12 @@ public sealed interface QueryPlan
                 return new Sequence(
                         source,
                         keyCount,
-                        new Steps(steps.registers, steps.lookbacks.joiningLate(), steps.passes, steps.meters, steps.usualSlideMs));
+                        new Steps(
+                                steps.registers,
+                                steps.lookbacks.joiningLate(),
+                                steps.passes,
+                                steps.meters,
+                                steps.usualSlideMs));
             }
             return addition instanceof Lookbacks early ? new Sequence(source, keyCount, early.joiningLate()) : this;
         }

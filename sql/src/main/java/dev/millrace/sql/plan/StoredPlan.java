@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  *     for a query from before data format 4
  * @param readsAbsences whether the results that it reads {@link #mayHaveAbsences}. It is stored only with the flavours
  */
-public record StoredPlan(QueryPlan plan, @Appended @Nullable List<Flavour> flavours, @Appended boolean readsAbsences) {
+public record StoredPlan(
+        QueryPlan plan,
+        @Appended @Nullable List<Flavour> flavours,
+        @Appended boolean readsAbsences) {
     private static final Codec<StoredPlan> CODEC = Codec.of(StoredPlan.class);
 
     public static StoredPlan bare(QueryPlan plan) {

@@ -117,7 +117,11 @@ final class Derivations {
                 name,
                 new StreamColumns(
                         schema,
-                        new StreamColumns.OfResults(columns, List.copyOf(conditions), hasOwnWindow ? null : cadence, mayHaveAbsences(inputs) ? cadence.slideMs() : 0)),
+                        new StreamColumns.OfResults(
+                                columns,
+                                List.copyOf(conditions),
+                                hasOwnWindow ? null : cadence,
+                                mayHaveAbsences(inputs) ? cadence.slideMs() : 0)),
                 tableJoins,
                 new Statement.Derived(
                         derivation,

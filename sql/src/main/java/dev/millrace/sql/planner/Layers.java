@@ -67,9 +67,7 @@ final class Layers {
                     retentionMs,
                     replaces,
                     origin.derived(),
-                    name.isInternal()
-                            ? null
-                            : flavours.stream().allMatch(Flavour.PLAIN::equals) ? List.of() : flavours,
+                    name.isInternal() ? null : flavours.stream().allMatch(Flavour.PLAIN::equals) ? List.of() : flavours,
                     origin.columns().mayHaveAbsences());
         }
     }
@@ -256,7 +254,12 @@ final class Layers {
         depthsBySubquery.put(name.key(), depth);
         return new Branch(
                 name,
-                ResultSchema.of(new StoredPlan(planned.plan(), planned.flavours(), origin.columns().mayHaveAbsences()), planned.columnNames()),
+                ResultSchema.of(
+                        new StoredPlan(
+                                planned.plan(),
+                                planned.flavours(),
+                                origin.columns().mayHaveAbsences()),
+                        planned.columnNames()),
                 planned.as(name, place.getLine(), "", retentionMs, true),
                 place);
     }

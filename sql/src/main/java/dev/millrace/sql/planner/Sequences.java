@@ -184,7 +184,8 @@ final class Sequences {
                 List.copyOf(registers),
                 lookbacks(),
                 testOf(isOwn, sorted.ofWhere(Picks.Kind.STEPS)),
-                sorted.possibleMeters(), usualSlideMs);
+                sorted.possibleMeters(),
+                usualSlideMs);
     }
 
     private List<Integer> testOf(Expr... conditions) {

@@ -4,6 +4,7 @@ import dev.millrace.records.ColumnType;
 import dev.millrace.records.MillraceException;
 import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.Operator;
 import dev.millrace.sql.plan.QueryPlan.Sequence.Register;
 import dev.millrace.sql.plan.Scalar;
@@ -12,6 +13,7 @@ import dev.millrace.sql.syntax.Tokens;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.DoubleFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.Token;
@@ -25,6 +27,8 @@ final class Series {
 
     /** A step that may be a lifetime's total is taken for use if it is at most so many times another in its window. */
     private static final double ORDINARY_STEPS = 10;
+
+    private static final double ORDINARY_STEPS_IF_SMALL = 1000;
 
     /** The first of them. */
     final Token place;
@@ -62,7 +66,7 @@ final class Series {
 
     /**
      * Each step counts in the window of its later reading. One that cannot be known makes that window's value NULL. So does one that may
-     * be a lifetime's total, unless the window has a sure step of its order.
+     * be a lifetime's total and is out of proportion to the window's others.
      */
     Expr increase(Expr written, Expr filter, Token at) {
         Expr number = Types.requireNumber(written, "INCREASE", at);
@@ -72,9 +76,8 @@ final class Series {
                 ? new Expr.DoubleLiteral(Register.UNKNOWN_DOUBLE)
                 : new Expr.LongLiteral(Register.UNKNOWN_INTEGER, type);
         Expr least = total(Aggregate.Kind.MIN, step, type, at);
-        Expr isOrdinary = Comparisons.compare(
-                Operator.LESS_OR_EQUAL,
-                apply(Operator.DIVIDE, Types.cast(least, ColumnType.DOUBLE), new Expr.DoubleLiteral(-ORDINARY_STEPS)),
+        Expr isOrdinary = isOrdinary(
+                Calls.negate(Types.cast(least, ColumnType.DOUBLE)),
                 Types.cast(total(Aggregate.Kind.MAX, step, type, at), ColumnType.DOUBLE),
                 at);
         Expr size = Functions.call("ABS", List.of(apply(Operator.NULLIF, step, unknown)), at);
@@ -84,6 +87,19 @@ final class Series {
                         List.of(Comparisons.compare(Operator.GREATER, least, unknown, at), isOrdinary),
                         at),
                 total(Aggregate.Kind.SUM, size, type, at),
+                at);
+    }
+
+    /** @param first the window's largest step that may be a lifetime's total. It is at most 0 if there is none */
+    private static Expr isOrdinary(Expr first, Expr largestSure, Token at) {
+        DoubleFunction<Expr> isWithin = times -> Comparisons.compare(
+                Operator.LESS_OR_EQUAL, apply(Operator.DIVIDE, first, new Expr.DoubleLiteral(times)), largestSure, at);
+        return Calls.choose(
+                List.of(
+                        Comparisons.compare(
+                                Operator.GREATER_OR_EQUAL, first, new Expr.DoubleLiteral(Register.SMALL_STEP), at),
+                        Comparisons.compare(Operator.GREATER, largestSure, ZERO, at)),
+                List.of(isWithin.apply(ORDINARY_STEPS), isWithin.apply(ORDINARY_STEPS_IF_SMALL), Literals.TRUE),
                 at);
     }
 
