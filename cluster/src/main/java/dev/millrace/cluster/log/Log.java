@@ -153,6 +153,10 @@ public final class Log {
         return intake.requestsRefused();
     }
 
+    public boolean isDiskFull() {
+        return store.isFull();
+    }
+
     /** What an operator should know of, a sentence each. */
     public List<String> problems() {
         List<String> problems = new ArrayList<>(auditor.problems());

@@ -20,6 +20,7 @@ import dev.millrace.records.MillraceException;
 import dev.millrace.records.Priority;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.wire.Bytes;
+import java.util.Comparator;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -113,7 +114,7 @@ public final class Entrance {
         return ack.duplicate() ? 0 : ack.accepted();
     }
 
-    /** One request's stay at this node. It does not keep the body, which can then be collected young. */
+    /** One request's stay at this node. It keeps the body only while it is passed on, so that one which is taken here can be collected young. */
     private final class Arrival implements Supplier<Advice> {
         private final Leg leg;
         private final @Nullable Producer producer;
@@ -147,7 +148,7 @@ public final class Entrance {
         void route(Ingest request) {
             Member self = ticks.self();
             if (self != null && leg.hops() < MOST_HOPS && request.body().length() <= LARGEST_PASSED_BYTES) {
-                Member taker = usualTaker();
+                Member taker = leg.hops() == 0 && local.isDiskFull() ? nodeWithRoom() : usualTaker();
                 Member to = taker != null ? taker : router.choose(job);
                 // At the lowest priority, so that what is passed on leaves room for what must be taken here.
                 if (to != null && memory.tryTake(memoryFor(request), Priority.LOW)) {
@@ -176,6 +177,15 @@ public final class Entrance {
             return taker;
         }
 
+        /** The next in order of id, so that the producers of several full nodes do not all meet on one. */
+        private @Nullable Member nodeWithRoom() {
+            int own = Objects.requireNonNull(ticks.self()).id();
+            return homes.sound().stream()
+                    .filter(member -> member.id() != own && !peers.isLate(member.address()))
+                    .min(Comparator.comparingInt(member -> Math.floorMod(member.id() - own, Integer.MAX_VALUE)))
+                    .orElse(null);
+        }
+
         private boolean costsAHop(Producer sender) {
             return leg.hops() == 0 && !sender.follows();
         }
@@ -183,12 +193,24 @@ public final class Entrance {
         private void pass(Ingest request, Member self, Member to, Reason reason) {
             long bytes = memoryFor(request);
             PeerDelays.Outcome outcome = peers.onSent(to.address());
+            CompletableFuture<Ack> passed = new CompletableFuture<>();
+            passed.whenComplete((ack, failure) -> {
+                if (failure == null) {
+                    reply.complete(ack);
+                } else if (failure instanceof MillraceException refusal && refusal.code() == ErrorCode.DISK_FULL) {
+                    // Nothing was applied, and this node may have room.
+                    peers.onDiskFull(to.address());
+                    take(request);
+                } else {
+                    reply.completeExceptionally(failure);
+                }
+            });
             forwarding.send(
                     request,
                     new Leg(reason, job.tag(), leg.hops() + 1, address, router.advertised(job.ownDelayMs())),
                     self,
                     to,
-                    reply,
+                    passed,
                     answer -> {
                         memory.giveBack(bytes);
                         Ack ack = answer == null ? null : answer.ack();

@@ -36,6 +36,10 @@ public final class LocalEntry {
         return delayMs;
     }
 
+    boolean isDiskFull() {
+        return log.isDiskFull();
+    }
+
     double blame() {
         return admission.blame();
     }

@@ -19,6 +19,11 @@ public final class PeerDelays {
 
     private static final long LONGEST_REST_MS = 2000;
     private static final long SPILL_MEMORY_MS = 10_000;
+    private static final long FULL_MEMORY_MS = 5000;
+
+    /** What a peer with a full disk is taken to cost, so that any other is chosen first. */
+    private static final double FULL_DELAY_MS = 1000;
+
     private static final double USUAL_FALL = 0.1;
     private static final double USUAL_RISE = 0.01;
 
@@ -28,6 +33,7 @@ public final class PeerDelays {
         int unanswered;
         double spilledAtDelayMs;
         long restsUntilMs = Long.MIN_VALUE;
+        long fullUntilMs = Long.MIN_VALUE;
         double reportedMs;
         long reportedAtMs;
 
@@ -65,9 +71,13 @@ public final class PeerDelays {
                 + UNPROVEN_MS * peer.unanswered / (1 + peer.proven.at(clock.steadyMs()));
     }
 
-    /** Whether it has stopped answering, or is far slower than the others. */
+    /** Whether it has stopped answering, is far slower than the others, or has just had no room on its disk. */
     boolean isLate(String address) {
         return lateMs(address) > PeerHealth.SLACK_MS;
+    }
+
+    void onDiskFull(String address) {
+        peers.computeIfAbsent(address, unused -> new Peer(clock)).fullUntilMs = clock.steadyMs() + FULL_MEMORY_MS;
     }
 
     boolean hasLatelySpilledHere(String address) {
@@ -108,6 +118,9 @@ public final class PeerDelays {
     /** A node that has stalled, or whose link is slow, does not say so itself. What all peers seem to add is this node's own link. */
     private double lateMs(String address) {
         Peer peer = peers.get(address);
+        if (peer != null && clock.steadyMs() < peer.fullUntilMs) {
+            return FULL_DELAY_MS;
+        }
         double overdueMs = peer == null ? 0 : peer.answers.expectedMs() - 2 * usualMs;
         double slowMs = health.isPrompt(address) ? 0 : (double) health.expectedDelayMs(address);
         return Math.max(0, Math.max(overdueMs, slowMs) - copyMs.getAsDouble());
