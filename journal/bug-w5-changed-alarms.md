@@ -19,7 +19,8 @@ An independent review found that the next window could then swallow a raise: it 
 `JoinDemands` now derives what a record's row must hold for it to reach a key, and `KeyCondition` and `JoinedKey` test that as before. A plan that needs it has a third `REASON`, so a stored plan
 keeps its meaning. A mixed key such as `m.name || phase` cannot be inverted, so it is refused. `UnreachableKeysTest` has 21 forms, each on records, windows and silence, across a restart.
 
-A filter such as `m.in_service OR feeder_id = 5` is taken to be passable, as it is for some record.
+A filter such as `m.in_service OR feeder_id = 5` is taken to be passable, as it is for some record. So is a `LEFT JOIN` whose filter lets a record with no row through, even where the rest of the filter
+allows only meters that have one, as in `k = 3 AND COALESCE(feeder, 0) <> 1`. Such a key changes only by a reading. Seed 75 showed it, when the serial alarm first looked further.
 
 ## Considered and dropped
 
