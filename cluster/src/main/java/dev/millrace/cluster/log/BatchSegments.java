@@ -3,9 +3,11 @@ package dev.millrace.cluster.log;
 import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.storage.SealedFile;
 import dev.millrace.cluster.view.BatchId;
+import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,8 +16,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.ToLongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,8 +81,14 @@ final class BatchSegments {
         markFile.write(Codec.of(SavedMark.class).encode(new SavedMark(mark, ends)));
     }
 
+    /** By each shelf's retention, when the oldest of these streams that it serves was created. */
+    static Map<Long, Long> inUseSince(Collection<StreamInfo> live) {
+        return live.stream()
+                .collect(Collectors.toMap(stream -> roundUp(stream.retentionMs()), StreamInfo::createdAt, Math::min));
+    }
+
     /** The streams' retentions name the segments, some of which may not have been opened since the start. */
-    void deleteExpired(Horizon horizon) {
+    void deleteExpired(Horizon horizon, Map<Long, Long> inUseSince) {
         for (String folder : disk.folders("batches")) {
             Matcher shelf = SHELF.matcher(folder);
             if (shelf.matches()
@@ -88,8 +98,12 @@ final class BatchSegments {
             }
         }
         byRetention.forEach((retentionMs, shelf) -> {
-            shelf.sealIfFirst(label -> horizon.hasPassed(label.latestTime(), retentionMs / SEGMENTS_IN_RETENTION));
-            shelf.deleteSegments(label -> horizon.hasPassed(label.latestTime(), retentionMs));
+            long since = inUseSince.getOrDefault(retentionMs, Long.MAX_VALUE);
+            // What is older than every live stream of its shelf belongs to dropped ones.
+            ToLongFunction<Label> keptMs = label -> label.latestTime() < since ? 0 : retentionMs;
+            shelf.sealIfFirst(
+                    label -> horizon.hasPassed(label.latestTime(), keptMs.applyAsLong(label) / SEGMENTS_IN_RETENTION));
+            shelf.deleteSegments(label -> horizon.hasPassed(label.latestTime(), keptMs.applyAsLong(label)));
         });
     }
 

@@ -11,6 +11,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +89,8 @@ final class BatchStore {
     void doChores(ClusterView view) {
         if (writer.size() <= 1) {
             Horizon horizon = Horizon.of(view);
-            changeDisk(() -> segments.deleteExpired(horizon), () -> {});
+            Map<Long, Long> inUseSince = BatchSegments.inUseSince(view.catalog().liveStreams());
+            changeDisk(() -> segments.deleteExpired(horizon, inUseSince), () -> {});
         }
         scrubber.step();
     }

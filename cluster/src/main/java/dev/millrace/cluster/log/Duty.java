@@ -6,6 +6,7 @@ import dev.millrace.cluster.view.TickBatch;
 /** A batch that this node should hold. */
 record Duty(long tickIndex, long tickTime, TickBatch batch, long retentionMs) {
     boolean isOver(ClusterView view) {
-        return Horizon.of(view).hasPassed(tickTime, retentionMs);
+        boolean isDropped = !view.catalog().isLive(view.catalog().stream(batch.streamId()));
+        return Horizon.of(view).hasPassed(tickTime, isDropped ? 0 : retentionMs);
     }
 }
