@@ -10,6 +10,7 @@ import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.world.Machine;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -80,15 +81,13 @@ final class StallOnsetTest {
     void requestsThatStandStillMarkTheWindowsFromWhenTheyWereOverdue() {
         begin(3, Seat.VOTER);
         long stalledAt = desk.now();
-        entry.disk().setLatencyMicros(1_500_000, 100);
+        CompletableFuture<Void> step = new CompletableFuture<>();
+        host.node().watch("s", step);
         desk.world.runFor(2_000);
-        entry.disk().setLatencyMicros(1_000, 100);
-        desk.world.runFor(5_000);
+        step.complete(null);
+        desk.world.runFor(1_000);
 
-        assertThat(windows("q", stalledAt + 250))
-                .isNotEmpty()
-                .allMatch(window -> window.gap() || Desk.valuesOf(window).get(0) >= 15);
-        assertThat(windows("low", stalledAt + 250)).allMatch(ResultLine.Window::gap);
+        assertThat(windows("q", stalledAt)).extracting(ResultLine.Window::gap).startsWith(false, true, true);
     }
 
     @ParameterizedTest
