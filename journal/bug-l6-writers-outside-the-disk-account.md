@@ -18,8 +18,18 @@ wrong too: an earlier copy of the request may be in it. Sizing the reserve by th
 **An independent review found** that small drops were always let in, so 3,000 that changed nothing ended every node. Only a request that frees something is now sure of its place (`Relief`).
 The rest get a trickle. A refusal is in the log too, so a node that has had one refuses the like by itself for a second. `aFloodOfDrops...` tests it.
 
-**What is left.** If another program takes the room that was set aside, a changed table waits, and no record expires until it is dropped or room is made. `status` says so.
-Ticks still use up the last 1/64 in the end, at some tens of MB a day.
+**Why the refusal stays.** If another program takes the room that was set aside, a changed table or a checkpoint waits, and no record expires until it is dropped or room is made.
+Records get a retryable 429, and `status` says why. That is what is promised of full disks: nothing is deleted early, statements that free room work, and the cluster recovers by itself.
+`recordsAreRefusedAndKept...` and `andWhileACheckpointHasNone` restart every node meanwhile, and then find every row.
+
+| Way to take records sooner | Why not |
+|---|---|
+| Expire the records all the same | Those since the last save are all that a restart has. Windows and joins would be wrong |
+| Delete the old file to make room for the new | The log was cut at the old one. A power cut while the nodes rewrite it loses the table or the windows |
+| Save only a table's changes | That is what the log already is, and it must be kept just the same |
+| A second cut for streams, which passes a table that is not saved | It frees room only where streams have expired records, and ticks would still pile up behind the first. Records would go on filling a disk that cannot hold what the cluster already has |
+
+**What is left.** Ticks still use up the last 1/64 in the end, at some tens of MB a day.
 
 **Cost.** Records are refused earlier, by the size of the largest table, checkpoint or snapshot. `CREATE` and writes by SQL can now get 429 `disk_full`.
 One node that is all but full refuses them for the whole cluster.

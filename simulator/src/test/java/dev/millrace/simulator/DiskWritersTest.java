@@ -90,6 +90,58 @@ final class DiskWritersTest {
     }
 
     @Test
+    void recordsAreRefusedAndKeptWhileATableHasNoRoomAndTakenOnceItHas() {
+        start(ROOM_FOR_A_TABLE);
+        createTable(6000);
+        scene.sql(0, "CREATE STREAM r (pad VARCHAR) WITH (retention = '1 second')");
+        scene.sql(0, "UPDATE t SET note = 'z' WHERE id = 1");
+        scene.world.runFor(6000);
+        scene.sql(0, "UPDATE t SET note = 'y' WHERE id = 1");
+
+        assertRecordsWaitForRoom(5 * MIB, "to save table t");
+
+        scene.sql(0, "CREATE QUERY joined AS SELECT s.id FROM s JOIN t ON s.id = t.id WHERE t.note = 'y'");
+        scene.await(scene.ingest(0, LongStream.of(1, 2)));
+        scene.subscribe(0, "joined");
+        scene.world.runFor(1000);
+        assertThat(scene.results()).containsExactly(1L);
+    }
+
+    @Test
+    void andWhileACheckpointHasNone() {
+        start(ROOM_FOR_A_TABLE);
+        scene.sql(0, """
+                CREATE STREAM r (pad VARCHAR) WITH (retention = '1 second');
+                CREATE QUERY wide AS SELECT COUNT(*) AS n FROM TUMBLE(r, accepted_at, INTERVAL '200' SECOND) GROUP BY window_end, pad""");
+        for (int first = 0; first < 1500; first += 100) {
+            scene.await(ingest("r", IntStream.range(first, first + 100).mapToObj(n -> n + PAD + "\n").collect(Collectors.joining("", "pad\n", ""))));
+        }
+
+        assertRecordsWaitForRoom(3 * MIB, "results wait");
+
+        scene.subscribe(0, "wide");
+        scene.world.runFor(130_000);
+        assertThat(scene.windows().mapToInt(ResultLine.Window::rowCount).sum()).isEqualTo(1501);
+    }
+
+    /** Another program takes the room. The records are past their retention, and are all that a restart has to go on from. */
+    private void assertRecordsWaitForRoom(long roomBytes, String problem) {
+        leaveRoom(roomBytes);
+        scene.world.runFor(25_000);
+        restartAll();
+        scene.world.runFor(25_000);
+        assertThat(status().problems()).anyMatch(each -> each.contains(problem));
+        assertThat(sendUntilRefused(() -> ingest("r", "pad\nx\n")).retryAfterMs()).isPositive();
+
+        leaveRoom(100 * MIB);
+        scene.world.runFor(25_000);
+        scene.await(ingest("r", "pad\nx\n"));
+        assertThat(status().problems()).isEmpty();
+        assertCutMoves();
+        assertNoExit();
+    }
+
+    @Test
     void statementsThatAddAreRefusedAndThoseThatFreeAreNot() {
         start(SMALL);
         createTable(1);
