@@ -16,7 +16,10 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Moves a partition in two steps: a replica is added, and once it has caught up and saved its state, the worst of the others is removed. */
+/**
+ * Moves a partition in two steps: a replica is added, and once it has caught up and saved its state, the worst of the others is removed.
+ * That takes two that hold the shards, so another is added whenever too few are left.
+ */
 final class ReplicaMoves {
     /** Each copies a checkpoint and results, and the next reports must be able to show what it did. */
     private static final int MOST_FORKS_MOVING_FOR_LOAD = 4;
@@ -89,9 +92,16 @@ final class ReplicaMoves {
     /** Changes the loads to what they will be when the step, and the removal that follows an addition, are done. */
     private void step(int partition, List<ShardId> shards, int weight, boolean forLoad) {
         List<Member> before = view.replicaMembers(partition);
-        List<Member> after = before.size() > copies(view)
-                ? removeIfSafe(before, shards, weight)
-                : before.size() < copies(view) ? fill(view, before, loads, weight) : exchange(before, weight, forLoad);
+        List<Member> after;
+        if (before.size() < copies(view)) {
+            after = fill(view, before, loads, weight);
+        } else if (before.size() == copies(view)) {
+            after = exchange(before, weight, forLoad);
+        } else if (before.stream().filter(member -> !isGone(member)).count() < holdersNeeded()) {
+            after = fillTo(before.size() + 1, view, before, loads, weight);
+        } else {
+            after = removeIfSafe(before, shards, weight);
+        }
         if (!after.equals(before)) {
             steps.add(new Change.ReplicasChanged(
                     partition, after.stream().map(Member::id).toList()));
@@ -99,8 +109,12 @@ final class ReplicaMoves {
     }
 
     static List<Member> fill(ClusterView view, List<Member> replicas, NodeLoads loads, int weight) {
+        return fillTo(copies(view), view, replicas, loads, weight);
+    }
+
+    private static List<Member> fillTo(int size, ClusterView view, List<Member> replicas, NodeLoads loads, int weight) {
         List<Member> next = new ArrayList<>(replicas);
-        while (next.size() < copies(view)) {
+        while (next.size() < size) {
             Member added = Candidates.best(view, next, next, loads);
             if (added == null) {
                 break;
@@ -111,13 +125,17 @@ final class ReplicaMoves {
         return next;
     }
 
+    /** One that is gone leaves before one that is draining, which may be among the few that hold the shards. */
     private List<Member> removeIfSafe(List<Member> replicas, List<ShardId> shards, int weight) {
-        Member leaving = Candidates.worst(replicas, evidence, loads);
+        Member leaving = replicas.stream()
+                .filter(this::isGone)
+                .findFirst()
+                .orElseGet(() -> Candidates.worst(replicas, evidence, loads));
         List<Member> next = new ArrayList<>(replicas);
         next.remove(leaving);
         loads.add(leaving, -weight);
         long holding = next.stream().filter(member -> holds(member, shards)).count();
-        boolean safe = holding >= Math.min(2, copies(view));
+        boolean safe = holding >= holdersNeeded();
         return safe && (Candidates.isUnfit(leaving, evidence) || holding == next.size()) ? next : replicas;
     }
 
@@ -149,6 +167,15 @@ final class ReplicaMoves {
         loads.add(added, weight);
         loads.add(leaving, -weight);
         return next;
+    }
+
+    private int holdersNeeded() {
+        return Math.min(2, copies(view));
+    }
+
+    /** It is down, and no longer expected back. */
+    private boolean isGone(Member member) {
+        return !member.up() && Candidates.isUnfit(member, evidence);
     }
 
     /** Whether it could carry the shards on by itself, from its disk too. */

@@ -62,9 +62,10 @@ public final class ReplicaRead {
         read.timer = context.environment().loop().schedule(STEP_MS, read::step);
     }
 
-    /** The addresses of the shard's replicas. */
+    /** The addresses of the shard's replicas, less any that are written off, whose answer nobody waits for. */
     public static List<String> replicasOf(ShardId shard, ClusterView view) {
         return view.replicaMembers(shard.partition()).stream()
+                .filter(member -> !view.isWrittenOff(member))
                 .map(Member::address)
                 .toList();
     }
