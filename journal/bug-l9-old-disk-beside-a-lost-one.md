@@ -16,9 +16,23 @@ Each gated vote says the highest commit that its voter has heard of. A candidate
 `accept-loss`, after which subscribers are told of the lost stretch. What came with the seat counts only until the voter's own log is complete, and what a
 non-voter remembers does not count, since either may date from before an accepted loss.
 
+## A folder that was restored
+
+If the emptied voter starts only after the rollback, the files' bytes show nothing. Their times may. A write sets a file's `mtime` and `ctime` together, while `cp -a`, `rsync -a`, `tar` and
+their like put back the first and cannot put back the second. A voter whose newest log segment shows that counts as having no complete log until its gate has opened. An empty file
+`raft/restored` keeps the fact through restarts, since opening the log may write to it.
+
+So one restored folder is covered as one empty folder is, and beside a second bad disk the election waits for `accept-loss`. If no voter has an original log, the copies count in full:
+that is a whole cluster restored or moved, as the manual describes.
+
+| Other signs | Why not |
+|---|---|
+| The inode's number | It is often reused at once, and some file systems do not keep it |
+| The `ctime` of a file that never changes | `rsync` would not replace that file |
+
 ## Where there is no evidence
 
-If the emptied voter starts only after the rollback, the three disks are exactly those that a power cut and one lost disk leave, and that loses nothing.
+If a whole volume is rolled back, or the copy has new times, the three disks are exactly those that a power cut and one lost disk leave, and that loses nothing.
 No rule can tell the two apart, so whatever is done in one case is done in both.
 
 | Option | What the promised fault would then do |
@@ -44,8 +58,11 @@ end that the third has, and the cut with it.
 
 ## The tests
 
-`LostEndTest`, with the emptied voter running on, and restarted. `NamedLossTest.aReplicaThatWasDown...`, and `theCutGoesOn...` for the end of the wait.
+`LostEndTest`, with the emptied voter running on, and restarted, and with restored folders. `FileDiskTest` has the times. `NamedLossTest.aReplicaThatWasDown...`, and `theCutGoesOn...` for the end of the wait.
 
 ## The cost
 
 On four nodes or more, records expire later while a node is down: usually by 20 s, and by five minutes at most.
+
+`chown` and `chmod` also move only the `ctime`. If all nodes stop, and the logs of most voters but not all are then moved, given another owner or lost, the cluster waits for `accept-loss` though
+nothing may be gone. Moving one node at a time, or all at once, needs no operator. A vote has one more field.

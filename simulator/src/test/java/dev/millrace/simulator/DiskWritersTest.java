@@ -114,7 +114,11 @@ final class DiskWritersTest {
                 CREATE STREAM r (pad VARCHAR) WITH (retention = '1 second');
                 CREATE QUERY wide AS SELECT COUNT(*) AS n FROM TUMBLE(r, accepted_at, INTERVAL '200' SECOND) GROUP BY window_end, pad""");
         for (int first = 0; first < 1500; first += 100) {
-            scene.await(ingest("r", IntStream.range(first, first + 100).mapToObj(n -> n + PAD + "\n").collect(Collectors.joining("", "pad\n", ""))));
+            scene.await(ingest(
+                    "r",
+                    IntStream.range(first, first + 100)
+                            .mapToObj(n -> n + PAD + "\n")
+                            .collect(Collectors.joining("", "pad\n", ""))));
         }
 
         assertRecordsWaitForRoom(3 * MIB, "results wait");
@@ -131,7 +135,8 @@ final class DiskWritersTest {
         restartAll();
         scene.world.runFor(25_000);
         assertThat(status().problems()).anyMatch(each -> each.contains(problem));
-        assertThat(sendUntilRefused(() -> ingest("r", "pad\nx\n")).retryAfterMs()).isPositive();
+        assertThat(sendUntilRefused(() -> ingest("r", "pad\nx\n")).retryAfterMs())
+                .isPositive();
 
         leaveRoom(100 * MIB);
         scene.world.runFor(25_000);

@@ -19,10 +19,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -273,6 +275,64 @@ class LostEndTest {
                 .allMatch(lost -> lost.to() < readyAt);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, false", "true, true", "false, false"})
+    void aRestoredFolderBlocksAnElectionBesideAnotherBadDisk(boolean otherIsEmpty, boolean restartsAgain) {
+        Host down = scene.fleet.hosts().get(0);
+        down.hold();
+        down.machine().kill();
+        scene.world.runFor(1500);
+        FakeDisk.Image otherOld = scene.machine(1).disk().copy();
+        FakeDisk.Image old = scene.machine(2).disk().copy();
+        scene.await(scene.ingest(2, 1, 1));
+        if (otherIsEmpty) {
+            loseDisk(scene.fleet.hosts().get(1));
+        } else {
+            restoreFolder(1, otherOld);
+        }
+        restoreFolder(2, old);
+        down.release();
+        scene.world.runFor(5000);
+        if (restartsAgain) {
+            scene.fleet.hosts().forEach(host -> host.machine().kill());
+            scene.world.runFor(5000);
+        }
+
+        assertThatThrownBy(this::status)
+                .hasMessageContaining("[n1:7000, n2:7000] have lost their logs or been restored");
+
+        acceptLossThrough(0);
+        scene.subscribe(0);
+        scene.world.runFor(500);
+        assertThat(scene.lines).anyMatch(ResultLine.Lost.class::isInstance);
+    }
+
+    /** A lost disk comes later, when the copies must count in full again. */
+    @ParameterizedTest
+    @CsvSource({"1, 0", "3, 0", "2, 1"})
+    void oneRestoredFolderNeedsNoOperatorAndNorDoAllTogether(int restored, int emptied) {
+        scene.await(scene.ingest(2, 1, 1));
+        scene.world.runFor(1000);
+        scene.fleet.hosts().forEach(host -> host.machine().kill());
+        IntStream.range(0, restored)
+                .forEach(node -> restoreFolder(node, scene.machine(node).disk().copy()));
+        IntStream.range(3 - emptied, 3)
+                .forEach(node -> scene.machine(node).disk().wipe());
+        scene.world.runFor(3000);
+        scene.awaitReady();
+
+        scene.fleet.hosts().forEach(host -> host.machine().cutPower());
+        scene.machine(1).disk().wipe();
+        scene.world.runFor(3000);
+        scene.awaitReady();
+
+        scene.subscribe(0);
+        scene.world.runFor(500);
+        assertThat(scene.results()).containsExactly(1L);
+        assertThat(scene.lines).noneMatch(ResultLine.Lost.class::isInstance);
+    }
+
+    /** The disk is rolled back whole, as from a snapshot of its volume. */
     @Test
     @KnownBug("L9")
     void subscribersAreToldWhenAnOldDiskBesideALostOneLeavesNoEvidence() {
@@ -316,6 +376,11 @@ class LostEndTest {
             ids.add((Long) ResultValues.read(rows));
         }
         return ids.stream();
+    }
+
+    private void restoreFolder(int node, FakeDisk.Image backup) {
+        scene.machine(node).kill();
+        scene.machine(node).disk().restoreFileByFile(backup);
     }
 
     private static void loseDisk(Host host) {

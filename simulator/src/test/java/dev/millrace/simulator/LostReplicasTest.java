@@ -42,7 +42,9 @@ class LostReplicasTest {
         scene.world.runFor(3000);
         gone.forEach(this::declareLost);
         scene.world.runFor(5000);
-        assertThat(replicas()).containsAll(gone.stream().map(member -> view().member(member.id())).toList());
+        assertThat(replicas())
+                .containsAll(
+                        gone.stream().map(member -> view().member(member.id())).toList());
 
         scene.await(scene.node(via()).acceptLoss());
 
@@ -52,7 +54,9 @@ class LostReplicasTest {
         assertThat(scene.lines)
                 .filteredOn(ResultLine.Failed.class::isInstance)
                 .singleElement()
-                .isInstanceOfSatisfying(ResultLine.Failed.class, failed -> assertThat(failed.error().code()).isEqualTo(ErrorCode.DATA_LOST));
+                .isInstanceOfSatisfying(
+                        ResultLine.Failed.class,
+                        failed -> assertThat(failed.error().code()).isEqualTo(ErrorCode.DATA_LOST));
     }
 
     @Test
@@ -80,7 +84,8 @@ class LostReplicasTest {
         scene.sql(
                 0,
                 IntStream.range(0, 6)
-                        .mapToObj(n -> "CREATE QUERY p" + n + " AS SELECT COUNT(*) AS n FROM HOP(s, accepted_at, INTERVAL '0.2' SECOND,"
+                        .mapToObj(n -> "CREATE QUERY p" + n
+                                + " AS SELECT COUNT(*) AS n FROM HOP(s, accepted_at, INTERVAL '0.2' SECOND,"
                                 + " INTERVAL '2' SECOND) WHERE id <> -" + (n + 1) + " GROUP BY window_end")
                         .collect(Collectors.joining(";")));
         load(8000);

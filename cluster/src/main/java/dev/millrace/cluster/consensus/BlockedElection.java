@@ -68,7 +68,7 @@ final class BlockedElection {
                 ? null
                 : (forgetful.isEmpty()
                                 ? "the log was once committed further than any voter now has it"
-                                : "the voters " + forgetful + " have lost their logs")
+                                : "the voters " + forgetful + " have lost their logs or been restored from copies")
                         + ", so the newest acknowledged records may be gone."
                         + " Start any voter that is down, or restore their folders, or run 'millrace accept-loss'";
     }

@@ -28,6 +28,7 @@ final class Elections {
             long start,
             boolean gated,
             boolean complete,
+            boolean restored,
             long commitHeardOf,
             List<Peers.Start> knownStarts) {}
 
@@ -135,6 +136,7 @@ final class Elections {
                 envelope.fromStart(),
                 envelope.gated(),
                 vote.complete(),
+                vote.restored(),
                 vote.commitHeardOf(),
                 vote.knownStarts());
         if (envelope.term() > askedTerm) {
@@ -189,7 +191,7 @@ final class Elections {
         }
     }
 
-    /** No disk shows whether it is old. Only the operator can know that one was restored. */
+    /** A disk that was rolled back whole does not show it. Only the operator can know. */
     private void warnIfUnproven(List<Ballot> ballots) {
         List<String> emptied = ballots.stream()
                 .filter(ballot -> !ballot.complete())
@@ -213,11 +215,7 @@ final class Elections {
 
     /** Every majority that could have committed an entry must have a complete log among these, and nobody may know of a commit that this one lacks. If not, it says so. */
     private boolean mayElectFrom(List<Ballot> ballots) {
-        List<String> forgetful = ballots.stream()
-                .filter(ballot -> !ballot.complete())
-                .map(Ballot::voter)
-                .sorted()
-                .toList();
+        List<String> forgetful = forgetful(ballots);
         int complete = ballots.size() - forgetful.size();
         boolean enoughAreComplete = roster().voters().size() - complete < roster().majority();
         long lastIndex = raft.log().lastLogOrSnapshotIndex();
@@ -227,6 +225,16 @@ final class Elections {
         }
         host.blockedElection().announce(enoughAreComplete ? List.of() : forgetful);
         return false;
+    }
+
+    /** Copies count as complete only if there is nothing else, since then the whole cluster was restored or moved, which is meant. */
+    private static List<String> forgetful(List<Ballot> ballots) {
+        boolean hasOriginal = ballots.stream().anyMatch(ballot -> ballot.complete() && !ballot.restored());
+        return ballots.stream()
+                .filter(ballot -> !ballot.complete() || (ballot.restored() && hasOriginal))
+                .map(Ballot::voter)
+                .sorted()
+                .toList();
     }
 
     /** The voters without logs would elect anyone, and no more must be lost than need be. */
@@ -252,6 +260,7 @@ final class Elections {
                 host.peers().ownStart(),
                 !gate.isOpen(),
                 storage.isComplete(),
+                storage.isRestored(),
                 gate.commitHeardOf(storage.isComplete()),
                 List.of()));
         cast.forEach((seat, ballot) -> {

@@ -31,7 +31,13 @@ record RaftEnvelope(
     record VoteWanted(boolean trial, boolean polite, long lastIndex, int lastTerm) implements Body {}
 
     /** See {@link VoteGate#commitHeardOf}. */
-    record Vote(boolean trial, boolean granted, boolean complete, long commitHeardOf, List<Peers.Start> knownStarts)
+    record Vote(
+            boolean trial,
+            boolean granted,
+            boolean complete,
+            boolean restored,
+            long commitHeardOf,
+            List<Peers.Start> knownStarts)
             implements Body {}
 
     record TakeOver(long lastIndex, int lastTerm) implements Body {}

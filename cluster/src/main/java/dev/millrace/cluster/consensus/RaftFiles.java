@@ -25,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 final class RaftFiles {
     private static final int VERSION = 3;
     private static final String LOG_FOLDER = RaftIdentity.FOLDER + "/log";
+
+    /** An empty file, there from when the log is found to be a copy until the gate has opened. Opening the log may wipe out what shows it. */
+    private static final String RESTORED = RaftIdentity.FOLDER + "/restored";
+
     private static final Codec<Writes> WRITES = Codec.of(Writes.class);
 
     sealed interface Write permits Ballot, Put, Clear, Completeness {}
@@ -43,8 +47,15 @@ final class RaftFiles {
     record Writes(List<Write> writes) {}
 
     /** If the files are damaged, the entries are left out. */
-    record Contents(Ballot ballot, LoadedSnapshot snapshot, List<Entry> entries, boolean damaged, boolean complete) {}
+    record Contents(
+            Ballot ballot,
+            LoadedSnapshot snapshot,
+            List<Entry> entries,
+            boolean damaged,
+            boolean complete,
+            boolean restored) {}
 
+    private final Disk disk;
     private final DiskAccount account;
     private final MirroredFile snapshotFile;
     private final MirroredLog log;
@@ -62,7 +73,9 @@ final class RaftFiles {
     private boolean closed;
 
     RaftFiles(Disk disk, DiskAccount account, List<String> founders, ReplicatedState state) {
+        this.disk = disk;
         this.account = account;
+        boolean restored = noteIfRestored(disk);
         snapshotFile = snapshotFile(disk);
 
         snapshotFile.first().spool().delete();
@@ -89,7 +102,7 @@ final class RaftFiles {
         boolean damaged = !intact || (!tail.isEmpty() && tail.get(0).index() != snapshot.index() + 1);
         needsRepair = damaged || (tail.isEmpty() && !entries.isEmpty());
         complete &= !damaged;
-        contents = new Contents(ballot, loaded, damaged ? List.of() : tail, damaged, complete);
+        contents = new Contents(ballot, loaded, damaged ? List.of() : tail, damaged, complete, restored);
     }
 
     static boolean exist(Disk disk) {
@@ -99,6 +112,7 @@ final class RaftFiles {
     /** Even those that later entries replaced. */
     static void forEachCommand(Disk disk, Consumer<Bytes> visitor) {
         if (exist(disk)) {
+            noteIfRestored(disk);
             new MirroredLog(disk, LOG_FOLDER, VERSION, (content, segment) -> {
                         for (Write write : WRITES.decode(content).writes()) {
                             if (write instanceof Put put
@@ -118,6 +132,7 @@ final class RaftFiles {
     static void erase(Disk disk) {
         disk.list(LOG_FOLDER).forEach(name -> disk.delete(LOG_FOLDER + "/" + name));
         snapshotFile(disk).delete();
+        forgetRestore(disk);
     }
 
     /** What the files held when they were opened. It can be taken once. */
@@ -131,6 +146,9 @@ final class RaftFiles {
     void write(List<Write> writes) {
         repairIfNeeded();
         append(writes);
+        if (writes.contains(new Completeness(true))) {
+            forgetRestore(disk);
+        }
     }
 
     /**
@@ -173,6 +191,25 @@ final class RaftFiles {
     synchronized void close() {
         closed = true;
         log.close();
+    }
+
+    private static boolean noteIfRestored(Disk disk) {
+        List<String> segments = disk.list(LOG_FOLDER);
+        if (!segments.isEmpty() && disk.isCopy(LOG_FOLDER + "/" + segments.get(segments.size() - 1))) {
+            disk.open(RESTORED).close();
+        }
+        return isRestored(disk);
+    }
+
+    private static boolean isRestored(Disk disk) {
+        return disk.list(RaftIdentity.FOLDER).stream()
+                .anyMatch(name -> RESTORED.equals(RaftIdentity.FOLDER + "/" + name));
+    }
+
+    private static void forgetRestore(Disk disk) {
+        if (isRestored(disk)) {
+            disk.delete(RESTORED);
+        }
     }
 
     private void append(List<Write> writes) {

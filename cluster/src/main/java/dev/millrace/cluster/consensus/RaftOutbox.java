@@ -181,13 +181,19 @@ final class RaftOutbox implements Transport {
                     false, request.isSticky(), request.getLastLogIndex(), request.getLastLogTerm());
         } else if (message instanceof PreVoteResponse trial) {
             return new RaftEnvelope.Vote(
-                    true, trial.isGranted(), storage.isComplete(), gate.commitHeardOf(storage.isComplete()), List.of());
+                    true,
+                    trial.isGranted(),
+                    storage.isComplete(),
+                    storage.isRestored(),
+                    gate.commitHeardOf(storage.isComplete()),
+                    List.of());
         }
         List<Peers.Start> known = host.peers().knownStarts(RaftModels.roster(state.effectiveGroupMembers()));
         return new RaftEnvelope.Vote(
                 false,
                 ((VoteResponse) message).isGranted(),
                 storage.isComplete(),
+                storage.isRestored(),
                 gate.commitHeardOf(storage.isComplete()),
                 known);
     }

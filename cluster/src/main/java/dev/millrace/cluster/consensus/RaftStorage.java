@@ -43,6 +43,7 @@ final class RaftStorage implements RaftStore {
     private final AtomicReference<@Nullable LoadedSnapshot> unsaved = new AtomicReference<>();
     private long lastSyncMs;
     private boolean complete;
+    private boolean restored;
     private boolean completeOnDisk;
     private boolean awaitsRoom;
     private boolean closed;
@@ -60,8 +61,14 @@ final class RaftStorage implements RaftStore {
     }
 
     RaftStorage(
-            Environment environment, WorkQueue logQueue, RaftFiles files, boolean complete, Consumer<Entry> onAppend) {
-        this.complete = completeOnDisk = complete;
+            Environment environment,
+            WorkQueue logQueue,
+            RaftFiles files,
+            RaftFiles.Contents stored,
+            Consumer<Entry> onAppend) {
+        complete = stored.complete();
+        restored = stored.restored();
+        completeOnDisk = complete && !restored;
         loop = environment.loop();
         clock = environment.clock();
         snapshotQueue = environment.newIoQueue();
@@ -81,8 +88,9 @@ final class RaftStorage implements RaftStore {
 
     /** Call once everything that this seat may have acknowledged has been written. */
     void markComplete() {
-        if (!complete) {
+        if (!complete || restored) {
             complete = true;
+            restored = false;
             write(new RaftFiles.Completeness(true));
             afterSync(() -> completeOnDisk = true);
         }
@@ -91,6 +99,11 @@ final class RaftStorage implements RaftStore {
     /** Enough for a vote, which waits for the sync. */
     boolean isComplete() {
         return complete;
+    }
+
+    /** Whether the log came from a copy, which may have been old. */
+    boolean isRestored() {
+        return restored;
     }
 
     boolean isCompleteOnDisk() {

@@ -19,7 +19,7 @@ import java.util.TreeMap;
  * </ol>
  *
  * <p>A vote to spare covers one bad disk. An empty or corrupt one, unlike an old one, is known to be bad: its log is not
- * <em>complete</em> until the gate has opened once. Gated votes elect nobody while a majority might be incomplete.
+ * <em>complete</em> until the gate has opened once. Nor does one count as complete that shows it was <em>restored</em> from a copy. Gated votes elect nobody while a majority might be incomplete.
  */
 final class VoteGate {
     private final Seat seat;

@@ -79,7 +79,7 @@ final class Voter {
         gate = new VoteGate(seat, cluster, host.peers().ownStart(), host.lost(), this::markComplete);
         clock = new PatientClock(environment.clock());
         executor = new LoopExecutor(environment.loop(), this::status);
-        storage = new RaftStorage(environment, host.diskQueue(), files, stored.complete(), gate::onAppended);
+        storage = new RaftStorage(environment, host.diskQueue(), files, stored, gate::onAppended);
         applier = new Applier(host.state(), executor, storage, gate, this::node);
         outbox = new RaftOutbox(host, executor, cluster.clusterId(), gate, storage, this::raft);
         node = (RaftNodeImpl) RaftNode.newBuilder()

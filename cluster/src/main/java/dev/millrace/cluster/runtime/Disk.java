@@ -33,6 +33,9 @@ public interface Disk {
     /** Does nothing if the file is missing. */
     void delete(String path);
 
+    /** Whether the file shows that it was put here from a copy, and has not been written to since. Not every way of copying shows. */
+    boolean isCopy(String path);
+
     long freeBytes();
 
     /** The size of the whole disk, where that is known. */

@@ -14,6 +14,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashSet;
@@ -27,6 +28,7 @@ import java.util.stream.Stream;
 public final class FileDisk implements Disk, AutoCloseable {
     private static final String LOCK_FILE = ".lock";
     private static final long LARGE_FILE_BYTES = 8 << 20;
+    private static final long TIMES_OF_A_WRITE_WITHIN_MS = 10;
 
     /** Under the usual umask, every user of the machine could read the records, with no token. */
     private static final FileAttribute<Set<PosixFilePermission>> OWNER_ONLY =
@@ -87,6 +89,19 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     public List<String> folders(String folder) {
         return namesIn(folder, true);
+    }
+
+    /** A write sets both of a file's times at once. Tools for backups put back the time of the write, and cannot put back the other. */
+    @Override
+    public boolean isCopy(String path) {
+        Path file = root.resolve(path);
+        try {
+            return file.getFileSystem().supportedFileAttributeViews().contains("unix")
+                    && ((FileTime) Files.getAttribute(file, "unix:ctime")).toMillis()
+                            > Files.getLastModifiedTime(file).toMillis() + TIMES_OF_A_WRITE_WITHIN_MS;
+        } catch (IOException e) {
+            throw IoErrors.failed("measure", file, e);
+        }
     }
 
     @Override

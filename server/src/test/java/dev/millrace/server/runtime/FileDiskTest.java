@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Random;
@@ -37,6 +38,22 @@ class FileDiskTest {
             assertThat(Bytes.of(file.read(3, 1_000_000))).isEqualTo(bytes.slice(3, 1_000_000));
             assertThat(Bytes.of(file.read(0, Integer.MAX_VALUE))).isEqualTo(bytes);
             assertThat(file.read(all.length + 9, 4)).isEmpty();
+        }
+    }
+
+    @Test
+    void aFileThatWasGivenBackItsOldTimeIsACopyUntilItIsWritten() throws IOException {
+        try (FileDisk disk = FileDisk.lock(folder);
+                Disk.File file = disk.open("log")) {
+            file.append(Bytes.of(new byte[1]));
+            file.sync();
+            assertThat(disk.isCopy("log")).isFalse();
+
+            Files.setLastModifiedTime(folder.resolve("log"), FileTime.fromMillis(1_000_000_000_000L));
+            assertThat(disk.isCopy("log")).isTrue();
+
+            file.append(Bytes.of(new byte[1]));
+            assertThat(disk.isCopy("log")).isFalse();
         }
     }
 

@@ -122,6 +122,12 @@ public final class FakeDisk {
         files = copyOf(image.files);
     }
 
+    /** As a tool for backups does, so that each file shows that it is a copy. */
+    public void restoreFileByFile(Image image) {
+        restore(image);
+        files.values().forEach(file -> file.isCopy = true);
+    }
+
     void losePower() {
         files.values().forEach(file -> file.losePower(random));
     }

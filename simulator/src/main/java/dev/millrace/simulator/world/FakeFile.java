@@ -16,11 +16,15 @@ final class FakeFile {
 
     boolean unreadable;
 
+    /** Until it is next written. */
+    boolean isCopy;
+
     int size() {
         return size;
     }
 
     void append(Bytes more) {
+        isCopy = false;
         if (size + more.length() > bytes.length) {
             bytes = Arrays.copyOf(bytes, Math.max(size + more.length(), 2 * bytes.length));
         }
@@ -33,6 +37,7 @@ final class FakeFile {
     }
 
     void truncate(long newSize) {
+        isCopy = false;
         size = (int) Math.min(size, newSize);
         syncedSize = Math.min(syncedSize, size);
         abandoned.clear(size, Integer.MAX_VALUE);
@@ -47,6 +52,7 @@ final class FakeFile {
     }
 
     void rewriteFrom(long position) {
+        isCopy = false;
         abandoned.clear((int) position, Integer.MAX_VALUE);
     }
 

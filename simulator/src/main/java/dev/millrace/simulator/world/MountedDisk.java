@@ -70,6 +70,11 @@ final class MountedDisk implements Disk {
     }
 
     @Override
+    public boolean isCopy(String path) {
+        return Objects.requireNonNull(disk.files().get(path), path).isCopy;
+    }
+
+    @Override
     public long freeBytes() {
         return disk.freeBytes();
     }
