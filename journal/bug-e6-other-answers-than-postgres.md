@@ -35,7 +35,7 @@ SQL that depends on which is refused until it casts them.
 
 **Test.** `PostgresAnswersTest.aColumnOfResultsKeepsWhatItsTypeMeans`, `KindsInResultsTest` and `UnstoredFlavoursTest`.
 
-**Cost.** Two bytes a plan, and one more for each column if any has a flavour. An alarm cannot be replaced by one that reports a date in place of a time. A rounded integer from an older query still
+**Cost.** Three bytes a plan, and one more for each column if any has a flavour. An alarm cannot be replaced by one that reports a date in place of a time. A rounded integer from an older query still
 divides as an integer.
 
 ## Groups among alternatives
