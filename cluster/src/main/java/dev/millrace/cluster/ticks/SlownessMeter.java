@@ -15,7 +15,9 @@ import java.util.function.LongSupplier;
  * takes in its loop and its link both ways.
  */
 public final class SlownessMeter {
-    private static final long TIMER_MS = 2;
+    /** A timer is set while the node runs. If it were short, or always the same, it could miss every pause of a node that is throttled. */
+    private static final long[] TIMERS_MS = {23, 47, 71, 97};
+
     private static final long LEAST_GAP_MS = 100;
     private static final long PROBE_WITHIN_MS = 2000;
     private static final int PEERS = 4;
@@ -44,7 +46,8 @@ public final class SlownessMeter {
         Member self = ticks.self();
         if (self != null && self.isActive() && nowMs >= nextSampleAtMs) {
             nextSampleAtMs = nowMs + LEAST_GAP_MS;
-            environment.loop().schedule(TIMER_MS, () -> sample(self, nowMs + TIMER_MS));
+            long timerMs = TIMERS_MS[turn];
+            environment.loop().schedule(timerMs, () -> sample(self, nowMs + timerMs));
         }
         long[] sorted = samplesMs.clone();
         Arrays.sort(sorted);

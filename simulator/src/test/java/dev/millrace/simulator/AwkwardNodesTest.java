@@ -1,0 +1,49 @@
+package dev.millrace.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.simulator.fleet.Host;
+import dev.millrace.simulator.world.Machine;
+import dev.millrace.testkit.KnownBug;
+import org.junit.jupiter.api.Test;
+
+/** Nodes that a cluster should be able to do without. */
+final class AwkwardNodesTest {
+    @Test
+    void aNodeThatRunsATenthOfTheTimeLosesItsShards() {
+        Scene scene = new Scene(5, "SELECT id FROM s");
+        Machine throttled = scene.machine(4);
+        assertThat(status(scene).shards()).anyMatch(shard -> shard.replicas().contains(throttled.address()));
+
+        for (int turn = 0; turn < 200; turn++) {
+            var unused = scene.ingest(0, turn, 1);
+            throttled.pause();
+            scene.world.runFor(180);
+            throttled.resume();
+            scene.world.runFor(20);
+        }
+
+        assertThat(status(scene).shards()).noneMatch(shard -> shard.replicas().contains(throttled.address()));
+    }
+
+    @KnownBug("L23")
+    @Test
+    void oneOfTwoNodesCanBeDeclaredLost() {
+        Scene scene = new Scene(2, "SELECT id FROM s");
+        Host gone = scene.fleet.hosts().get(1);
+        gone.hold();
+        gone.machine().kill();
+        scene.world.runFor(5000);
+
+        var unused = scene.node(0).setStanding(gone.address(), Member.Standing.LOST);
+        scene.world.runFor(30_000);
+
+        assertThat(scene.await(scene.ingest(0, 1, 1)).accepted()).isEqualTo(1);
+    }
+
+    private static ClusterStatus status(Scene scene) {
+        return scene.await(scene.node(0).status());
+    }
+}
