@@ -1,11 +1,10 @@
-# W13: clock faults with no mark, and small wrong values
+# W13: a cursor that hears of no drop, and lists that were cut in silence
 
-All are open. Each has a test in `SmallWrongValuesTest`.
+The first list of known bugs had these among its small wrong values. The other `bug-w13-*.md` files have the rest. The tests are in `SmallWrongValuesTest`.
 
-| Fault | Why it is open |
-|---|---|
-| All nodes start with clocks under 20 s fast. Rows are then late, unmarked, until the clocks are corrected | To the cluster it is a short outage and slow producers. Marking on late rows alone would let one straggler mark its stream for good |
-| A step of under 100 ms, or up to 200 ms lost in a change of leader, is unmarked | Ticks are up to 50 ms apart, and voters' clocks may differ by 60 ms, so a healthy cluster would have marks |
-| A cursor that is level with a data watermark gets no `ends_at` | It is also where the next query starts, so each resume would repeat the line |
+**Fixed.** `status` named only 100 heavy, stopped or faulting queries, and did not say so. `left_out` now counts the rest. A line among the `problems` was the first idea, but it would have made `status` exit with 3
+for a healthy cluster. The cost is one more field in a message.
 
-Nodes that start two days fast take four days to come back. Those windows are marked, and `accepted_at` may not fall, so that stays.
+**Still open.** A cursor that is level with a data watermark gets no `ends_at` when its query has been dropped and created again. No result is missed or repeated. That very number is also the `progress` that a subscriber
+to the new query is given, until the data moves. So telling the one would tell the other, at each resume, of the end of a query that it never read, and a program that closes on `ends_at` would stop. Moving the new query's
+start by a millisecond would lose a window that ends there. It needs a cursor that names its query's life, which is a new API.
