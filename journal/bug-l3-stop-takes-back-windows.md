@@ -44,3 +44,11 @@ windows past the stop, which no subscriber can be given. The check now ends at t
 **Cost.** Every result is later by one round through the log, which is about one tick, and a query over queries pays it in each layer.
 Each step that has windows adds a few bytes to a tick, and a submission from each replica. While there is no leader, results of ticks that were already committed wait too.
 A dropped query's fork must work up to its reach again after a restart.
+
+Two runs of each, with three nodes and the driver on three cores of a busy machine, and no warm-up: `bench storm --rate 50000 --queries 2000 --producers 40 --subscribers 20 --warmup 10 --seconds 15`.
+Nodes of one core have slow ticks. The standard run was not repeated. One run on each side missed 300 ms in its calm start.
+
+| `feeder_average`, ms | Median | p99 |
+|---|---|---|
+| Before | 81, 90 | 106, 142 |
+| After | 119, 126 | 169, 176 |
