@@ -25,15 +25,28 @@ A replay of epochs that another replica has closed had no limit at all. It now h
 - That an alarm could always keep its state and twice its output. With the larger limits, one more doubling of its changes ran a node of 1 GiB out of memory.
   Now it has the second part only while it gives them.
 
-## Not done
+## One move of a watermark
 
-All the windows that one move of a watermark closes have the same place, and results are stored and sent by place. So they cannot be given in several steps. Moving the
-watermark in stages would delay every query of the stream, and lose windows of one that is dropped meanwhile.
+That left a request whose windows took over 8% of the heap. They all have the same place, and results are stored and sent by place, so shorter steps could not help. A year of hourly readings
+from 20 meters, in a `HOP` by the minute, stopped its query on 1 GiB. The first list of known bugs had it.
+
+| Option | Why not, or why |
+|---|---|
+| Move the watermark in stages | The sequencer cannot know how many groups there are. It would delay every query of the stream, and lose windows of one that is dropped meanwhile |
+| Give the one query later places | Progress, cursors and queries above it all take a window's place from the stream's watermark |
+| **Write the windows to disk inside the step, and let a page end inside a place** | Chosen. No place changes, so it needs no new rule, and a replica that spills agrees with one that does not |
+
+The engine offers what waits to a `Spill` before each further end. The store takes the whole file as one segment when the step is over, so a crash leaves nothing half given. Its chunk
+is in parts of 1 MiB at most. A reader names the last end that it has, slices are joined by that, and a replica that copies parts spills them too.
+
+Parts in several segments would have been wrong: after damage to one, a reader would have passed from the first to the third. A step that spilled and then shed a query is run again without it.
 
 ## The tests
 
-`BoundedStepsTest`.
+`BoundedStepsTest` and `SpilledResultsTest`. That year now gives all its 525,600 windows, 107 MB, on three nodes of 1 GiB. With every fork made to spill
+before each end on measured time, 60 seeds of the simulator passed, with 3,841 spills.
 
 ## The cost
 
-Each retry works up to 10 s of the log again. Oversized steps wait for each other.
+Each retry works up to 10 s of the log again. Oversized steps wait for each other. Spilled windows reach subscribers from the disk, after the last has closed, and are left out of the overview's rates.
+The results' manifest has format 4, and two messages have another field.

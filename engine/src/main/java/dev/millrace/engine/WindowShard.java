@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -166,6 +167,13 @@ public interface WindowShard {
      * panes past so many bytes throws {@link ScratchOverflow}.
      */
     void limitScratch(long bytes);
+
+    /**
+     * One move of a watermark may close any number of windows. From now on, whenever so many bytes of them wait and more are due, they are
+     * offered to the sink. Those that it takes no longer count as output, and go before the block of the next advance. They may be of a
+     * query that is shed later in that step. Once it has refused some, it is offered no more until the next call of this.
+     */
+    void spillTo(long bytes, Predicate<ResultBlock> sink);
 
     /**
      * From now on, a query is shed there and then once its work since the last advance passes so many units of about a nanosecond. Where

@@ -8,7 +8,6 @@ import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Shape;
-import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -133,9 +132,7 @@ class BoundedStepsTest {
         assertReplayGivesEveryWindow(120);
     }
 
-    /** The windows that one move of a watermark closes cannot be given in several steps. */
     @Test
-    @KnownBug("C5")
     void soDoesOneThatClosesMoreThanAnyStepMay() {
         assertReplayGivesEveryWindow(1200);
     }

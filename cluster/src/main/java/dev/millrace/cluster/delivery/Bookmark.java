@@ -8,8 +8,17 @@ import dev.millrace.cluster.view.QueryInfo;
  *
  * @param place stored results are read from after this
  * @param end the subscriber wants the windows that end after this
+ * @param partEnd see {@link dev.millrace.cluster.results.ReadResults}
  */
-record Bookmark(long place, long end) {
+record Bookmark(long place, long end, long partEnd) {
+    Bookmark(long place, long end) {
+        this(place, end, 0);
+    }
+
+    Bookmark afterPart(long newPartEnd) {
+        return new Bookmark(place, end, newPartEnd);
+    }
+
     /** Where a cursor begins in this life. */
     static Bookmark of(QueryInfo life, long after, ClusterView view) {
         return new Bookmark(

@@ -7,6 +7,7 @@ import dev.millrace.cluster.results.ReadReply;
 import dev.millrace.cluster.results.ReadResults;
 import dev.millrace.cluster.results.ReadRows;
 import dev.millrace.cluster.results.ResultStore;
+import dev.millrace.cluster.results.Spill;
 import dev.millrace.cluster.runtime.Timings;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.ShardId;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A shard of which this node is a replica. It stores each append, and hands it to the nodes that follow the shard. */
@@ -74,6 +76,16 @@ final class HostedShard implements ShardResults {
             local.addWhole(results);
             publisher.handOver(take(local));
         }
+    }
+
+    @Override
+    public void append(long from, long to, Spill results) {
+        store.append(from, to, results);
+    }
+
+    @Override
+    public LongFunction<Spill> spills() {
+        return store.spills();
     }
 
     @Override

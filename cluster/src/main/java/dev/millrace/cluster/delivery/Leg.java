@@ -141,6 +141,7 @@ final class Leg {
             Strand strand = strands.get(queries.get(query).id());
             if (strand != null) {
                 strand.skipThrough(page.throughs()[query]);
+                strand.skipPartsThrough(page.partEnds()[query]);
             }
         }
         for (QueryStop stop : page.stops()) {

@@ -96,7 +96,7 @@ final class RetentionCheck {
                 left.add(new Doubt(
                         doubt.shard,
                         doubt.life,
-                        new Bookmark(page.throughs()[query], doubt.cursor.end()),
+                        new Bookmark(page.throughs()[query], doubt.cursor.end(), page.partEnds()[query]),
                         doubt.purgedThrough));
             }
         }

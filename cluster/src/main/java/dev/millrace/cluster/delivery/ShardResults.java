@@ -1,9 +1,11 @@
 package dev.millrace.cluster.delivery;
 
+import dev.millrace.cluster.results.Spill;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.ResultBlock;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 
 /** Where one replica of a shard puts its results, for subscribers on any node to read. */
 public interface ShardResults {
@@ -15,6 +17,15 @@ public interface ShardResults {
      * @param stops every live query of the shard that has stopped so far
      */
     void append(long from, long to, ResultBlock results, List<QueryStop> stops);
+
+    /**
+     * As the other, for results that were too many for memory. Subscribers hear of them with the next of those, which may be from and to
+     * this span's end.
+     */
+    void append(long from, long to, Spill results);
+
+    /** For a fork. It begins a spill of the results after a given time, on any thread. */
+    LongFunction<Spill> spills();
 
     /** False while this node has no room for more of the shard's results. The shard then closes nothing, and asks again later. */
     boolean hasRoom();

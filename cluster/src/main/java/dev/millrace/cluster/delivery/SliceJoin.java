@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Lays the slices of a query's windows end to end. A window goes out once every slice has passed its place. */
+/** Lays the slices of a query's windows end to end. A window goes out once every slice has passed it. */
 final class SliceJoin {
     private static final long BYTES_PER_WINDOW = 128;
     private static final Comparator<StoredWindow> ORDER =
@@ -53,7 +53,9 @@ final class SliceJoin {
     void release() {
         long through = slices.keySet().stream().mapToLong(Strand::through).min().orElseThrow();
         boolean released = false;
-        for (StoredWindow next = earliest(); next != null && next.place() <= through; next = earliest()) {
+        for (StoredWindow next = earliest();
+                next != null && (next.place() <= through || isPassedByAll(next));
+                next = earliest()) {
             track.send(takeLevelWith(next));
             released = true;
         }
@@ -64,6 +66,10 @@ final class SliceJoin {
 
     void discard() {
         slices.values().forEach(waiting -> count(waiting, -waiting.bytes));
+    }
+
+    private boolean isPassedByAll(StoredWindow window) {
+        return slices.keySet().stream().allMatch(slice -> slice.hasPassed(window));
     }
 
     private @Nullable StoredWindow earliest() {

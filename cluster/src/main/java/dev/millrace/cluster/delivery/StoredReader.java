@@ -59,7 +59,8 @@ final class StoredReader {
             Consumer<MillraceException> onError) {
         long[] afters = bookmarks.stream().mapToLong(Bookmark::place).toArray();
         long[] queryIds = queries.stream().mapToLong(QueryInfo::id).toArray();
-        ReadResults request = new ReadResults(shard, queryIds, afters, maxBytes);
+        long[] partEnds = bookmarks.stream().mapToLong(Bookmark::partEnd).toArray();
+        ReadResults request = new ReadResults(shard, queryIds, afters, partEnds, maxBytes);
 
         Consumer<ReadReply.Page> checked = page -> {
             for (int query = 0; query < afters.length; query++) {

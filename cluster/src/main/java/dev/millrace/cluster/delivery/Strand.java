@@ -17,6 +17,9 @@ final class Strand {
     /** No window whose place is at or before this is wanted. It is not kept up while the leg is live. */
     private long after;
 
+    /** Nor is any that ends by this, where a page has stopped inside a place. */
+    private long partEnd;
+
     /** With a join, it is one slice of several. */
     Strand(Track track, Stay stay, long after, @Nullable SliceJoin join) {
         this.track = track;
@@ -42,7 +45,7 @@ final class Strand {
     }
 
     Bookmark bookmark() {
-        return track.bookmarkAt(after);
+        return track.bookmarkAt(after).afterPart(partEnd);
     }
 
     boolean isSlice() {
@@ -74,6 +77,15 @@ final class Strand {
         after = Math.max(after, time);
     }
 
+    void skipPartsThrough(long end) {
+        partEnd = Math.max(partEnd, end);
+    }
+
+    /** Whether it has taken its own part of this window, if it has one. */
+    boolean hasPassed(StoredWindow window) {
+        return window.place() <= through() || (window.end() <= partEnd && window.place() <= stay.through());
+    }
+
     void onLiveWindow(StoredWindow window) {
         if (leg != null && leg.isLive() && window.place() > after) {
             take(window);
@@ -81,7 +93,7 @@ final class Strand {
     }
 
     void take(StoredWindow window) {
-        if (window.place() > stay.through()) {
+        if (window.place() > stay.through() || window.end() <= partEnd) {
             return;
         }
         if (join == null) {

@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.TreeMap;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +19,16 @@ final class ArchiveScan implements AutoCloseable {
     /** Keeps a read of rare results from holding up the shard's other disk work. */
     private static final int CHUNKS_PER_READ = 64;
 
-    private record OpenChunk(long segmentId, SegmentFile file, Chunk chunk) {}
+    /** A whole chunk, or all the parts of one. */
+    private record OpenChunk(long segmentId, SegmentFile file, List<Chunk> parts) {
+        Chunk chunk() {
+            return parts.get(0);
+        }
+
+        boolean isInParts() {
+            return parts.size() > 1;
+        }
+    }
 
     private final ReadResults request;
     private final long start;
@@ -45,7 +56,7 @@ final class ArchiveScan implements AutoCloseable {
         int visited = 0;
         for (OpenChunk next = nextChunk(); next != null; next = nextChunk()) {
             boolean enough = ++visited > CHUNKS_PER_READ && next.chunk().from() > start;
-            if (enough || !read(next.file(), next.chunk(), results)) {
+            if (enough || !(next.isInParts() ? readPart(next, results) : read(next.file(), next.chunk(), results))) {
                 return results.build(next.chunk().from(), deleted);
             }
         }
@@ -55,11 +66,12 @@ final class ArchiveScan implements AutoCloseable {
     /** For a scan of the window's place alone. */
     KeptRuns.@Nullable Found find(ReadRows wanted, KeptRuns kept) throws DamagedException {
         for (OpenChunk next = nextChunk(); next != null; next = nextChunk()) {
-            for (Chunk.Page page : next.chunk().pages(next.file())) {
+            Chunk chunk = partWith(wanted, next);
+            for (Chunk.Page page : chunk.pages(next.file())) {
                 if (page.firstQueryId() > wanted.queryId() || page.lastQueryId() < wanted.queryId()) {
                     continue;
                 }
-                WindowRun run = new WindowRun(next.chunk().read(next.file(), page, id -> id == wanted.queryId()));
+                WindowRun run = new WindowRun(chunk.read(next.file(), page, id -> id == wanted.queryId()));
                 StoredWindow window = run.find(wanted);
                 if (window != null) {
                     kept.offer(next.segmentId(), run);
@@ -86,13 +98,44 @@ final class ArchiveScan implements AutoCloseable {
             Segment segment = segments.remove();
             SegmentFile file = opener.apply(segment.id());
             files.add(file);
-            for (Chunk chunk : file.read(Chunk.Index.class, segment.chunks()).chunks()) {
-                if (matters(chunk.from(), chunk.to())) {
-                    chunks.add(new OpenChunk(segment.id(), file, chunk));
+            file.read(Chunk.Index.class, segment.chunks()).chunks().stream()
+                    .filter(chunk -> matters(chunk.from(), chunk.to()))
+                    .collect(Collectors.groupingBy(Chunk::from, TreeMap::new, Collectors.toList()))
+                    .values()
+                    .forEach(parts -> chunks.add(new OpenChunk(segment.id(), file, parts)));
+        }
+        return chunks.poll();
+    }
+
+    private static Chunk partWith(ReadRows wanted, OpenChunk open) throws DamagedException {
+        for (int part = 0; part < open.parts().size() - 1; part++) {
+            Chunk chunk = open.parts().get(part);
+            if (open.file().read(LastWindows.class, chunk.lastWindows()).of(wanted.queryId()) >= wanted.end()) {
+                return chunk;
+            }
+        }
+        return open.parts().get(open.parts().size() - 1);
+    }
+
+    /** Reads the first part that takes a query forward. False if a later one may too. */
+    private boolean readPart(OpenChunk open, PageBuilder results) throws DamagedException {
+        long through = Math.min(open.chunk().to(), end);
+        boolean hasMoved = false;
+        for (Chunk part : open.parts()) {
+            if (!results.mayWant(open.file().read(LastWindows.class, part.lastWindows()), through)) {
+                continue;
+            }
+            if (hasMoved || results.isFull()) {
+                return false;
+            }
+            for (Chunk.Page page : part.pages(open.file())) {
+                for (StoredWindow window : part.read(open.file(), page, queryId -> request.indexOf(queryId) >= 0)) {
+                    hasMoved |= window.place() <= through
+                            && results.offerFromPart(request.indexOf(window.queryId()), window);
                 }
             }
         }
-        return chunks.poll();
+        return true;
     }
 
     /** False if the page became full before the chunk's end. */

@@ -17,6 +17,9 @@ import java.util.function.LongPredicate;
  *
  * Large rows lie before the pages, and their window has a {@linkplain StoredWindow stub}.
  *
+ * <p>Chunks of one segment that have the same {@code from} are <em>parts</em>, and have all those results only together. Each query's
+ * windows rise from one part to the next. See {@link Spill}.
+ *
  * @param directory points to a {@link Directory}
  * @param lastWindows points to the {@link LastWindows} of its queries, which are needed when it is deleted
  */

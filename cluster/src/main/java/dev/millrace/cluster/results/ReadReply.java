@@ -12,10 +12,17 @@ public sealed interface ReadReply permits ReadReply.Page, ReadReply.Piece, ReadR
      * Takes at least one query forward. The arrays are parallel to the request's.
      *
      * @param throughs the page has every kept window of the query that ends after its cursor and no later than this
+     * @param partEnds where results lie in {@linkplain Chunk parts}, it also has every window that ends by this, whatever its place
      * @param lastDeleted the end of the query's last window that has been deleted, or 0 if none matters here
      * @param knownAt splits and stops through this time may have taken windows out, so the page means nothing to an older view
      */
-    record Page(ResultBlock results, long[] throughs, long[] lastDeleted, List<QueryStop> stops, long knownAt)
+    record Page(
+            ResultBlock results,
+            long[] throughs,
+            long[] partEnds,
+            long[] lastDeleted,
+            List<QueryStop> stops,
+            long knownAt)
             implements ReadReply, Bulk {}
 
     record Piece(Bytes bytes) implements ReadReply, Bulk {}

@@ -8,9 +8,14 @@ import java.util.Arrays;
  *
  * @param queryIds in rising order, and at least one
  * @param afters for each query, the window end after which to begin; never before the query's start
+ * @param partEnds for each query, as the last {@link ReadReply.Page} gave it, or 0. No window that ends by then is wanted
  * @param maxBytes the page ends soon after it reaches this size
  */
-public record ReadResults(ShardId shard, long[] queryIds, long[] afters, int maxBytes) {
+public record ReadResults(ShardId shard, long[] queryIds, long[] afters, long[] partEnds, int maxBytes) {
+    public ReadResults(ShardId shard, long[] queryIds, long[] afters, int maxBytes) {
+        this(shard, queryIds, afters, new long[queryIds.length], maxBytes);
+    }
+
     /** The earliest of the cursors. */
     public long start() {
         return Arrays.stream(afters).min().orElseThrow();

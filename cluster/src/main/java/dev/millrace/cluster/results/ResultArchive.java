@@ -17,6 +17,7 @@ import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
 import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongSortedMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -36,8 +37,8 @@ import org.slf4j.LoggerFactory;
 /** One shard's results on disk. Every call blocks, and all come from one queue. Changes last from {@link #commit}. */
 final class ResultArchive {
     private static final Logger LOG = LoggerFactory.getLogger(ResultArchive.class);
-    /** Format 1 had no stubs, and nothing after the manifest. Format 2 did not say which losses it knew of. */
-    private static final int FORMAT = 3;
+    /** Format 1 had no stubs, and nothing after the manifest. Format 2 did not say which losses it knew of. Format 3 had no parts. */
+    private static final int FORMAT = 4;
 
     static final String ROOT = "results";
     private static final String MANIFEST = "manifest";
@@ -165,6 +166,35 @@ final class ResultArchive {
                 lastPurged.keySet().toLongArray(), lastPurged.values().toLongArray()));
         bytesByQuery.values().removeIf((long bytes) -> bytes < RecentWrites.LEAST_BYTES);
         return bytesByQuery;
+    }
+
+    /**
+     * As the other, for a spill that has all results in the span, and perhaps earlier ones. Each of its files becomes a segment, so damage
+     * takes all of a chunk's parts or none.
+     */
+    Long2LongMap store(Spans.Span span, Spill spill, Map<Long, Long> purged) {
+        if (held.gapsIn(span.from(), span.to()).isEmpty()) {
+            spill.delete();
+            return Long2LongMaps.EMPTY_MAP;
+        }
+        held = held.plus(span.from(), span.to());
+        spill.drafts().forEach((classMs, draft) -> {
+            long id = nextSegmentId++;
+            SegmentFile.Extent index = spill.finish(draft, span.to(), folder + "/" + SegmentFile.nameOf(id));
+            long expiresAt = span.to() + Math.min(spill.longestRetentionMs(classMs), Long.MAX_VALUE - span.to());
+            segments.add(new Segment(
+                    id,
+                    classMs,
+                    spill.from(),
+                    span.to(),
+                    expiresAt,
+                    draft.parts().size(),
+                    index));
+            if (!purged.isEmpty()) {
+                purge(id, purged);
+            }
+        });
+        return spill.bytesByQuery();
     }
 
     /** Deletes the queries' windows from one segment, and commits. False if there is no room yet to copy its other windows. */

@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
@@ -156,6 +157,32 @@ public final class ResultStore {
         }
         trim();
         return fresh;
+    }
+
+    /** As the other. Readers are given these from the disk. */
+    public void append(long from, long to, Spill results) {
+        if (to <= recent.to() || discarded) {
+            delete(results);
+            return;
+        }
+        saveNow(() -> {});
+        recent.restartAt(to);
+        unsavedFrom = to;
+        savesUnderWay++;
+        write(new Spans.Span(from, to), results, LastWindows.NONE, added -> {
+            writes.add(added);
+            savesUnderWay--;
+            onWritten(to);
+        });
+    }
+
+    /** What it gives begins a spill of the results after a given time, on any thread. Only a fork's queries are known in advance. */
+    public LongFunction<Spill> spills() {
+        Long2LongMap retentionsMs = new Long2LongOpenHashMap();
+        if (copying.shard().isForked()) {
+            copying.queries().forEach(query -> retentionsMs.put(query.id(), query.retentionMs()));
+        }
+        return from -> new Spill(copying.environment(), room::newSpillFileId, retentionsMs, from);
     }
 
     /** Deletes the results that a loss has made void. Call it before anything is computed without the lost records. */
@@ -428,6 +455,27 @@ public final class ResultStore {
                 then);
     }
 
+    /** The same for a spill, which is the store's from now on. */
+    void write(Spans.Span span, Spill spill, LastWindows deleted, Consumer<Long2LongMap> then) {
+        Long2LongMap added = new Long2LongOpenHashMap();
+        if (discarded) {
+            delete(spill);
+        } else {
+            spill.onTaken();
+            Map<Long, Long> purged = copying.queries()
+                    .map(QueryInfo::id)
+                    .filter(queryId -> view.purges().through(queryId) > spill.from())
+                    .collect(Collectors.toMap(queryId -> queryId, view.purges()::through));
+            io.post(() -> added.putAll(archive.store(span, spill, purged)));
+        }
+        write(new Spans.Span(0, 0), List.of(), deleted, none -> then.accept(added));
+    }
+
+    void delete(Spill spill) {
+        spill.onTaken();
+        io.post(spill::delete);
+    }
+
     void changeDisk(Runnable task, Runnable then) {
         useDisk(
                 () -> {
@@ -502,6 +550,7 @@ public final class ResultStore {
 
     private ReadReply.Page withStops(ReadResults request, ReadReply.Page page) {
         List<QueryStop> wanted = stopsOf(queryId -> request.indexOf(queryId) >= 0);
-        return new ReadReply.Page(page.results(), page.throughs(), page.lastDeleted(), wanted, knownAt());
+        return new ReadReply.Page(
+                page.results(), page.throughs(), page.partEnds(), page.lastDeleted(), wanted, knownAt());
     }
 }

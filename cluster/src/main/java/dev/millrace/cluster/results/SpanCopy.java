@@ -19,8 +19,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Copies one span from the other replicas. A page may take only some queries forward, so pages gather until all have moved. */
+/** Copies one span from the other replicas. A page may take only some queries forward, so pages gather until all have moved. Where they
+ * come in parts, they gather on disk. */
 final class SpanCopy {
     /** With the size of a page, this holds one shard's copying under 50 MB/s. */
     static final long PAUSE_MS = 10;
@@ -74,7 +76,10 @@ final class SpanCopy {
     private final Owner owner;
     private final long to;
     private final long[] queryIds;
+    private final long[] starts;
     private long[] afters;
+    private long[] partEnds;
+    private @Nullable Spill spill;
     private long from;
     private List<ResultBlock> gathered = new ArrayList<>();
 
@@ -94,23 +99,30 @@ final class SpanCopy {
                 .filter(query -> query.registration().startsAt() < to && query.endsAt() > from)
                 .toList();
         queryIds = queries.stream().mapToLong(QueryInfo::id).toArray();
-        afters = queries.stream()
-                .mapToLong(query -> Math.max(from, query.registration().startsAt()))
+        starts = queries.stream()
+                .mapToLong(query -> query.registration().startsAt())
                 .toArray();
+        afters = firstAfters();
+        partEnds = new long[queryIds.length];
     }
 
     void step() {
         long reached = Math.min(to, Arrays.stream(afters).min().orElse(to));
+        boolean isWorthWriting = spill == null ? gatheredBytes() >= mostBytes() : spill.lastPlace() <= reached;
         if (from == to || store.isDiscarded() || store.savedThrough() >= to) {
-            memory.resize(0);
+            letGo();
             owner.onCopied();
-        } else if (reached == to || (reached > from && gatheredBytes() >= mostBytes())) {
+        } else if (reached == to || (reached > from && isWorthWriting)) {
             write(reached, this::step);
         } else if (!store.hasDiskForCopies()) {
             delay();
         } else {
             readPage(reached);
         }
+    }
+
+    private long[] firstAfters() {
+        return Arrays.stream(starts).map(start -> Math.max(from, start)).toArray();
     }
 
     private long mostBytes() {
@@ -125,7 +137,7 @@ final class SpanCopy {
 
     private void readPage(long reached) {
         memory.resize(gatheredBytes());
-        ReadResults request = new ReadResults(context.shard(), queryIds, afters, PAGE_BYTES);
+        ReadResults request = new ReadResults(context.shard(), queryIds, afters, partEnds, PAGE_BYTES);
         ReplicaRead.start(replicas, request, PATIENCE_MS, reply -> {
             if (reply instanceof ReadReply.Page page) {
                 fillStubs(page, 0, new BlockBuilder(), new ByteWriter());
@@ -168,11 +180,31 @@ final class SpanCopy {
             }
             rows.truncate(0);
         }
+        if (spill == null && !Arrays.equals(partEnds, page.partEnds())) {
+            spill = store.spills().apply(from);
+        }
         afters = page.throughs();
+        partEnds = page.partEnds();
         gathered.add(filled.build());
         deleted = deleted.merge(new LastWindows(queryIds, page.lastDeleted()));
         store.addStops(page.stops());
-        context.loop().schedule(PAUSE_MS, this::step);
+        if (spill == null) {
+            context.loop().schedule(PAUSE_MS, this::step);
+        } else {
+            moveGatheredTo(spill);
+        }
+    }
+
+    private void moveGatheredTo(Spill target) {
+        List<ResultBlock> blocks = gathered;
+        gathered = new ArrayList<>();
+        store.useDisk(() -> blocks.stream().allMatch(block -> target.add(block, to)), fits -> {
+            if (fits) {
+                context.loop().schedule(PAUSE_MS, this::step);
+            } else {
+                delay();
+            }
+        });
     }
 
     private static boolean findsRoom(Runnable copying) {
@@ -181,11 +213,27 @@ final class SpanCopy {
 
     /** The owner may never try again. */
     private void delay() {
-        memory.resize(0);
+        letGo();
         owner.onDelay(this::step);
     }
 
+    private void letGo() {
+        memory.resize(0);
+        if (spill != null) {
+            store.delete(spill);
+            spill = null;
+            afters = firstAfters();
+            partEnds = new long[queryIds.length];
+        }
+    }
+
     private void write(long through, Runnable then) {
+        if (spill != null) {
+            store.write(new Spans.Span(from, through), spill, deleted, added -> then.run());
+            spill = null;
+            from = through;
+            return;
+        }
         store.write(new Spans.Span(from, through), gathered, deleted, added -> then.run());
         BlockBuilder rest = new BlockBuilder();
         gathered.forEach(block -> rest.addAfter(block, through));

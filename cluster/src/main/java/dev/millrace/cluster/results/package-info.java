@@ -9,6 +9,9 @@
  * and appends each chunk to a <em>segment</em> file of its class. Segments expire whole, so a query with a long
  * retention keeps no short-lived results alive.
  *
+ * <p>Results of one step that are too many for memory come as a {@link dev.millrace.cluster.results.Spill}. Their chunk is in <em>parts</em>, and
+ * a page may then end inside a place.
+ *
  * <pre>manifest -> a segment's list of chunks -> a chunk's directory -> a page of queries</pre>
  *
  * <p>Each arrow carries the checksum of what it points to, and replacing the manifest is the only commit. So a start

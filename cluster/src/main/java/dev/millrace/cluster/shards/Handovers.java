@@ -17,6 +17,13 @@ final class Handovers {
 
     /** For the results of an advance to this time. */
     ResultBlock trim(ResultBlock results, long time) {
+        ResultBlock kept = trim(results);
+        byQuery.values().removeIf(cut -> cut.tickTime <= time);
+        return kept;
+    }
+
+    /** For some of them, before that advance has ended. */
+    ResultBlock trim(ResultBlock results) {
         if (byQuery.isEmpty()) {
             return results;
         }
@@ -27,7 +34,6 @@ final class Handovers {
                 kept.add(results, window);
             }
         }
-        byQuery.values().removeIf(cut -> cut.tickTime <= time);
         return kept.build();
     }
 }

@@ -3,6 +3,7 @@ package dev.millrace.cluster.shards;
 import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.delivery.ShardResults;
 import dev.millrace.cluster.reruns.RerunRequests;
+import dev.millrace.cluster.results.Spill;
 import dev.millrace.cluster.runtime.Transfers;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.Change;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -592,6 +594,21 @@ final class Replica {
             if (isCurrent()) {
                 gate.pass(from == 0 && block.windowCount() == 0 ? 0 : to, block, () -> append(from, to, block, stops));
             }
+        }
+
+        @Override
+        public void results(long from, long to, Spill spill, List<QueryStop> stops) {
+            if (isCurrent()) {
+                gate.passSpilled(to, () -> {
+                    results.append(Math.max(from, resultsThrough), to, spill);
+                    append(to, to, ResultBlock.EMPTY, stops);
+                });
+            }
+        }
+
+        @Override
+        public LongFunction<Spill> spills() {
+            return results.spills();
         }
 
         private void append(long from, long to, ResultBlock block, List<QueryStop> stops) {

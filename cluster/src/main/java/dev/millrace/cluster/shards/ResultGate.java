@@ -34,14 +34,24 @@ final class ResultGate {
 
     /** Runs the action once the results through this time may be given. */
     void pass(long through, ResultBlock results, Runnable give) {
+        boolean hasWindows = results.windowCount() > 0;
+        pass(through, hasWindows, hasWindows ? BlockBuilder.bytesOf(results) : 0, give);
+    }
+
+    /** The same for windows that are on disk. They count as a whole piece, so that no more are made meanwhile. */
+    void passSpilled(long through, Runnable give) {
+        pass(through, true, context.environment().memory().pieceBytes(), give);
+    }
+
+    private void pass(long through, boolean hasWindows, long bytes, Runnable give) {
         long edge = shard.lane().epochStart(through);
         // The other slices' windows go out on a slice's word that it has none.
         boolean isNews = edge > map.fitsThrough(shard)
-                && (results.windowCount() > 0 || !map.keysOf(shard).isAll());
+                && (hasWindows || !map.keysOf(shard).isAll());
         if (isNews) {
             context.reaches().raise(new Reach(shard, edge));
         }
-        enqueue(new Waiting(isNews ? edge : 0, results.windowCount() > 0 ? BlockBuilder.bytesOf(results) : 0, give));
+        enqueue(new Waiting(isNews ? edge : 0, bytes, give));
     }
 
     /** Runs the action once the results so far have been given. It keeps so many bytes until then. */

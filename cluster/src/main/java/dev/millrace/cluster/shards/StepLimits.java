@@ -154,6 +154,11 @@ final class StepLimits {
         }
     }
 
+    /** For results that still hold something of what was given up. Once that has left the shard, the run makes them again. */
+    void restartWhenReleased() {
+        release(restart);
+    }
+
     void review() {
         while (isHolding() && remaining(lapses.element()).isEmpty()) {
             lapses.remove();

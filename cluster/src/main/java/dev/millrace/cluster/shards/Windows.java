@@ -1,6 +1,8 @@
 package dev.millrace.cluster.shards;
 
 import dev.millrace.cluster.coverage.BatchRef;
+import dev.millrace.cluster.delivery.ShardResults;
+import dev.millrace.cluster.results.Spill;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.LargeArrays;
 import dev.millrace.cluster.runtime.Loop;
@@ -31,6 +33,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +52,11 @@ final class Windows {
     interface Output {
         void results(long from, long to, ResultBlock results, List<QueryStop> stops);
 
+        void results(long from, long to, Spill results, List<QueryStop> stops);
+
+        /** See {@link ShardResults#spills}. */
+        LongFunction<Spill> spills();
+
         void checkpoint(Checkpoint checkpoint);
 
         /** A step found no memory, and nothing more will come. It names the fold that held most, if any held anything. */
@@ -57,6 +65,7 @@ final class Windows {
 
     private record Advanced(
             ResultBlock results,
+            @Nullable Spill spill,
             long nextWindowEnd,
             List<QueryStop> stops,
             List<Long> holdingBack,
@@ -64,7 +73,7 @@ final class Windows {
             List<Outgrowth> outgrown) {
         /** What may be kept, in no account, until the next advance. */
         Advanced withoutResults() {
-            return new Advanced(ResultBlock.EMPTY, nextWindowEnd, stops, holdingBack, faults, List.of());
+            return new Advanced(ResultBlock.EMPTY, null, nextWindowEnd, stops, holdingBack, faults, List.of());
         }
     }
 
@@ -75,6 +84,8 @@ final class Windows {
     private WindowShard shard;
     private Stops stops;
     private final Handovers handovers = new Handovers();
+    private final Spills spills;
+    private final long pieceBytes;
     private final StepLimits limiter;
     private final Departures departures;
     private final MemoryAccount.Share inboxes;
@@ -105,7 +116,7 @@ final class Windows {
     private boolean wasBusy;
 
     private @Nullable QueryTally tally;
-    private Advanced latest = new Advanced(ResultBlock.EMPTY, 0, List.of(), List.of(), Map.of(), List.of());
+    private Advanced latest = new Advanced(ResultBlock.EMPTY, null, 0, List.of(), List.of(), Map.of(), List.of());
 
     Windows(
             ShardId id,
@@ -127,6 +138,8 @@ final class Windows {
         room = context.share(MemoryUse.WINDOWS);
         state = room.newHolding();
         reportedThrough = startTime;
+        spills = new Spills(output.spills(), startTime);
+        pieceBytes = context.environment().memory().pieceBytes();
         this.id = id;
         stepName = "a step of shard " + id;
         loop = context.environment().loop();
@@ -315,13 +328,15 @@ final class Windows {
                 () -> {
                     limit(applied, to);
                     ResultBlock results = handovers.trim(shard.advanceTo(to), to);
+                    Spill spill = spills.endStep(to, results);
                     chargeState();
                     settledBytes = retainedBytes;
                     outgrown.addAll(shard.takeOutgrown());
                     List<Outgrowth> givenUp = List.copyOf(outgrown);
                     outgrown.clear();
                     return new Advanced(
-                            results,
+                            spill == null ? results : ResultBlock.EMPTY,
+                            spill,
                             shard.nextWindowEnd(),
                             stops.asOf(to),
                             shard.holdingBack(),
@@ -331,11 +346,11 @@ final class Windows {
                 () -> growingBytes.addAndGet(-growthBytes),
                 advanced -> {
                     limiter.add(from, to, advanced.outgrown(), applied);
-                    limiter.release(() -> {
-                        latest = advanced.withoutResults();
-                        count(from, to, advanced.results());
-                        report(to, advanced.results());
-                    });
+                    if (advanced.spill() != null && !advanced.outgrown().isEmpty()) {
+                        limiter.restartWhenReleased();
+                    } else {
+                        limiter.release(() -> report(from, to, advanced));
+                    }
                 });
         if (checkpointTickIndex != null) {
             checkpoint(to, checkpointTickIndex);
@@ -396,7 +411,10 @@ final class Windows {
     void close() {
         closed = true;
         flush();
-        queue.post(this::discardShard);
+        queue.post(() -> {
+            discardShard();
+            spills.deleteUntaken();
+        });
     }
 
     private void discardShard() {
@@ -469,6 +487,9 @@ final class Windows {
     /** On the queue. A step under way ends at once for a query that has since left, and for all once the run has. */
     private void limit(StepLimits.Limits limits, long to) {
         limits.applyTo(shard, settledBytes, room);
+        // A shard that is held to a piece is split instead, which spreads the work.
+        boolean maySpill = id.isForked() && limits.outputBytes() > pieceBytes;
+        shard.spillTo(maySpill ? pieceBytes : Long.MAX_VALUE, part -> spills.add(handovers.trim(part)));
         shard.limitWork(limits.work(), queryId -> closed || departures.isAbandoned(queryId, to));
     }
 
@@ -483,6 +504,19 @@ final class Windows {
             tally = null;
         } else if (tally != null) {
             tally.add(to - from, results);
+        }
+    }
+
+    private void report(long from, long to, Advanced advanced) {
+        latest = advanced.withoutResults();
+        count(from, to, advanced.results());
+        Spill spill = advanced.spill();
+        if (spill == null) {
+            report(to, advanced.results());
+        } else {
+            long after = reportedThrough;
+            reportedThrough = to;
+            output.results(after, to, spill, latest.stops());
         }
     }
 

@@ -105,6 +105,10 @@ final class MeasuredStream {
     /** Where the latest move of a watermark that follows the data goes, once the empty windows on its way are told as one. */
     private long joinedThrough;
 
+    /** Of the move of the watermark that is being made. */
+    private long movedAt;
+
+    private long lastClosedEnd;
     private long mergedEpochEnd;
     private long watermark;
 
@@ -121,6 +125,7 @@ final class MeasuredStream {
             inner.joinLostWindows();
         }
         this.rules = rules;
+        inner.beforeClosing(this::spillIfMany);
         inner.joinLostWindowsThrough(this::lastClosingWith);
         inner.closeTimes().closeAt(this::timeThatCloses);
         for (Edition edition : Edition.values()) {
@@ -499,6 +504,7 @@ final class MeasuredStream {
 
     /** Takes the inner shard to a new watermark, pane by pane, so that it meets its limits at the same ones everywhere. */
     private void release(long newWatermark, long time) {
+        movedAt = time;
         for (Edition edition : awaited.isEmpty() ? List.<Edition>of() : List.copyOf(awaited)) {
             if (rules.appliesToClose(edition, time)) {
                 awaited.remove(edition);
@@ -520,6 +526,26 @@ final class MeasuredStream {
 
     private void advanceInner(long innerTime, long time) {
         inner.advanceTo(innerTime);
+        placeWindows(time);
+        for (QueryStop stop : inner.stops()) {
+            long at = rule.followsData() ? time + 1 : timeThatCloses(stop.at() - 1) + 1;
+            Optional.ofNullable(queries.get(stop.queryId())).ifPresent(query -> stop(query, at, stop.message()));
+        }
+    }
+
+    /** Windows that follow the clock are left to shorter steps, unless they close together as a hold ends. */
+    private void spillIfMany(long nextEnd) {
+        if (room.wouldSpill(placed.bytes() + inner.windowBytes())
+                && (rule.followsData() || timeThatCloses(nextEnd) == timeThatCloses(lastClosedEnd))) {
+            placeWindows(movedAt);
+            if (room.spill(placed.build(), placed.bytes())) {
+                placed = new BlockBuilder();
+            }
+        }
+        lastClosedEnd = nextEnd;
+    }
+
+    private void placeWindows(long time) {
         ResultBlock block = inner.takeWindows();
         for (int window = 0; window < block.windowCount(); window++) {
             MeasuredQuery query = queries.get(block.queryIds()[window]);
@@ -534,10 +560,6 @@ final class MeasuredStream {
             } else {
                 placed.add(query.id, place, note, block.rowCounts()[window], block.rowsOf(window));
             }
-        }
-        for (QueryStop stop : inner.stops()) {
-            long at = rule.followsData() ? time + 1 : timeThatCloses(stop.at() - 1) + 1;
-            Optional.ofNullable(queries.get(stop.queryId())).ifPresent(query -> stop(query, at, stop.message()));
         }
     }
 

@@ -49,6 +49,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A shard for queries on {@code accepted_at} and on measured time. With none of the second kind, it only passes calls on. */
@@ -342,6 +343,11 @@ public final class TwoClockShard implements WindowShard {
     @Override
     public void limitScratch(long bytes) {
         room.limitScratch(bytes);
+    }
+
+    @Override
+    public void spillTo(long bytes, Predicate<ResultBlock> sink) {
+        room.spillTo(bytes, sink);
     }
 
     @Override

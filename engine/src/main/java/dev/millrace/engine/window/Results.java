@@ -163,6 +163,10 @@ final class Results {
         return windows.windowCount() > 0;
     }
 
+    long windowBytes() {
+        return windows.bytes();
+    }
+
     ResultBlock takeWindows() {
         if (!hasWindows()) {
             // The windows that alarms read pass through it, and may have made it large.

@@ -1,12 +1,14 @@
 package dev.millrace.engine.window;
 
 import dev.millrace.engine.FoldCost;
+import dev.millrace.engine.ResultBlock;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /**
@@ -25,6 +27,8 @@ public final class Room {
     private long mostStateBytes = Long.MAX_VALUE;
     private long mostOutputBytes = Long.MAX_VALUE;
     private long mostScratchBytes = Long.MAX_VALUE;
+    private long spillsAtBytes = Long.MAX_VALUE;
+    private Predicate<ResultBlock> sink = block -> false;
     private long stateBytes;
 
     /** Since the last advance. */
@@ -47,6 +51,26 @@ public final class Room {
 
     public void limitScratch(long bytes) {
         mostScratchBytes = bytes;
+    }
+
+    public void spillTo(long bytes, Predicate<ResultBlock> newSink) {
+        spillsAtBytes = bytes;
+        sink = newSink;
+    }
+
+    public boolean wouldSpill(long waitingBytes) {
+        return waitingBytes >= spillsAtBytes;
+    }
+
+    /** Returns whether the windows were taken. They had counted as so much output. */
+    public boolean spill(ResultBlock windows, long countedBytes) {
+        boolean taken = sink.test(windows);
+        if (taken) {
+            outputBytes = Math.max(0, outputBytes - countedBytes);
+        } else {
+            spillsAtBytes = Long.MAX_VALUE;
+        }
+        return taken;
     }
 
     long mostScratchBytes() {

@@ -38,6 +38,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +72,7 @@ public final class Shard {
     /** Made for the first alarm on records. */
     private @Nullable QuietAlarms quietAlarms;
 
+    private LongConsumer beforeClosing = end -> {};
     private long mergedEpochEnd;
     private long preparedFor;
 
@@ -277,6 +279,16 @@ public final class Shard {
         return closedThrough;
     }
 
+    /** The action hears of each end before its windows close, and may take those that wait. */
+    public void beforeClosing(LongConsumer action) {
+        beforeClosing = action;
+    }
+
+    /** Of those that wait for {@link #takeWindows}. */
+    public long windowBytes() {
+        return results.windowBytes();
+    }
+
     public ResultBlock takeWindows() {
         return results.takeWindows();
     }
@@ -424,6 +436,7 @@ public final class Shard {
     private void closeThrough(long time) {
         results.closeTimes.beginClosing(time);
         for (long end = nextDue(); end <= time && end != StandingQuery.IDLE; end = nextDue()) {
+            beforeClosing.accept(end);
             results.alarms.outages.passTime(end);
             if (schedule.firstEnd() == end) {
                 QueryRun.forEachWarmed(schedule.takeFirst(), end == preparedFor, this::closeWindow);

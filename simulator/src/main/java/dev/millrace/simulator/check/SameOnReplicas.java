@@ -105,8 +105,10 @@ public final class SameOnReplicas {
         List<Line> lines = new ArrayList<>();
         long wholeAfter = after;
         long reached = after;
+        long[] partEnds = {0};
         while (reached < through) {
-            ReadReply reply = ask(host, new ReadResults(shard, new long[] {queryId}, new long[] {reached}, PAGE_BYTES));
+            ReadReply reply =
+                    ask(host, new ReadResults(shard, new long[] {queryId}, new long[] {reached}, partEnds, PAGE_BYTES));
             if (reply instanceof ReadReply.Missing missing) {
                 wholeAfter = reached = missing.until();
             } else if (reply instanceof ReadReply.Page page) {
@@ -120,6 +122,7 @@ public final class SameOnReplicas {
                 }
                 wholeAfter = Math.max(wholeAfter, page.lastDeleted()[0]);
                 reached = page.throughs()[0];
+                partEnds = page.partEnds();
             } else {
                 break;
             }
