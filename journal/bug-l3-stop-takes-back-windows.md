@@ -41,6 +41,12 @@ The marked test in `ForkTest` had come to pass by chance, as other changes moved
 **A check that asked too much.** Seed 57 then failed `SameOnReplicas`. A query is stopped at the least reach of its slices, so one replica of a quicker slice had stored two
 windows past the stop, which no subscriber can be given. The check now ends at the stop, and `Final` still fails on any window past it.
 
+**Across an upgrade.** An independent tester of this fix dropped six costly queries on 0.1.0, and upgraded a minute later. 48 of 354 delivered windows could not be read again. An old log has no reach, the replay split
+the queries off, and the downtime had used up their grace. A query that was dropped before the upgrade now has a minute from then (`PlacementControllerTest.aQueryThatWasDroppedBeforeAnUpgrade...`).
+
+A replay that takes longer is still given up, and the next test there is marked for it. Taking the old log's end for the reach would close that, but then a step that hung the old release could never be abandoned. The old log
+does not say which of the two happened. So the upgrade's steps say to wait a minute after the last `DROP`.
+
 **Cost.** Every result is later by one round through the log, which is about one tick, and a query over queries pays it in each layer.
 Each step that has windows adds a few bytes to a tick, and a submission from each replica. While there is no leader, results of ticks that were already committed wait too.
 A dropped query's fork must work up to its reach again after a restart.

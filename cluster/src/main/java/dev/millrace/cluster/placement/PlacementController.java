@@ -11,6 +11,7 @@ import dev.millrace.cluster.view.ShardMap;
 import dev.millrace.cluster.view.Stay;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.FoldCost;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
 import java.util.function.Predicate;
@@ -161,7 +162,12 @@ public final class PlacementController {
                         .filter(life -> life.id() > query.id() && life.ending() == QueryInfo.Ending.DROPPED)
                         .findFirst()
                         .orElse(query);
-        return last.ending() == QueryInfo.Ending.DROPPED && last.endsAt() < view.time() - agoMs;
+        // An earlier release gave windows with no reach in the log, so its last ones are safe only once they have been
+        // made again.
+        long upgradedAt = view.rulesChangedAt(Edition.FOURTH);
+        return last.ending() == QueryInfo.Ending.DROPPED
+                && last.endsAt() < view.time() - agoMs
+                && (last.endsAt() > upgradedAt || upgradedAt < view.time() - LONGEST_GRACE_MS);
     }
 
     /** No understudy could rebuild an alarm's keys, or see the rows on measured time that were stamped ahead. */

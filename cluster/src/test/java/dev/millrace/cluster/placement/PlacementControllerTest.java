@@ -19,6 +19,7 @@ import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.records.wire.Bytes;
@@ -26,6 +27,7 @@ import dev.millrace.records.wire.Codec;
 import dev.millrace.sql.SqlCompiler;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -141,6 +143,36 @@ class PlacementControllerTest {
         assertThat(stops).isEmpty();
         assertThat(map.forks())
                 .anyMatch(fork -> view.replicas(fork.shard().partition()).contains(3));
+    }
+
+    @Test
+    void aQueryThatWasDroppedBeforeAnUpgradeHasAMinuteFromThenToBeReplayed() {
+        replayADroppedQueryAfterAnUpgrade(59_000);
+        assertThat(stops).isEmpty();
+    }
+
+    @KnownBug("L3")
+    @Test
+    void andNoLaterStopTakesBackWhatTheOldReleaseMayHaveGiven() {
+        long droppedAt = replayADroppedQueryAfterAnUpgrade(62_000);
+        assertThat(stops).allMatch(stop -> stop.at() > droppedAt);
+    }
+
+    /** Its fork stays late throughout. Returns when it was dropped. */
+    private long replayADroppedQueryAfterAnUpgrade(long forMs) {
+        report(FOUNDING, 0, List.of(), work(0, 2500));
+        review();
+        ShardId fork = map.forks().iterator().next().shard();
+        long droppedAt = view.time() + 5000;
+        view.apply(new Change.QueryDropped(0, FOUNDING, droppedAt));
+        passTo(droppedAt + 600_000);
+        view.apply(new Change.EditionBegun(Edition.FOURTH, view.time()));
+        passTo(view.time() + forMs);
+        NodeReport.Usage usage = new NodeReport.Usage(FLOOR, 0, ROOM, 0, List.of(), List.of());
+        reports.clear();
+        reports.put(fork, new NodeReport.ShardProgress(fork, view.time() - FLOOR, FLOOR, List.of(), usage, List.of()));
+        review();
+        return droppedAt;
     }
 
     private void forkAndFill() {
