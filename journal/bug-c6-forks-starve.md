@@ -19,7 +19,6 @@ The rows with no test come from reading and from traces of real restarts. The se
 
 **A wrong guess.** The stall looked like a lack of CPU on a busy machine, but it came on quiet cores too.
 
-**What is left (K29).** With 400 kB of planned memory, 369 forks under steady load go at a fifth of real time. They now fall behind evenly, where the last in line starved.
-By reading, such a node has room to fold for one fork at a time. No real heap is that small. `ForkTest.aCrowdOfForksInLittleMemoryKeepsUp` stages it, and is marked as a known bug.
+**What is left** is in [K29](bug-k29-tiny-memories.md).
 
 **Cost.** A crowd of forks weighs more on its node's other queries, through the collector. That was not measured again.

@@ -63,6 +63,9 @@ public interface MegaGraph {
     /** What it keeps from earlier partials, to start the next ones with. */
     long retainedBytes();
 
+    /** Lets go of that, as far as it can. Only between passes. */
+    void releaseScratch();
+
     /** For a stream that no query joins to a table. */
     default void fold(LoggedRows batch, List<Fold> into) {
         fold(batch, Tables.NONE, into);

@@ -6,7 +6,6 @@ import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.simulator.check.Accounted;
 import dev.millrace.simulator.fleet.Shape;
-import dev.millrace.testkit.KnownBug;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -18,9 +17,37 @@ class RestoredForksTest {
     private static final int ALARMS = 24;
 
     /** A node comes back with a smaller heap. Nothing is sent after that, so only checkpoints can fill its room. */
-    @KnownBug("C6")
     @Test
     void forksWaitForRoomBeforeTheyRestoreTheirCheckpoints() {
+        Scene scene = sceneOfForkedAlarms();
+
+        restart(scene, 0, HEAP_BYTES * 3 / 8);
+        scene.world.runFor(10_000);
+
+        assertThat(windowBytes(scene)).isPositive();
+        assertThat(status(scene).problems()).anyMatch(problem -> problem.contains("wait for room"));
+        assertThat(status(scene).stoppedQueries()).isEmpty();
+
+        restart(scene, 0, HEAP_BYTES);
+        scene.awaitReady();
+        assertThat(status(scene).problems()).isEmpty();
+    }
+
+    @Test
+    void whenEveryNodeComesBackSmallerSomeQueriesStopAndTheRestGoOn() {
+        Scene scene = sceneOfForkedAlarms();
+
+        IntStream.range(0, 3).forEach(node -> restart(scene, node, HEAP_BYTES * 3 / 8));
+        scene.world.runFor(50_000);
+
+        assertThat(status(scene).stoppedQueries())
+                .hasSizeBetween(1, ALARMS * 2 / 3)
+                .allMatch(stop -> stop.reason().contains("no node has room"));
+        assertThat(status(scene).problems()).noneMatch(problem -> problem.contains("wait for room"));
+        assertThat(status(scene).shards()).allMatch(shard -> shard.lagMs() < 2000);
+    }
+
+    private static Scene sceneOfForkedAlarms() {
         Scene scene = new Scene(Shape.ofNodes(3).withHeap(HEAP_BYTES), "SELECT id FROM s WHERE id < 0");
         scene.sql(
                 0,
@@ -34,17 +61,21 @@ class RestoredForksTest {
         }
         new Accounted(scene.fleet, Set.of());
         scene.world.runFor(25_000);
-        assertThat(scene.await(scene.node(0).status()).stoppedQueries()).isEmpty();
-        assertThat(scene.await(scene.node(0).status()).heavyQueries().stream()
+        assertThat(status(scene).stoppedQueries()).isEmpty();
+        assertThat(status(scene).heavyQueries().stream()
                         .map(ClusterStatus.HeavyQuery::query)
                         .distinct())
                 .hasSize(ALARMS);
+        return scene;
+    }
 
-        scene.machine(0).setMemory(HEAP_BYTES * 3 / 8, HEAP_BYTES * 3 / 8);
-        scene.machine(0).kill();
-        scene.world.runFor(10_000);
+    private static void restart(Scene scene, int node, long heapBytes) {
+        scene.machine(node).setMemory(heapBytes, heapBytes);
+        scene.machine(node).kill();
+    }
 
-        assertThat(windowBytes(scene)).isPositive();
+    private static ClusterStatus status(Scene scene) {
+        return scene.await(scene.node(1).status());
     }
 
     private static long windowBytes(Scene scene) {

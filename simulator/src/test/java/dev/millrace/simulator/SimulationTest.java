@@ -33,7 +33,7 @@ class SimulationTest {
     @Test
     @KnownBug("D3")
     void forksArePromptWithNoMemoryForLivePartials() {
-        LongStream.of(3039, 3050, 3003, 3053, 3066, 3186)
+        LongStream.of(691, 3053, 3066, 3186)
                 .forEach(seed -> Simulation.runWithout(Set.of(Allowance.UNFED_FORKS), seed, line -> {}));
     }
 
@@ -41,22 +41,16 @@ class SimulationTest {
     @Test
     @KnownBug("K29")
     void foldsKeepToTheirShareOfATinyMemory() {
-        LongStream.of(1006, 1008, 1022, 1026)
+        LongStream.of(626, 1022, 649, 628)
                 .forEach(seed -> Simulation.runWithout(Set.of(Allowance.UNCOUNTED_STEPS), seed, line -> {}));
     }
 
-    /** These seeds draw a share for windows of under 0.5 MB. */
-    @Test
-    @KnownBug("K29")
-    void windowsKeepToTheirShareOfATinyMemory() {
-        LongStream.of(482, 502, 571).forEach(seed -> Simulation.run(seed, line -> {}));
-    }
-
-    /** This seed has no room for a step of 0.5 MB. */
-    @Test
-    @KnownBug("K29")
-    void anOrdinaryQueryIsNotStoppedOnATinyMemory() {
-        Simulation.run(443, line -> {});
+    /** When they were chosen, the first had a query whose state passes a tenth of the heap, and the other a share for windows of 0.5 MB. */
+    @Execution(ExecutionMode.CONCURRENT)
+    @ParameterizedTest
+    @ValueSource(longs = {443, 571})
+    void keepsEveryPromiseOnATinyHeap(long seed) {
+        assertThat(Simulation.run(seed, line -> {}).acknowledged()).isPositive();
     }
 
     @Execution(ExecutionMode.CONCURRENT)

@@ -88,7 +88,8 @@ final class Family {
     }
 
     /** Takes those of a tick's batches that its forks need, unless it or they are behind. */
-    void offer(List<LoadedBatch> batches) {
+    void offer(SharedBatches shared) {
+        List<LoadedBatch> batches = shared.batches();
         ShardId first = shards.get(0);
         Lane lane = first.lane();
         if (!first.isForked()
@@ -101,7 +102,7 @@ final class Family {
                 .filter(batch -> view.shardMap().needs(first, batch.ref().batch()))
                 .toList();
         if (!needed.isEmpty()) {
-            line.addLive(needed, () -> {});
+            line.addLive(needed, shared.borrow());
         }
     }
 
@@ -140,6 +141,9 @@ final class Family {
 
     /** What its next step may add to what it holds: a whole limit at first, and then going by its steps so far. */
     private long stepBytes() {
+        if (worker != null && hasPartialsToSend()) {
+            return worker.openBytes();
+        }
         return mostStepBytes < 0 ? budget.nextLimitBytes() : 2 * mostStepBytes;
     }
 

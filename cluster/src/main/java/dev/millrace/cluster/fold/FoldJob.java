@@ -46,7 +46,7 @@ record FoldJob(
         return rows;
     }
 
-    long bytes() {
+    static long bytesOf(List<LoadedBatch> batches) {
         long bytes = 0;
         for (LoadedBatch batch : batches) {
             bytes += batch.rows().length();

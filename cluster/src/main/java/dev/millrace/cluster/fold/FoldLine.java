@@ -41,7 +41,7 @@ final class FoldLine {
         queue = new FoldQueue(node.environment().clock(), view, node.tables(), budget::awaitsSplit);
     }
 
-    /** Takes batches of one tick. */
+    /** Takes batches of one tick, which the caller charges for. */
     void addLive(List<LoadedBatch> batches, Runnable done) {
         // A partial must not hold a batch twice.
         if (batches.stream()
@@ -54,7 +54,12 @@ final class FoldLine {
     }
 
     void addSpare(List<LoadedBatch> batches, Scope wanted, Consumer<LanePartial> to, Runnable done) {
-        add(new FoldJob(batches, wanted, true, nowMs(), to, done));
+        long bytes = FoldJob.bytesOf(batches);
+        memory.take(bytes);
+        add(new FoldJob(batches, wanted, true, nowMs(), to, () -> {
+            memory.giveBack(bytes);
+            done.run();
+        }));
     }
 
     boolean isWorkingOn(BatchRef batch, Lane lane) {
@@ -117,13 +122,11 @@ final class FoldLine {
     private void add(FoldJob job) {
         queue.add(job);
         unfinishedWork += job.work();
-        memory.take(job.bytes());
         node.ticks().hurry();
     }
 
     private void end(FoldJob job) {
         unfinishedWork -= job.work();
-        memory.giveBack(job.bytes());
         job.done().run();
     }
 

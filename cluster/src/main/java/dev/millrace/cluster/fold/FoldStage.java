@@ -3,6 +3,8 @@ package dev.millrace.cluster.fold;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.ShardId;
@@ -70,7 +72,13 @@ public final class FoldStage {
     /** Folds batches of one tick into the partials that go to the shards. {@code done} always runs, and waits for no fork. */
     public void fold(List<LoadedBatch> batches, Runnable done) {
         demand.onOffered(FoldJob.workOf(batches));
-        line.addLive(batches, done);
+        MemoryAccount.Share memory = environment.memory().share(MemoryUse.FOLDS);
+        long bytes = FoldJob.bytesOf(batches);
+        memory.take(bytes);
+        line.addLive(batches, () -> {
+            memory.giveBack(bytes);
+            done.run();
+        });
         forks.offer(batches);
     }
 

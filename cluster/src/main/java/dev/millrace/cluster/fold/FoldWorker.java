@@ -19,7 +19,7 @@ final class FoldWorker {
     /** What any graph takes, for its scratch space. An account that a few of those would use up is charged less. */
     private static final long WORKSPACE_BYTES = 256 << 10;
 
-    record Step(boolean done, long cpuNanos, long heldBytes, long addedBytes, int overflows) {}
+    record Step(boolean done, long cpuNanos, long heldBytes, long openBytes, long addedBytes, int overflows) {}
 
     private final WorkQueue queue;
     private final Workbench bench;
@@ -31,6 +31,11 @@ final class FoldWorker {
     private final LongSet openEnds = new LongOpenHashSet();
 
     private final long workspaceBytes;
+
+    /** Scratch space does not shrink with the heap, so between tasks it is kept only up to this. */
+    private final long mostScratchBytes;
+
+    private long openBytes;
     private long bytesInHand;
     private int overflowsKnown;
     private boolean retired;
@@ -40,6 +45,7 @@ final class FoldWorker {
         this.cpuNanos = cpuNanos;
         bench = new Workbench(partitions);
         workspaceBytes = Math.min(WORKSPACE_BYTES, memory.share(MemoryUse.FOLDS).limitBytes() / 32);
+        mostScratchBytes = memory.share(MemoryUse.FOLDS).limitBytes() / 2;
         holding = memory.share(MemoryUse.FOLDS).newHolding();
     }
 
@@ -49,6 +55,11 @@ final class FoldWorker {
 
     long bytesInHand() {
         return bytesInHand;
+    }
+
+    /** What its live partials hold. */
+    long openBytes() {
+        return openBytes;
     }
 
     void change(Consumer<MegaGraph> change) {
@@ -96,6 +107,7 @@ final class FoldWorker {
             bytesInHand -= inputBytes;
             if (step != null) {
                 overflowsKnown = step.overflows();
+                openBytes = step.openBytes();
                 holding.resize(retired ? 0 : workspaceBytes + step.heldBytes());
             }
             then.accept(step);
@@ -106,12 +118,16 @@ final class FoldWorker {
         long beganNanos = cpuNanos.getAsLong();
         long heldBefore = heldBytes(task);
         boolean done = task.advance(bench, work);
-        long heldBytes = heldBytes(task);
+        long addedBytes = Math.max(0, heldBytes(task) - heldBefore) + task.takePassingBytes();
+        if (done && bench.graph.retainedBytes() > mostScratchBytes) {
+            bench.graph.releaseScratch();
+        }
         return new Step(
                 done,
                 cpuNanos.getAsLong() - beganNanos,
-                heldBytes,
-                Math.max(0, heldBytes - heldBefore) + task.takePassingBytes(),
+                heldBytes(task),
+                Workbench.bytesIn(bench.live),
+                addedBytes,
                 bench.overflows);
     }
 

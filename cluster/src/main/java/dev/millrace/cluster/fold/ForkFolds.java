@@ -33,6 +33,10 @@ final class ForkFolds {
     private final ClusterView view;
     private final Consumer<LanePartial> output;
     private final MemoryAccount.Share memory;
+
+    /** The live batches that some family has yet to fold. */
+    private final MemoryAccount.Share.Holding queued;
+
     private final Map<ShardId, Family> familyOfShard = new HashMap<>();
     private Map<Kinship, Family> families = new LinkedHashMap<>();
     private final Set<Family> awaitingMemory = new LinkedHashSet<>();
@@ -50,6 +54,7 @@ final class ForkFolds {
         this.output = output;
         view = node.ticks().view();
         memory = node.environment().memory().share(MemoryUse.FOLDS);
+        queued = memory.newHolding();
     }
 
     void learn(Tick tick) {
@@ -81,10 +86,11 @@ final class ForkFolds {
 
     void offer(List<LoadedBatch> batches) {
         regroup();
-        for (Family family : families.values()) {
-            if (hasRoom()) {
-                family.offer(batches);
-            }
+        // A batch that is left out costs its forks several round trips, so a few wait here even while graphs fill the
+        // share.
+        if (hasRoom() || queued.bytes() < memory.limitBytes() / 8) {
+            SharedBatches shared = new SharedBatches(batches, bytes -> queued.resize(queued.bytes() + bytes));
+            families.values().forEach(family -> family.offer(shared));
         }
     }
 

@@ -28,6 +28,9 @@ public final class MemoryAccount {
     /** The rest of the heap must have room for the copies that a checkpoint takes. */
     private static final long LARGEST_INDIVISIBLE_STATE_BYTES = 768 << 20;
 
+    /** A larger state's checkpoint needs arrays that free memory alone does not make room for. */
+    private static final long LARGEST_SMALL_STATE_BYTES = 16 << 20;
+
     private static final int INDIVISIBLE_STATES_IN_LIMIT = 8;
 
     private final Map<MemoryUse, Share> shares = new EnumMap<>(MemoryUse.class);
@@ -76,9 +79,18 @@ public final class MemoryAccount {
         return Math.max(indivisiblePieceBytes, Math.min(mostBytes, spareBytes));
     }
 
-    /** What a fork may hold once it cannot be split. Past this, its query is stopped. */
+    /** What a fork may always hold once it cannot be split. */
     public long oversizedStateBytes() {
         return Math.min(LARGEST_INDIVISIBLE_STATE_BYTES, 2 * indivisibleStateBytes());
+    }
+
+    /**
+     * What such a fork may hold now, if it has so much. Past this, its query is stopped. A small one may have half of what other state
+     * leaves, since the copies that a checkpoint takes then fit in the other half.
+     */
+    public long mostStateBytes(long heldBytes) {
+        long leftBytes = stateLimit - stateBytes.get() + heldBytes;
+        return Math.max(oversizedStateBytes(), Math.min(LARGEST_SMALL_STATE_BYTES, leftBytes / 2));
     }
 
     /** What any other shard may hold, and what one step may add. It goes by the heap, so that no table or statement can lower it. */

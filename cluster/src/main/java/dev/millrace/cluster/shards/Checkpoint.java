@@ -16,20 +16,31 @@ import dev.millrace.records.wire.Codec;
  * @param nextTickIndex the first tick that is later than {@code time}
  * @param state the engine's own, or no bytes for a shard that starts from nothing
  * @param lossesKnownAt see {@link NamedLosses#latestAt}
+ * @param retainedBytes what the windows took in memory, or 0 if that is not known
  */
 record Checkpoint(
         long time,
         long nextTickIndex,
         Bytes state,
-        @Appended long lossesKnownAt) {
+        @Appended long lossesKnownAt,
+        @Appended long retainedBytes) {
     static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class);
 
     Checkpoint(long time, long nextTickIndex, Bytes state) {
         this(time, nextTickIndex, state, 0);
     }
 
+    Checkpoint(long time, long nextTickIndex, Bytes state, long lossesKnownAt) {
+        this(time, nextTickIndex, state, lossesKnownAt, 0);
+    }
+
+    /** What to set aside while it is restored. */
+    long mostRestoredBytes() {
+        return retainedBytes > 0 ? retainedBytes : Windows.STATE_PER_PARTIAL_BYTE * state.length();
+    }
+
     Checkpoint knowing(NamedLosses losses) {
-        return new Checkpoint(time, nextTickIndex, state, losses.latestAt());
+        return new Checkpoint(time, nextTickIndex, state, losses.latestAt(), retainedBytes);
     }
 
     /** False if it holds records that the log has since gone on without. */
@@ -40,9 +51,9 @@ record Checkpoint(
     /** Laid end to end, they are what {@link #CODEC} writes. The state is not copied. */
     Bytes[] encodeInParts() {
         Bytes bare = CODEC.encode(new Checkpoint(time, nextTickIndex, Bytes.EMPTY));
-        Bytes full = CODEC.encode(new Checkpoint(time, nextTickIndex, Bytes.EMPTY, lossesKnownAt));
-        // The empty state and the 0 take a byte each.
-        int stateAt = bare.length() - 2;
+        Bytes full = CODEC.encode(new Checkpoint(time, nextTickIndex, Bytes.EMPTY, lossesKnownAt, retainedBytes));
+        // The empty state and the two zeros take a byte each.
+        int stateAt = bare.length() - 3;
         ByteWriter head = new ByteWriter().putRaw(bare.slice(0, stateAt)).putUnsigned(state.length());
         return new Bytes[] {head.view(), state, full.slice(stateAt + 1, full.length() - stateAt - 1)};
     }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class CheckpointFile {
     private static final String FOLDER = "checkpoints";
     private static final Pattern SHARD_NAME = Pattern.compile("[a-z_]+-\\d+");
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
     private static final long NO_ROOM_REST_MS = 2000;
 
     private final SealedFile file;

@@ -68,6 +68,7 @@ final class Replica {
     private final Leeway leeway = new Leeway();
     private final FailedSteps failedSteps;
     private final ResultGate gate;
+    private final RestoreGate restoring;
     private final @Nullable Fork fork;
 
     /** Held by a fork, or a large founding shard, from when it looks for a checkpoint or begins one, until that is restored or saved. */
@@ -106,6 +107,7 @@ final class Replica {
         lossesKnownAt = view.losses().latestAt();
         gate = new ResultGate(shard, context);
         failedSteps = new FailedSteps(shard, context);
+        restoring = new RestoreGate(shard, context);
         saver = new CheckpointSaver(
                 shard, context, results, file, () -> Optional.ofNullable(run).ifPresent(ShardRun::checkpointSoon));
         inbox = new Inbox(shard, view, context.environment().memory(), context.pulls());
@@ -147,6 +149,7 @@ final class Replica {
                 && !closed
                 && !searching
                 && context.environment().clock().steadyMs() >= searchAtMs
+                && restoring.mayTry()
                 && mayCopy(context.budget().stateBytes())) {
             if (loaded) {
                 search();
@@ -202,14 +205,15 @@ final class Replica {
                 lagMs(),
                 results.savedThrough() >= lastPlace ? view.time() : isFinished() ? 0 : saver.savedThrough(),
                 faults,
-                run == null
-                        ? NodeReport.Usage.none(context.budget().roomBytes())
-                        : run.usage(shard.lane().epochStart(resultsThrough)),
+                run == null ? restoring.usage() : run.usage(shard.lane().epochStart(resultsThrough)),
                 run == null ? List.of() : run.unrecordedStops());
     }
 
     @Nullable
     String problem() {
+        if (problem == null && advice == null && run == null) {
+            return restoring.problem();
+        }
         return problem != null || advice == null
                 ? problem
                 : "the results of shard " + shard + " wait, since no node that answers can go on with its windows. "
@@ -246,6 +250,7 @@ final class Replica {
 
     private void close() {
         closed = true;
+        restoring.cancel();
         saver.close();
         stopRun();
         inbox.discard();
@@ -532,8 +537,16 @@ final class Replica {
                 || (run != null && start.time() <= run.advancedTo())) {
             return;
         }
-        stopRun();
         own = null;
+        if (!restoring.admits(start, isParents, run == null ? 0 : run.retainedBytes())) {
+            if (run == null || run.advancedTo() < view.cut().time()) {
+                restart();
+            } else {
+                restoring.cancel();
+            }
+            return;
+        }
+        stopRun();
         RunHost host = new RunHost();
         // What a restarted shard lacks is a gap, so that readers are told of it.
         boolean opensLate = start.state().length() == 0 && view.losses().restartOf(shard) == null;

@@ -143,7 +143,7 @@ final class ShardRun {
         // Those that leave at this very time stay for now, since a checkpoint of it must have them.
         departures.takeDue(start.time() - 1, windows::shed);
         if (start.state().length() > 0) {
-            windows.restore(start.state());
+            windows.restore(start);
         }
     }
 
@@ -165,6 +165,10 @@ final class ShardRun {
     /** Whether a query is to leave it once it has given the windows that others may have given. That frees room, so it must not wait for any. */
     boolean owesWindows() {
         return departures.nextEdge() != Long.MAX_VALUE;
+    }
+
+    long retainedBytes() {
+        return windows.retainedBytes();
     }
 
     long advancedTo() {
@@ -464,7 +468,10 @@ final class ShardRun {
             return false;
         }
         if (covered || mergesEarly) {
-            inbox.drain(end, nextTickIndex, partial -> windows.merge(end, partial, limiter.limitsAfter(advancedTo)));
+            inbox.drain(
+                    end,
+                    nextTickIndex,
+                    partial -> windows.merge(end, partial, limiter.limitsAfter(advancedTo, retainedBytes())));
         }
         if (covered) {
             epoch.lost().forEach(windows::markLoss);

@@ -98,7 +98,7 @@ final class StepLimits {
                         && Engine.splitsByKey(live.get(0).registration().wholePlan()));
     }
 
-    Limits limitsAfter(long from) {
+    Limits limitsAfter(long from, long heldBytes) {
         boolean isFinal = !divisible || leeway.isRelaxed(from) || !map.canSplit(shard, from + 1);
         if (from < Math.max(1, isFinal ? map.fitsThrough(shard) : map.floorOf(shard))) {
             return limitsOfAReplay();
@@ -116,9 +116,10 @@ final class StepLimits {
                     stateBytes, context.budget().stateBytes(), memory.pieceBytes(), work, false, false, false);
         }
         boolean alone = leeway.stepsAlone(from);
+        long mostStateBytes = memory.mostStateBytes(heldBytes);
         return new Limits(
-                memory.oversizedStateBytes(),
-                alone ? memory.oversizedStateBytes() : stateBytes,
+                mostStateBytes,
+                alone ? mostStateBytes : stateBytes,
                 alone ? memory.oversizedPieceBytes() : memory.indivisiblePieceBytes(),
                 Long.MAX_VALUE,
                 true,

@@ -42,6 +42,9 @@ final class Windows {
     /** An alarm's new key takes some 20 bytes in a partial, and some 300 as state. */
     static final long STATE_PER_PARTIAL_BYTE = 16;
 
+    /** A sliding window's newest pane is copied to the older ones, and its totals are made beside both. */
+    static final long STATE_ADDED_BY_A_CLOSE = 2;
+
     private static final int MOST_QUEUED_ADVANCES = 4;
     private static final int PARTS_OF_A_FAILED_FOLD = 8;
 
@@ -231,10 +234,14 @@ final class Windows {
         step(() -> shard.useTable(table));
     }
 
-    void restore(Bytes state) {
-        step(() -> {
-            shard.restore(state);
-            settledBytes = shard.retainedBytes();
+    void restore(Checkpoint start) {
+        long growthBytes = start.mostRestoredBytes();
+        growingBytes.addAndGet(growthBytes);
+        step(() -> shard.restore(start.state()));
+        steps.add(() -> {
+            chargeState();
+            settledBytes = retainedBytes;
+            growingBytes.addAndGet(-growthBytes);
         });
     }
 
@@ -320,7 +327,7 @@ final class Windows {
             report(to, ResultBlock.EMPTY);
             return;
         }
-        StepLimits.Limits applied = limiter.limitsAfter(from);
+        StepLimits.Limits applied = limiter.limitsAfter(from, retainedBytes);
         changedSinceAdvance = false;
         wasBusy = true;
         growingBytes.addAndGet(growthBytes);
@@ -360,8 +367,8 @@ final class Windows {
     /** Only straight after an advance to this time, or a restore. */
     void checkpoint(long time, long nextTickIndex) {
         submit(
-                shard::checkpoint,
-                bytes -> limiter.release(() -> output.checkpoint(new Checkpoint(time, nextTickIndex, bytes))));
+                () -> new Checkpoint(time, nextTickIndex, shard.checkpoint(), 0, shard.retainedBytes()),
+                made -> limiter.release(() -> output.checkpoint(made)));
     }
 
     /** Reads the shard as it stands after the steps so far. */
@@ -381,11 +388,20 @@ final class Windows {
                 reply -> then.accept(limiter.isHolding() ? new AskRaised.NotNow() : reply));
     }
 
-    /** Uses a lull inside an epoch to shorten its close. It acts once for each. */
+    /** Uses a lull inside an epoch to shorten its close. It acts once for each, and only while there is room to spare. */
     void prepare(long epochEnd) {
-        if (preparedFor != epochEnd && latest.nextWindowEnd() == epochEnd && queue.size() == 0) {
+        long growthBytes = STATE_ADDED_BY_A_CLOSE * retainedBytes;
+        if (preparedFor != epochEnd
+                && latest.nextWindowEnd() == epochEnd
+                && queue.size() == 0
+                && room.usedBytes() + growingBytes.get() + growthBytes <= room.limitBytes() * 3 / 4) {
             preparedFor = epochEnd;
-            queue.post(attempted(() -> shard.prepare(epochEnd)));
+            growingBytes.addAndGet(growthBytes);
+            queue.post(() -> {
+                attempted(() -> shard.prepare(epochEnd)).run();
+                chargeState();
+                growingBytes.addAndGet(-growthBytes);
+            });
         }
     }
 

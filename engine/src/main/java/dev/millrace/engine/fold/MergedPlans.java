@@ -216,6 +216,15 @@ public final class MergedPlans implements MegaGraph {
         return work.spares.bytes() + work.bufferBytes() + blocks.bytes() + lastBatchBytes;
     }
 
+    @Override
+    public void releaseScratch() {
+        work.spares.dropUnusedSince(Long.MAX_VALUE);
+        work.shrink();
+        work.forgetText();
+        blocks.clear();
+        lastBatchBytes = 0;
+    }
+
     /** By partition, the sizes of the lane's last partials, for the caller to update. */
     int[] lastSizesIn(Lane lane) {
         return partialSizes.computeIfAbsent(lane, absent -> new int[partitions]);

@@ -15,8 +15,8 @@ public final class Accounted {
     /** Pieces that are at work count where they are, even past the share's limit: this many of the largest kind. */
     private static final int PIECES_AT_WORK = 4;
 
-    /** The graphs that always work, one for each processor and one for the forks, keep scratch space that does not shrink with the heap. */
-    private static final long SCRATCH_BYTES = 2 << 20;
+    /** One fork folds whatever room there is, and its blocks of rows do not shrink with the heap. */
+    private static final long SCRATCH_BYTES = 512 << 10;
 
     private final Fleet fleet;
 
@@ -52,9 +52,7 @@ public final class Accounted {
         long pieceBytes = memory.indivisiblePieceBytes();
         return switch (share.use()) {
             case FOLDS -> PIECES_AT_WORK * pieceBytes + (allowsSteps ? SCRATCH_BYTES : 0);
-            // One shard may take an eighth of the windows' room in a step.
-            case WINDOWS -> PIECES_AT_WORK * pieceBytes + (allowsSteps ? share.limitBytes() / 8 : 0);
-            case INBOXES, RESULTS, SUBSCRIBERS -> PIECES_AT_WORK * pieceBytes;
+            case WINDOWS, INBOXES, RESULTS, SUBSCRIBERS -> PIECES_AT_WORK * pieceBytes;
             // Each read sets aside room for the largest page, which is more than a small heap.
             case LOG_READS -> Long.MAX_VALUE;
             // An empty share takes one piece of any size.

@@ -5,7 +5,7 @@ public enum Allowance {
     /** On nodes with no memory to send them live partials, forks may always be a little late. */
     UNFED_FORKS,
 
-    /** Folds may pass their share by their scratch space, which does not shrink with the heap, and windows by one shard's step. */
+    /** Folds may pass their share by their scratch space, which does not shrink with the heap. */
     UNCOUNTED_STEPS,
 
     /** On a heap under 2 MB no query keeps its values, since one step of it may pass the limit that stops a query. */

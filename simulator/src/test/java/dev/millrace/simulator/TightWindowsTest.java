@@ -1,0 +1,96 @@
+package dev.millrace.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.simulator.check.Accounted;
+import dev.millrace.simulator.fleet.Shape;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Windows whose state comes near the room that a node has for it. */
+class TightWindowsTest {
+    private static final long HEAP_BYTES = 4 << 20;
+    private static final String IDLE = "SELECT id FROM s WHERE id < 0";
+    private static final String MEDIAN =
+            "SELECT PERCENTILE_DISC(0.5) WITHIN GROUP (ORDER BY id) AS n FROM TUMBLE(s, accepted_at, INTERVAL '1' MINUTE) GROUP BY window_end";
+
+    /** No record comes once the windows are filled, so it is the closing of them that makes the state grow. */
+    @ParameterizedTest
+    @ValueSource(ints = {300, 450, 600})
+    void slidingWindowsThatCloseTogetherKeepToTheirShare(int groups) {
+        Scene scene = new Scene(Shape.ofNodes(3).withHeap(HEAP_BYTES), IDLE);
+        scene.sql(
+                0,
+                IntStream.range(0, 24)
+                        .mapToObj(n -> "CREATE QUERY p" + n
+                                + " AS SELECT COUNT(*) AS n, SUM(id) AS a, MIN(id) AS b, MAX(id) AS c, AVG(id) AS d"
+                                + " FROM HOP(s, accepted_at, INTERVAL '10' SECOND, INTERVAL '20' SECOND) WHERE id > "
+                                + n + " GROUP BY window_end, id HAVING COUNT(*) > 5")
+                        .collect(Collectors.joining(";")));
+        new Accounted(scene.fleet, Set.of());
+        runToNextMultipleOf(scene, 10_000);
+        send(scene, 0, groups);
+
+        scene.world.runFor(45_000);
+
+        assertThat(status(scene).shards()).allMatch(shard -> shard.lagMs() < 2000);
+    }
+
+    @Test
+    void aQueryThatCannotBeSplitMayUseRoomThatIsFree() {
+        Scene scene = new Scene(Shape.ofNodes(3).withHeap(HEAP_BYTES), MEDIAN);
+        scene.subscribe(1);
+        runToNextMultipleOf(scene, 60_000);
+        long count = 0;
+        for (;
+                windowBytes(scene) < HEAP_BYTES / 9
+                        && status(scene).stoppedQueries().isEmpty();
+                count += 200) {
+            send(scene, count, count + 200);
+        }
+        scene.world.runFor(60_000);
+
+        assertThat(status(scene).stoppedQueries()).isEmpty();
+        assertThat(scene.results()).containsExactly(count / 2 - 1);
+    }
+
+    @Test
+    void aQueryThatCannotBeSplitStopsBeforeItsCheckpointHasNoRoom() {
+        Scene scene = new Scene(Shape.ofNodes(3).withHeap(HEAP_BYTES), MEDIAN.replace("MINUTE", "HOUR"));
+        scene.subscribe(1);
+        for (long count = 0; status(scene).stoppedQueries().isEmpty(); count += 200) {
+            assertThat(windowBytes(scene)).isLessThanOrEqualTo(HEAP_BYTES / 5);
+            send(scene, count, count + 200);
+        }
+        scene.world.runFor(5000);
+
+        assertThat(scene.lines).anyMatch(ResultLine.Stopped.class::isInstance);
+    }
+
+    private static void send(Scene scene, long firstId, long untilId) {
+        for (long id = firstId; id < untilId; id += 50) {
+            scene.await(scene.ingest(0, LongStream.range(id, id + 50)));
+            scene.world.runFor(100);
+        }
+    }
+
+    private static void runToNextMultipleOf(Scene scene, long ms) {
+        scene.world.runFor(ms - scene.world.wallMs() % ms + 100);
+    }
+
+    private static ClusterStatus status(Scene scene) {
+        return scene.await(scene.node(0).status());
+    }
+
+    private static long windowBytes(Scene scene) {
+        return scene.machine(0).memory().share(MemoryUse.WINDOWS).usedBytes();
+    }
+}
