@@ -8,6 +8,7 @@ import dev.millrace.records.Futures;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
 import dev.millrace.records.text.DateOrder;
+import dev.millrace.records.text.DecimalCommas;
 import dev.millrace.records.text.Dialect;
 import dev.millrace.records.text.FileTimes;
 import dev.millrace.records.text.RecordFormat;
@@ -41,7 +42,9 @@ public final class RecordFile<T> implements Parts<T> {
     /** The checksum is of the part's text. */
     public record Part<T>(T content, int rowCount, int checksum) {}
 
-    private record Pending<T>(long firstLine, CompletableFuture<Part<T>> part) {}
+    private record Parsed<T>(RecordSplitter.Piece piece, Part<T> part, DecimalCommas marks) {}
+
+    private record Pending<T>(long firstLine, CompletableFuture<Parsed<T>> part) {}
 
     private final @Nullable Path path;
     private final InputStream in;
@@ -50,6 +53,7 @@ public final class RecordFile<T> implements Parts<T> {
     private final RecordSplitter splitter;
     private final Function<EncodedRows, T> prepare;
     private final Deque<Pending<T>> ahead = new ArrayDeque<>();
+    private final DecimalCommas earlierMarks;
     private Schema schema;
     private Dialect dialect;
     private RecordSplitter.@Nullable Piece newest;
@@ -74,6 +78,7 @@ public final class RecordFile<T> implements Parts<T> {
         in = new BufferedInputStream(unpacked(path, raw));
         schema = flags.readAs(stream);
         dialect = flags.dialectFor(schema);
+        earlierMarks = new DecimalCommas(dialect);
         format = isCsv(flags, name) ? RecordFormat.CSV : RecordFormat.NDJSON;
         splitter = new RecordSplitter(in, schema, format, dialect, regularFile == null, PART_BYTES);
         if (flags.header != null && format == RecordFormat.CSV) {
@@ -132,7 +137,7 @@ public final class RecordFile<T> implements Parts<T> {
             return null;
         }
         schema = readAs;
-        return parse(newest);
+        return inTurn(parse(newest));
     }
 
     /** Whether the input is at its end, so that a fault is not one of its last part. */
@@ -166,7 +171,7 @@ public final class RecordFile<T> implements Parts<T> {
         if (times().needsFileOrder()) {
             settleRepeatedHour();
         }
-        Part<T> part = Futures.join(ahead.remove().part);
+        Part<T> part = inTurn(Futures.join(ahead.remove().part));
         if (regularFile != null) {
             seekUnmetSources();
         }
@@ -290,16 +295,31 @@ public final class RecordFile<T> implements Parts<T> {
         }
     }
 
-    private Part<T> parse(RecordSplitter.Piece piece) {
-        EncodedRows rows = parse(piece, schema, dialect);
-        return new Part<>(prepare.apply(rows), rows.rowCount(), piece.body().checksum());
+    private Parsed<T> parse(RecordSplitter.Piece piece) {
+        DecimalCommas marks = new DecimalCommas(dialect);
+        EncodedRows rows = parse(piece, schema, dialect.gathering(marks));
+        return new Parsed<>(piece, new Part<>(prepare.apply(rows), rows.rowCount(), piece.body().checksum()), marks);
+    }
+
+    /** Parts are parsed side by side, but their decimal marks must be judged in order. */
+    private Part<T> inTurn(Parsed<T> parsed) {
+        try {
+            parsed.marks.checkUnambiguous(earlierMarks);
+            return parsed.part;
+        } catch (MillraceException error) {
+            throw located(error, parsed.piece);
+        }
+    }
+
+    private static MillraceException located(MillraceException error, RecordSplitter.Piece piece) {
+        return new MillraceException(error.code(), piece.locate(error.getMessage()));
     }
 
     private EncodedRows parse(RecordSplitter.Piece piece, Schema columns, Dialect spelling) {
         try {
             return format.parse(columns, piece.body(), spelling);
         } catch (MillraceException error) {
-            throw new MillraceException(error.code(), piece.locate(error.getMessage()));
+            throw located(error, piece);
         }
     }
 

@@ -49,7 +49,7 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
 
     private CsvParser(Schema schema, Dialect dialect, CsvHeader header) {
         this.dialect = dialect;
-        decimalCommas = new DecimalCommas(dialect);
+        decimalCommas = dialect.ofPart() == null ? new DecimalCommas(dialect) : dialect.ofPart();
         this.schema = schema;
         this.header = header;
         columns = header.columns();
@@ -88,7 +88,9 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
             }
             throw e;
         }
-        decimalCommas.checkUnambiguous();
+        if (dialect.ofPart() == null) {
+            decimalCommas.checkUnambiguous(new DecimalCommas(dialect));
+        }
         return TextBody.finish(rows);
     }
 

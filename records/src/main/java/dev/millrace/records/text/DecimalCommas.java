@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * uses decimal commas. So they are allowed only if some number proves the convention, and none has a point, or
  * else if the dialect states the mark.
  */
-final class DecimalCommas {
+public final class DecimalCommas {
     private static final Pattern ONE_COMMA = Pattern.compile("[+-]?[0-9]*,[0-9]+([eE][+-]?[0-9]+)?");
     private static final Pattern COULD_BE_THOUSANDS = Pattern.compile("[+-]?[1-9][0-9]{0,2},[0-9]{3}");
 
@@ -24,9 +24,9 @@ final class DecimalCommas {
     private final Dialect dialect;
     private @Nullable Sighting first;
     private boolean proven;
-    private boolean sawPoint;
+    private @Nullable Sighting point;
 
-    DecimalCommas(Dialect dialect) {
+    public DecimalCommas(Dialect dialect) {
         this.dialect = dialect;
     }
 
@@ -48,7 +48,9 @@ final class DecimalCommas {
             return TextValues.parseDouble(plain, 0, plain.length);
         }
         for (int i = offset; i < offset + length; i++) {
-            sawPoint |= text[i] == '.';
+            if (text[i] == '.' && point == null) {
+                point = new Sighting(line, field, new String(text, offset, length));
+            }
             if (text[i] == ',') {
                 return parseWithComma(new Sighting(line, field, new String(text, offset, length)));
             }
@@ -97,13 +99,24 @@ final class DecimalCommas {
         return TextValues.parseDouble(withPoint, 0, withPoint.length);
     }
 
-    /** To be called once the whole body has been read. */
-    void checkUnambiguous() {
-        if (first != null && (sawPoint || !proven)) {
+    /**
+     * To be called once the whole body has been read.
+     *
+     * @param earlier those of the same input's earlier parts, to which these are added
+     */
+    public void checkUnambiguous(DecimalCommas earlier) {
+        boolean sawPoint = point != null || earlier.point != null;
+        if (first != null && (sawPoint || !(proven || earlier.proven))) {
             String cause = sawPoint
                     ? " has a comma, but other numbers have a point"
                     : " could have a decimal comma or a thousands separator";
             throw TextBody.fault(first.line, first.field, TextBody.quote(first.text) + cause + dialect.advise(ADVICE));
         }
+        if (point != null && earlier.proven) {
+            throw TextBody.fault(
+                    point.line, point.field, TextBody.quote(point.text) + " has a point, but earlier numbers have a comma" + dialect.advise(ADVICE));
+        }
+        earlier.proven |= proven;
+        earlier.point = earlier.point == null ? point : earlier.point;
     }
 }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param fileTimes null only in the plain dialect
  * @param unmet the sources that no field has matched yet. Any thread may take from it
  * @param readsOnlyTimes whether all other values are passed over, so that only a time can be at fault
+ * @param ofPart gathers the decimal marks of one part of a file, for its reader to judge. Null if the text is judged alone
  */
 public record Dialect(
         Set<String> nullMarks,
@@ -25,8 +26,9 @@ public record Dialect(
         List<Source> sources,
         @Nullable FileTimes fileTimes,
         Set<Source> unmet,
-        boolean readsOnlyTimes) {
-    public static final Dialect PLAIN = new Dialect(Set.of(), List.of(), null, List.of(), null, Set.of(), false);
+        boolean readsOnlyTimes,
+        @Nullable DecimalCommas ofPart) {
+    public static final Dialect PLAIN = new Dialect(Set.of(), List.of(), null, List.of(), null, Set.of(), false, null);
 
     /** Once one is stated, the other may separate thousands. */
     public enum DecimalMark {
@@ -45,15 +47,19 @@ public record Dialect(
             FileTimes times) {
         Set<Source> unmet = ConcurrentHashMap.newKeySet();
         unmet.addAll(sources);
-        return new Dialect(nullMarks, notes, decimalMark, sources, times, unmet, false);
+        return new Dialect(nullMarks, notes, decimalMark, sources, times, unmet, false, null);
     }
 
     public Dialect withTimes(FileTimes times) {
-        return new Dialect(nullMarks, notes, decimalMark, sources, times, unmet, false);
+        return new Dialect(nullMarks, notes, decimalMark, sources, times, unmet, false, null);
     }
 
     public Dialect forOnly(FileTimes times) {
-        return new Dialect(nullMarks, notes, decimalMark, sources, times, unmet, true);
+        return new Dialect(nullMarks, notes, decimalMark, sources, times, unmet, true, null);
+    }
+
+    public Dialect gathering(DecimalCommas marks) {
+        return new Dialect(nullMarks, notes, decimalMark, sources, fileTimes, unmet, readsOnlyTimes, marks);
     }
 
     boolean isNote(char[] firstField, int offset, int length) {
