@@ -219,6 +219,19 @@ paths:
           content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/ResultLine"}}, application/x-millrace-results: {}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/queries/{query}/kept:
+    get:
+      operationId: keptResults
+      summary: Say where a query's kept results begin
+      x-roles: [read]
+      parameters:
+        - {name: query, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: A cursor for a subscription, which is 0 if nothing has expired or been purged
+          content: {application/json: {schema: {type: object, properties: {after: {type: integer, format: int64}}}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/alarms:
     get:
       operationId: raisedAlarms

@@ -465,6 +465,11 @@ class KafkaTest {
             exchange.getResponseBody().write(lines);
             exchange.close();
         });
+        node.createContext("/v1/queries/q/kept", exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write("{\"after\":0}".getBytes(StandardCharsets.UTF_8));
+            exchange.close();
+        });
         node.start();
         try {
             String url = "http://127.0.0.1:" + node.getAddress().getPort();
@@ -645,6 +650,24 @@ class KafkaTest {
             });
         }
         return values;
+    }
+
+    @Test
+    void anExportFromTheStartBeginsWithWhatIsKept() throws Exception {
+        client.sql("CREATE STREAM aged (id BIGINT); CREATE QUERY all_aged AS SELECT id FROM aged");
+        client.producer("aged").append(1L).join();
+        assertThat(client.sql("SELECT id FROM all_aged")
+                        .get(0)
+                        .listing()
+                        .orElseThrow()
+                        .rows())
+                .hasSize(1);
+        client.sql("PURGE QUERY all_aged");
+        client.producer("aged").append(2L).join();
+        client.sql("DROP QUERY all_aged");
+        assertThat(run("out", "all_aged", "--topic=aged", "--from-start").code())
+                .isZero();
+        assertThat(messagesOf("aged")).singleElement().asString().contains("{\"id\":2}");
     }
 
     @Test

@@ -32,6 +32,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -218,6 +219,61 @@ class ResumingTest {
             assertThat(outcome.err()).contains("could not be forgotten");
         }
         assertThat(numbersIn(stream)).hasSize(10);
+    }
+
+    @Test
+    void tailFromTheStartBeginsWithWhatIsKept() {
+        try (MillraceClient client = MillraceClient.connect(List.of(URI.create(address)))) {
+            client.sql("CREATE STREAM aged (n INT); CREATE QUERY Aged_All AS SELECT n FROM aged");
+            client.producer("aged").append(1).join();
+            assertThat(succeed("tail", url, "aged_all", "--from-start", "-n1")).contains("n=1");
+            client.sql("PURGE QUERY aged_all");
+            client.producer("aged").append(2).join();
+            client.sql("DROP QUERY aged_all");
+        }
+        assertThat(succeed("tail", url, "AGED_ALL", "--from-start"))
+                .contains("n=2")
+                .doesNotContain("n=1");
+        assertFails(run("tail", url, "aged_all", "--after=0"), 1, "deleted");
+    }
+
+    @Test
+    void aCursorOfANameThatCameBackOnAnEarlierClockIsRefused() throws InterruptedException {
+        String cursor;
+        try (MillraceClient client = MillraceClient.connect(List.of(URI.create(address)))) {
+            client.sql("CREATE STREAM present (n INT); CREATE STREAM past (ts TIMESTAMP, WATERMARK FOR ts AS ts);"
+                    + "CREATE QUERY came_back WITH (retention = '1 second') AS SELECT n FROM present");
+            cursor = "--after="
+                    + client.sql("DROP QUERY came_back").get(0).endsAt().getAsLong();
+            String again =
+                    "CREATE QUERY came_back AS SELECT COUNT(*) AS n FROM TUMBLE(past, ts, INTERVAL '1' MINUTE) GROUP BY window_end";
+            for (var refusal = run("sql", url, again); refusal.code() != 0; refusal = run("sql", url, again)) {
+                assertThat(refusal.err()).contains("another clock");
+                Thread.sleep(100);
+            }
+            client.producer("past").append(1_600_000_020_000L).join();
+            client.producer("past").append(1_600_000_080_000L).join();
+            client.sql("DROP QUERY came_back");
+        }
+        assertFails(run("tail", url, "came_back", cursor), 1, "an earlier clock");
+        assertThat(succeed("tail", url, "came_back", "--from-start")).contains("n=1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"1,5|1.500|has a point", "1.5|1,25|has a comma", "1,5|2,125|"})
+    void aDecimalMarkHoldsForAllOfAFilesParts(String first, String last, @Nullable String refusal) throws IOException {
+        String stream = "marked_" + (first + last).replace('.', 'p').replace(',', 'c');
+        succeed("sql", url, "CREATE STREAM " + stream + " (kw DOUBLE, note VARCHAR)");
+        String text = "kw;note\n" + first + ";\n" + ("1;" + PADDING + "\n").repeat(5000) + last + ";\n";
+        String file = Files.writeString(dir.resolve(stream + ".csv"), text).toString();
+        if (refusal == null) {
+            succeed("ingest", url, stream, file);
+            assertThat(recordsIn(stream)).last().asString().contains("2.125");
+        } else {
+            assertFails(run("ingest", url, stream, file), 1, "line 5003, field 'kw': '" + last + "' " + refusal);
+        }
     }
 
     @Test

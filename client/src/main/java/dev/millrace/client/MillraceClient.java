@@ -8,6 +8,7 @@ import dev.millrace.client.transport.Route;
 import dev.millrace.client.transport.Transport;
 import dev.millrace.records.Condition;
 import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Futures;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
@@ -15,6 +16,7 @@ import dev.millrace.records.wire.Bytes;
 import io.netty.handler.codec.http.QueryStringEncoder;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * for a reply retry on other nodes, and throw {@link MillraceException} when refused or out of time.
  */
 public final class MillraceClient implements AutoCloseable {
+    private static final int ASKED_AT_ONCE = 32;
+
     private static final int COMPILED_BYTES_PER_MS = 1000;
 
     private final Transport transport;
@@ -132,6 +136,23 @@ public final class MillraceClient implements AutoCloseable {
     /** Returns at once. An unknown query fails {@link Subscription#done}. */
     public Subscription subscribe(List<Cursor> cursors, SubscriptionListener listener) {
         return new Subscription(transport.feedRoute(), cursors, listener);
+    }
+
+    /** Where each query's kept results begin. {@link Cursor#fromStart} fails once any have expired or been purged. */
+    public List<Cursor> cursorsOfKept(List<String> queries) {
+        List<Cursor> cursors = new ArrayList<>();
+        for (int from = 0; from < queries.size(); from += ASKED_AT_ONCE) {
+            queries.subList(from, Math.min(queries.size(), from + ASKED_AT_ONCE)).stream()
+                    .map(this::cursorOfKept)
+                    .toList()
+                    .forEach(cursor -> cursors.add(Futures.join(cursor)));
+        }
+        return cursors;
+    }
+
+    private CompletableFuture<Cursor> cursorOfKept(String query) {
+        return Transport.read(route, Request.get("/v1/queries/" + Request.pathPart(query) + "/kept"), policy)
+                .thenApply(reply -> Cursor.after(query, Json.field(Json.parseObject(reply), "after", Long.class)));
     }
 
     /** What these alarms have raised now. With no names, it tells of every alarm. */

@@ -9,9 +9,11 @@ import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -59,15 +61,13 @@ public final class QueryExport {
     /**
      * Runs until every query has been dropped, or until a failure that waiting cannot mend.
      *
-     * @param fromStart whether a query that has no cursor yet begins at its start, and not now
+     * @param fromStart whether a query that has no cursor yet begins with what is kept, and not now
      */
     public void run(boolean fromStart) {
         // An unknown query is found here, before a writer that works is fenced off.
-        List<Cursor> beginnings = cursorsOfNow().stream()
-                .map(now -> fromStart ? Cursor.fromStart(now.query()) : now)
-                .toList();
+        List<Cursor> now = cursorsOfNow();
         asWriter((cursors, producer) -> {
-            List<Cursor> resumed = resume(beginnings, recoverCursors(cursors, producer, fromStart));
+            List<Cursor> resumed = resume(now, recoverCursors(cursors, producer, fromStart), fromStart);
             new Transaction(producer)
                     .commitWith(Stream.concat(
                             Stream.of(cursors.anchor(), cursors.endsAfter(List.of())),
@@ -170,17 +170,23 @@ public final class QueryExport {
         }
     }
 
-    private List<Cursor> resume(List<Cursor> beginnings, Map<String, Long> stored) {
+    private List<Cursor> resume(List<Cursor> now, Map<String, Long> stored, boolean fromStart) {
         if (hasStoredCursors && !queries.stream().map(CursorTopic::keyOf).allMatch(stored::containsKey)) {
             throw new ConnectorFailure(
                     "a cursor for " + topic
                             + " was removed while this was running, so what has been written is unknown. Start again to treat that query as new");
         }
-        return beginnings.stream()
-                .map(first -> Cursor.after(
-                        first.query(),
-                        stored.getOrDefault(
-                                CursorTopic.keyOf(first.query()), first.after().getAsLong())))
+        List<Cursor> fresh = now.stream()
+                .filter(at -> !stored.containsKey(CursorTopic.keyOf(at.query())))
+                .toList();
+        Map<String, Long> all = new HashMap<>(stored);
+        for (Cursor first : fromStart
+                ? client.cursorsOfKept(fresh.stream().map(Cursor::query).toList())
+                : fresh) {
+            all.put(CursorTopic.keyOf(first.query()), first.after().getAsLong());
+        }
+        return queries.stream()
+                .map(query -> Cursor.after(query, Objects.requireNonNull(all.get(CursorTopic.keyOf(query)))))
                 .toList();
     }
 
@@ -232,9 +238,11 @@ public final class QueryExport {
             subscription.await();
         } catch (MillraceException failure) {
             if (failure.code() == ErrorCode.PAST_RETENTION) {
-                throw new ConnectorFailure(
-                        failure.getMessage() + ". Results were deleted before they reached Kafka."
-                                + " To go on without them, run once with --forget and that query, then start without --from-start");
+                throw new ConnectorFailure(failure.getMessage() + ". Results were deleted before they reached Kafka."
+                        + " To go on without them, run once with --forget and that query, then start again");
+            } else if (failure.code() == ErrorCode.NAME_IN_USE) {
+                throw new ConnectorFailure(failure.getMessage()
+                        + ". To do so, run once with --forget and that query, then start with --from-start");
             }
             throw failure;
         }

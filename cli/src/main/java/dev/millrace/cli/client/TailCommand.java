@@ -3,10 +3,14 @@ package dev.millrace.cli.client;
 import dev.millrace.client.Cursor;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.client.Subscription;
+import dev.millrace.records.MillraceException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -63,15 +67,35 @@ public final class TailCommand extends ClientCommand {
             throw misuse("--count must be at least 1");
         }
         CursorFile saved = cursorFile == null ? null : new CursorFile(cursorFile);
+        Function<String, Optional<Cursor>> resumed = query -> saved == null ? Optional.empty() : saved.cursorOf(query);
+        Iterator<Cursor> beginnings = beginningsOf(
+                        queries.stream()
+                                .filter(query -> resumed.apply(query).isEmpty())
+                                .toList(),
+                        client)
+                .iterator();
         List<Cursor> cursors = queries.stream()
-                .map(query ->
-                        saved == null ? cursorOf(query) : saved.cursorOf(query).orElse(cursorOf(query)))
+                .map(query -> resumed.apply(query).orElseGet(beginnings::next))
                 .toList();
         TimeColumns times = json ? TimeColumns.NONE : TimeColumns.ask(client, queries);
         TailPrinter printer = new TailPrinter(out(), err(), json, times, count, saved);
         try (Subscription subscription = client.subscribe(cursors, printer)) {
             return printer.follow(subscription) ? CommandLine.ExitCode.OK : CommandLine.ExitCode.SOFTWARE;
         }
+    }
+
+    private List<Cursor> beginningsOf(List<String> fresh, MillraceClient client) {
+        if (fromStart) {
+            try {
+                return client.cursorsOfKept(fresh);
+            } catch (MillraceException failure) {
+                // The subscription waits out what may pass, and says so if results have expired.
+                if (!failure.code().retryable()) {
+                    throw failure;
+                }
+            }
+        }
+        return fresh.stream().map(this::cursorOf).toList();
     }
 
     private Cursor cursorOf(String query) {

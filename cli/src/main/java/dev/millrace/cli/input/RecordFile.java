@@ -298,7 +298,10 @@ public final class RecordFile<T> implements Parts<T> {
     private Parsed<T> parse(RecordSplitter.Piece piece) {
         DecimalCommas marks = new DecimalCommas(dialect);
         EncodedRows rows = parse(piece, schema, dialect.gathering(marks));
-        return new Parsed<>(piece, new Part<>(prepare.apply(rows), rows.rowCount(), piece.body().checksum()), marks);
+        return new Parsed<>(
+                piece,
+                new Part<>(prepare.apply(rows), rows.rowCount(), piece.body().checksum()),
+                marks);
     }
 
     /** Parts are parsed side by side, but their decimal marks must be judged in order. */

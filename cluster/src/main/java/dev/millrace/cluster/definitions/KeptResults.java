@@ -22,9 +22,17 @@ import java.util.concurrent.CompletableFuture;
  * @param through no later window had closed by {@code time}
  * @param time the log's time
  * @param leftOut why the name's kept windows that end by {@code beginsAfter} are not among them
+ * @param firstCursor where a subscription to all that is kept under the name begins, whatever its columns
  */
 public record KeptResults(
-        QueryInfo query, long firstId, long beginsAfter, long keptAfter, long through, long time, LeftOut leftOut) {
+        QueryInfo query,
+        long firstId,
+        long beginsAfter,
+        long keptAfter,
+        long through,
+        long time,
+        LeftOut leftOut,
+        long firstCursor) {
     public enum LeftOut {
         NONE,
         OTHER_COLUMNS,
@@ -57,14 +65,8 @@ public record KeptResults(
             first--;
         }
         long beginsAfter = Math.max(0, lives.get(first).givesEndsAfter());
-        long keptAfter = beginsAfter;
-        for (QueryInfo life : lives.subList(first, lives.size())) {
-            keptAfter = Math.max(keptAfter, view.purges().throughEnd(life, view));
-            long expired = Math.min(view.expiredThrough(life.retentionMs()), life.endsAt());
-            if (expired > life.givesAfter()) {
-                keptAfter = Math.max(keptAfter, life.clock().endAt(expired, view));
-            }
-        }
+        long keptAfter = Math.max(beginsAfter, goneThrough(lives.subList(first, lives.size()), view));
+        long gone = goneThrough(lives, view);
         return new KeptResults(
                 newest,
                 lives.get(first).id(),
@@ -74,9 +76,21 @@ public record KeptResults(
                 view.time(),
                 first == 0
                         ? LeftOut.NONE
-                        : haveSameColumns(lives.get(first - 1), newest)
-                                ? LeftOut.DROPPED_QUERY
-                                : LeftOut.OTHER_COLUMNS);
+                        : haveSameColumns(lives.get(first - 1), newest) ? LeftOut.DROPPED_QUERY : LeftOut.OTHER_COLUMNS,
+                gone > lives.get(0).givesEndsAfter() ? gone : 0);
+    }
+
+    /** The last window end that may have been purged, or be past its retention. */
+    private static long goneThrough(List<QueryInfo> lives, ClusterView view) {
+        long gone = 0;
+        for (QueryInfo life : lives) {
+            gone = Math.max(gone, view.purges().throughEnd(life, view));
+            long expired = Math.min(view.expiredThrough(life.retentionMs()), life.endsAt());
+            if (expired > life.givesAfter()) {
+                gone = Math.max(gone, life.clock().endAt(expired, view));
+            }
+        }
+        return gone;
     }
 
     /** Unless they follow the data, windows close only at an epoch's end, so a reader need not wait for the open one. */

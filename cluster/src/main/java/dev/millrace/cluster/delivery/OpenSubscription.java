@@ -7,7 +7,6 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.WindowNote;
-import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
@@ -197,9 +196,7 @@ final class OpenSubscription implements Subscription {
     /** Once a dropped query is forgotten, its name may be used on a clock that progress is far ahead of. */
     void checkNotPassed(QueryInfo life, long firstEndAfter) {
         if (life.measured() != null && firstEndAfter < progress.time()) {
-            fail(new MillraceException(
-                    ErrorCode.NAME_IN_USE,
-                    life.name().written() + " now names a query on an earlier clock; subscribe to it from its start"));
+            fail(Start.onEarlierClock(life.name().written()));
         }
     }
 

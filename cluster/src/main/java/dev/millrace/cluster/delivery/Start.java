@@ -3,6 +3,7 @@ package dev.millrace.cluster.delivery;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.RootClocks;
 import dev.millrace.cluster.view.WindowClock;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
@@ -57,6 +58,7 @@ record Start(List<QueryInfo> lives, long after, boolean fromNow) {
             throw new MillraceException(ErrorCode.BAD_REQUEST, "\"after\" of query " + cursor.name() + " is negative");
         }
         if (after > 0) {
+            checkNotOfLaterClock(cursor.name(), after, lives, view);
             lives = withExpired(lives, after, view.catalog());
         }
         QueryInfo oldest = lives.get(0);
@@ -72,6 +74,30 @@ record Start(List<QueryInfo> lives, long after, boolean fromNow) {
             first++;
         }
         return new Start(lives.subList(first, lives.size()), after, false);
+    }
+
+    /** A cursor that is ahead of the name's clock, and may come from an expired query on another, would skip windows unseen. */
+    private static void checkNotOfLaterClock(String name, long after, List<QueryInfo> kept, ClusterView view) {
+        QueryInfo oldest = kept.get(0);
+        if (oldest.measured() == null) {
+            return;
+        }
+        List<QueryInfo> remembered = view.catalog().rememberedLives(oldest.name());
+        boolean hadOtherClock = view.catalog().forgottenThrough(oldest.name()) > 0
+                || remembered.subList(0, remembered.size() - kept.size()).stream()
+                        .anyMatch(life -> !life.clock().equals(oldest.clock()));
+        RootClocks.Finder roots = new RootClocks.Finder(view);
+        if (hadOtherClock
+                && kept.stream()
+                        .allMatch(life -> after
+                                > Math.max(life.passedEnd(view), roots.of(life).endAt(view.time(), view)))) {
+            throw onEarlierClock(name);
+        }
+    }
+
+    static MillraceException onEarlierClock(String name) {
+        return new MillraceException(
+                ErrorCode.NAME_IN_USE, name + " now names a query on an earlier clock; subscribe to it from its start");
     }
 
     /** Back to the life that the cursor is in. A name may have been used again on an earlier clock, and a cursor cannot be in both. */

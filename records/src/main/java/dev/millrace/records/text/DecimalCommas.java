@@ -114,7 +114,10 @@ public final class DecimalCommas {
         }
         if (point != null && earlier.proven) {
             throw TextBody.fault(
-                    point.line, point.field, TextBody.quote(point.text) + " has a point, but earlier numbers have a comma" + dialect.advise(ADVICE));
+                    point.line,
+                    point.field,
+                    TextBody.quote(point.text) + " has a point, but earlier numbers have a comma"
+                            + dialect.advise(ADVICE));
         }
         earlier.proven |= proven;
         earlier.point = earlier.point == null ? point : earlier.point;

@@ -26,6 +26,7 @@ final class Endpoints {
             get("/ping", InfluxEndpoints::ping),
             post("/v1/sql", QueryEndpoints::sql, READ, DEFINE),
             post("/v1/subscribe", QueryEndpoints::subscribe, READ),
+            get("/v1/queries/{query}/kept", QueryEndpoints::kept, READ),
             get("/v1/alarms", QueryEndpoints::raised, READ),
             get("/v1/status", NodeEndpoints::status, READ),
             get("/v1/overview", ConsoleEndpoints::overview, READ),

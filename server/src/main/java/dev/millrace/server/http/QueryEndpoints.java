@@ -1,7 +1,12 @@
 package dev.millrace.server.http;
 
+import dev.millrace.cluster.access.Session;
 import dev.millrace.cluster.view.StatementResult;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Futures;
 import dev.millrace.records.Limits;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.Name;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.WindowFrames;
 import dev.millrace.sql.syntax.Outline;
@@ -12,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Defining queries, and following their results. */
 final class QueryEndpoints {
+    record KeptReply(long after) {}
 
     private QueryEndpoints() {}
 
@@ -38,6 +44,18 @@ final class QueryEndpoints {
                         SubscribeBody.parse(Requests.utf8(body)),
                         request.thread(),
                         request.headers().containsValue(HttpHeaderNames.ACCEPT, WindowFrames.MEDIA_TYPE, true)));
+    }
+
+    /** The name is sought as in a subscription: as it is, and then ignoring case. */
+    static Call kept(Request request) {
+        Session node = request.node();
+        return Call.withoutBody(() -> request.reply(
+                node.keptResults(new Name(request.name(), true))
+                        .exceptionallyCompose(failure -> Futures.causeOf(failure) instanceof MillraceException refusal
+                                        && refusal.code() == ErrorCode.UNKNOWN_QUERY
+                                ? node.keptResults(Name.unquoted(request.name()))
+                                : CompletableFuture.failedFuture(failure)),
+                kept -> new KeptReply(kept.firstCursor())));
     }
 
     static Call raised(Request request) {

@@ -301,7 +301,7 @@ class ProtocolTest {
                     case "caller" -> Caller.ANYONE;
                     case "time" -> completedFuture(NOW);
                     case "keptResults" ->
-                        completedFuture(new KeptResults(QUERY, 1, 0, 0, NOW, NOW, KeptResults.LeftOut.NONE));
+                        completedFuture(new KeptResults(QUERY, 1, 0, 0, NOW, NOW, KeptResults.LeftOut.NONE, 0));
                     case "subscribe" -> {
                         Cursor cursor = (Cursor) ((List<?>) arguments[0]).get(0);
                         Feed feed = new Feed(cursor.after(), (Subscriber) arguments[1], new CountDownLatch(1));
