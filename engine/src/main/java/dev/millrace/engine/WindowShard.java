@@ -58,6 +58,12 @@ public interface WindowShard {
     /** Marks windows on {@code accepted_at} as {@link #gap} does, but does not stop the alarms' clock. */
     void markWindows(Gap span);
 
+    /**
+     * The query, which is on measured time and has just been added, began after rows with stamps in these spans. Its windows that overlap them
+     * are treated as if they had a loss. No checkpoint keeps the spans.
+     */
+    void markMissed(long queryId, List<Gap> stamps);
+
     /** Marks the stream's windows on {@code accepted_at} that overlap the span, and holds no alarm back. It comes as a {@link #gap} does. */
     void markDelay(int streamId, Gap span);
 

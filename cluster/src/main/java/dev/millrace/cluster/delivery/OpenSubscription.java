@@ -136,7 +136,6 @@ final class OpenSubscription implements Subscription {
             rowCount += window.rowCount();
             length += window.length();
         }
-        gap |= view.missedRows().areIn(life, start, first.end());
         if (rowCount == 0) {
             send(new ResultLine.Lost(life, start, first.end()));
         } else if (parts.size() == 1 && !allowance.fit(first).isStub()) {

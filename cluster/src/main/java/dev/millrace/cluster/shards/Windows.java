@@ -154,8 +154,13 @@ final class Windows {
         stops = new Stops(shard);
     }
 
-    void add(RegisteredQuery query) {
-        step(() -> shard.add(query));
+    void add(RegisteredQuery query, List<Gap> missed) {
+        step(() -> {
+            shard.add(query);
+            if (!missed.isEmpty()) {
+                shard.markMissed(query.id(), missed);
+            }
+        });
     }
 
     void end(long queryId, long endsAt) {

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.view;
 
+import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.StampSummary;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,9 +36,11 @@ public final class MissedRows {
         return byQuery.getOrDefault(query.id(), List.of());
     }
 
-    public boolean areIn(QueryInfo query, long start, long end) {
-        List<Stretch> missed = byQuery.isEmpty() ? null : byQuery.get(query.id());
-        return missed != null && missed.stream().anyMatch(stretch -> stretch.first < end && start <= stretch.last);
+    /** Without what its partial windows cover. */
+    public List<Gap> spansOf(QueryInfo query) {
+        return of(query).stream()
+                .map(missed -> new Gap(Math.max(missed.first, query.completeFrom()), missed.last + 1))
+                .toList();
     }
 
     void add(Change.StampsUnbelieved news) {

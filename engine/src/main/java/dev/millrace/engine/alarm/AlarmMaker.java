@@ -39,13 +39,13 @@ public final class AlarmMaker {
     public Alarm make(QueryPlan.Sequence plan, RegisteredQuery query) {
         KeyFormat keys = readingsFor(plan.source(), plan.keyCount()).keys;
         if (plan.addition() instanceof QueryPlan.Sequence.Lookbacks lookbacks) {
-            return new Lookbacks(plan, lookbacks, query.completeFrom(), keys, log.marksOf(query.streamId()));
+            return new Lookbacks(plan, lookbacks, query.completeFrom(), keys, log.marksOf(query));
         } else if (plan.addition() instanceof QueryPlan.Sequence.Steps steps) {
-            return new Steps(plan, steps, query.completeFrom(), keys, log.marksOf(query.streamId()));
+            return new Steps(plan, steps, query.completeFrom(), keys, log.marksOf(query));
         }
         return plan.addition() instanceof QueryPlan.Sequence.Sessions sessions
-                ? new Sessions(plan, sessions.gapMs(), query.completeFrom(), keys, log.marksOf(query.streamId()))
-                : new Lags(plan, (QueryPlan.Sequence.Lags) plan.addition(), keys, log.marksOf(query.streamId()));
+                ? new Sessions(plan, sessions.gapMs(), query.completeFrom(), keys, log.marksOf(query))
+                : new Lags(plan, (QueryPlan.Sequence.Lags) plan.addition(), keys, log.marksOf(query));
     }
 
     public Alarm make(QueryPlan.Latest plan) {

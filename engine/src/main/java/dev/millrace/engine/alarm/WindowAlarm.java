@@ -33,6 +33,7 @@ final class WindowAlarm extends ConditionAlarm {
     private static final long EMPTY_WINDOW_WORK = 150;
 
     private final Surroundings log;
+    private final Stretches gaps;
     private final Stretches marks;
     private final Readings buffer;
     private final WindowGrid grid;
@@ -73,7 +74,8 @@ final class WindowAlarm extends ConditionAlarm {
         super((AlarmRule.OnCondition) plan.rule(), new Changes(buffer.keys, plan.givesReasons()), judge);
         QueryPlan.Windowed windows = (QueryPlan.Windowed) plan.source();
         this.log = log;
-        marks = log.marksOf(query.streamId());
+        gaps = log.gapsOf(query.id());
+        marks = log.marksOf(query);
         this.buffer = buffer;
         grid = WindowGrid.of(plan);
         shape = new WindowReading(windows, rule.keyCount());
@@ -258,7 +260,7 @@ final class WindowAlarm extends ConditionAlarm {
                     : raises;
         };
         boolean awaited = verdict.getAsBoolean();
-        boolean gap = log.gaps().overlap(start, end);
+        boolean gap = gaps.overlap(start, end);
         boolean surplus = log.outages().endOfGapAt(start) > start;
         boolean doubtful =
                 gap && (empty || judge.uncounted(() -> shape.gapCouldExplain(readings, row, surplus, verdict)));
@@ -279,7 +281,7 @@ final class WindowAlarm extends ConditionAlarm {
         }
         boolean mayDiffer = readsBounds && (state.isRaised() ? clearCounts : raiseCounts);
         boolean spent =
-                judged && state.heardAt != end && !mayDiffer && !log.gaps().overlap(grid.startOf(end), end);
+                judged && state.heardAt != end && !mayDiffer && !gaps.overlap(grid.startOf(end), end);
         if (state.isRaised()) {
             if (spent) {
                 awake.remove(state);

@@ -53,6 +53,8 @@ final class MeasuredStream {
     /** Slices are told of a loss one by one, so a span that one joins could cover another's rows. They join only one that is this long. */
     private static final long SLICES_JOIN_MS = 5 * 60_000;
 
+    private record Missed(long queryId, Gap stamps) {}
+
     record Faults(long queryId, long count) {}
 
     record Saved(
@@ -86,6 +88,8 @@ final class MeasuredStream {
 
     /** The same for those that are told of a loss. Each is among the marks too. */
     private final Map<Long, Long> losses = new TreeMap<>();
+
+    private final PriorityQueue<Missed> missed = new PriorityQueue<>(Comparator.comparingLong(each -> each.stamps.from()));
 
     private final NavigableMap<Long, QueryStop> stops = new TreeMap<>();
     private final Map<Long, Long> foldFaults = new TreeMap<>();
@@ -213,6 +217,11 @@ final class MeasuredStream {
         long lastAcceptedAt = rules.appliesToRecord(Edition.THIRD, accepted.to()) ? accepted.to() - 1 : acceptedAt;
         boolean joins = lastAcceptedAt > acceptedAt && !rule.followsData();
         tellOfLoss(acceptedAt, joins ? rule.behind(lastAcceptedAt) : watermark, lastAcceptedAt + rule.maxAheadMs());
+    }
+
+    void markMissed(long queryId, List<Gap> stamps) {
+        inner.markMissed(queryId, stamps);
+        stamps.forEach(span -> missed.add(new Missed(queryId, span)));
     }
 
     void markOpenWindowsLost(long time, long startsBefore) {
@@ -515,6 +524,7 @@ final class MeasuredStream {
             inner.closeTimes().closeTogether(newWatermark, time);
             joinedThrough = rules.appliesToClose(Edition.THIRD, time) ? newWatermark : 0;
         }
+        tellOfMissed(newWatermark);
         while (panes.firstEnd() <= newWatermark) {
             long end = panes.firstEnd();
             inner.merge(end, panes.takeFirst());
@@ -522,6 +532,16 @@ final class MeasuredStream {
         }
         watermark = Math.max(watermark, newWatermark);
         advanceInner(watermark, time);
+    }
+
+    /** A query has one notice at a time, so each waits until it is reached. Those behind a restored watermark are in the checkpoint. */
+    private void tellOfMissed(long newWatermark) {
+        while (!missed.isEmpty() && missed.element().stamps.from() < newWatermark) {
+            Missed next = missed.remove();
+            if (next.stamps.from() >= watermark && has(next.queryId)) {
+                inner.tellOfLoss(next.queryId, next.stamps.from(), watermark, next.stamps.to() - 1);
+            }
+        }
     }
 
     private void advanceInner(long innerTime, long time) {

@@ -168,6 +168,11 @@ public final class TwoClockShard implements WindowShard {
     }
 
     @Override
+    public void markMissed(long queryId, List<Gap> stamps) {
+        streamsByQuery.get(queryId).markMissed(queryId, stamps);
+    }
+
+    @Override
     public void markLoss(int streamId, Gap accepted) {
         carryOutOrdersThrough(lane.epochStart(accepted.from()));
         onArrival.markLoss(streamId, accepted);

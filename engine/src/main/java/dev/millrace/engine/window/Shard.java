@@ -197,6 +197,11 @@ public final class Shard {
         results.losses.joinThrough(lastTogether);
     }
 
+    /** Only alarms and sequences mind. The owner tells of the loss when it is reached. */
+    public void markMissed(long queryId, List<Gap> stamps) {
+        results.alarms.markMissed(queryId, stamps);
+    }
+
     public void markDelay(int streamId, Gap span) {
         results.delays.add(streamId, span, closedThrough);
     }

@@ -69,6 +69,43 @@ final class MissedRowsTest {
         assertThat(windows("created")).hasSize(2).noneMatch(MissedRowsTest::isMarked);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void windowsWithNoOtherRowsAreToldAsLostAndAlarmsHoldBack(boolean restarts) {
+        String tens = "TUMBLE(s, ts, INTERVAL '10' MINUTE)";
+        long resumed = HISTORY + 51 * HOUR;
+        desk.sql(count("tens", tens));
+        desk.send(stamps(HISTORY, HISTORY + 3 * HOUR - 60_000));
+        desk.send(stamps(resumed, resumed + HOUR / 2));
+        desk.sql(count("tens", tens + " WHERE kw > 0").replace("CREATE", "CREATE OR REPLACE")
+                + count("over", "TUMBLE((SELECT COUNT(*) AS n FROM " + tens + " GROUP BY window_end), window_end, INTERVAL '1' HOUR)")
+                + count("sessions", "SESSION(s, ts, INTERVAL '10' MINUTE)")
+                + "CREATE ALARM low ON " + HOURS + " WHERE kw > 0 RAISE WHEN SUM(kw) < 100");
+        // The data goes on without them for a moment, so the replacement takes over.
+        desk.send(null, "{\"ts\":" + (HISTORY + 3 * HOUR + 5_000) + ",\"kw\":0}");
+        desk.send(stamps(resumed + HOUR / 2, resumed + 55 * 60_000));
+        if (restarts) {
+            desk.world.runFor(15_000);
+            desk.fleet.hosts().forEach(host -> host.machine().kill());
+            desk.world.runFor(10_000);
+        }
+        desk.send(stamps(resumed + 55 * 60_000, resumed + 3 * HOUR));
+        desk.send(resumed + 4 * HOUR);
+        desk.world.runFor(4_000);
+
+        assertThat(Desk.only(ResultLine.Lost.class, desk.follow(new Cursor("tens", resumed))))
+                .extracting(lost -> List.of(lost.from(), lost.to()))
+                .containsExactly(List.of(resumed, resumed + HOUR / 2));
+        assertThat(windows("tens")).noneMatch(MissedRowsTest::isMarked);
+        assertThat(after(resumed, "over")).extracting(ResultLine.Window::gap).containsExactly(true, false, false);
+        assertThat(after(resumed, "sessions")).first().matches(ResultLine.Window::gap);
+        assertThat(after(resumed, "low")).isEmpty();
+    }
+
+    private List<ResultLine.Window> after(long time, String name) {
+        return windows(name).stream().filter(window -> window.end() > time).toList();
+    }
+
     private void createAndReplace() {
         desk.sql(count("created", HOURS)
                 + "CREATE QUERY layered AS SELECT COUNT(*) FROM created GROUP BY window_end;"

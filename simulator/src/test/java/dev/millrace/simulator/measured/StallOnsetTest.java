@@ -9,6 +9,7 @@ import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.world.Machine;
+import dev.millrace.testkit.KnownBug;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -113,6 +114,38 @@ final class StallOnsetTest {
         assertThat(desk.world.runUntil(
                         () -> desk.view(0).sealedThrough() < desk.view(0).time(), 310_000))
                 .isFalse();
+    }
+
+    @KnownBug("W2")
+    @Test
+    void theFirstRowsThatANodeGetsAreCoveredFromTheStartOfItsStall() {
+        desk = new Desk(RULES);
+        desk.world.every(10, () -> desk.sendThrough(desk.fleet.hosts().get(0)));
+        String leader = desk.status().leader();
+        Host idle = desk.fleet.hosts().get(desk.fleet.hosts().get(1).address().equals(leader) ? 2 : 1);
+        desk.world.runFor(2_900 - desk.now() % 1_000);
+        long stalledAt = desk.now();
+        idle.machine().pause();
+        desk.sendThrough(idle);
+        desk.world.runFor(2_000);
+        idle.machine().resume();
+        desk.world.runFor(2_000);
+
+        assertThat(windows("q", stalledAt)).first().matches(ResultLine.Window::gap);
+    }
+
+    @KnownBug("W2")
+    @Test
+    void aSilenceThatAStallCausesInItsFirstMomentsIsMarked() {
+        begin(3, Seat.VOTER);
+        desk.sql("CREATE ALARM quiet ON s RAISE WHEN SILENT FOR 200 MILLISECONDS");
+        desk.world.runFor(1_000);
+        entry.pause();
+        desk.world.runFor(2_000);
+        entry.resume();
+        desk.world.runFor(2_000);
+
+        assertThat(windows("quiet", 0)).isNotEmpty().allMatch(ResultLine.Window::gap);
     }
 
     /** It ends halfway through a window. */
