@@ -4,10 +4,12 @@ An independent tester of operations found both.
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| A node was drained and stopped, as the manual says. One finished `ingest` had used it. That stream's windows had `gap` for ever, and its alarm on low load never raised | Its producers were waited for until they showed up elsewhere, which a finished one never does | A draining member's producers are not waited for. If it does not even refuse connections, requests may be in its sockets, and that marks for 5 minutes as before |
+| A node was drained and stopped, as the manual says. One finished `ingest` had used it. That stream's windows had `gap` for ever, and its alarm on low load never raised | Its producers were waited for until they showed up elsewhere, which a finished one never does | A node forgets its producers at the order to drain. If it does not even refuse connections, requests may be in its sockets, and that marks for 5 minutes as before |
 | One of four nodes was down for 5.5 minutes, and a gateway that knew no other kept its rows. From minute 5 its windows were short and unmarked | The leader's own giving up counted as an operator's declaration | Only a declaration ends the marks |
 
 The test found a third: a node did not note a producer whose request came before the stream had reached its view.
+
+The first fix waited for no producer of a draining member. A second tester killed one that a gateway still used, and got 29 short windows with no mark.
 
 `status` now names the node that results are marked for, and the remedy.
 

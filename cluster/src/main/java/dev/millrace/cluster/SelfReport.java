@@ -5,6 +5,7 @@ import dev.millrace.cluster.sequencer.SteadiedClock;
 import dev.millrace.cluster.ticks.Accounts;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.StepCounts;
+import dev.millrace.cluster.view.Member;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -29,17 +30,18 @@ final class SelfReport {
         health = measure(isReady());
         parts.eventLog.onHealth(health);
         SteadiedClock.Reading clock = readClock();
+        Member self = parts.ticks.self();
         return new NodeReport(
                 environment.address(),
                 rack,
                 startId,
                 joining,
-                parts.ticks.self() != null,
+                self != null,
                 clock.timeMs(),
                 clock.heldStepMs(),
                 parts.log.history().syncedThrough(),
                 environment.cpuCount(),
-                parts.timedProducers.recent(),
+                parts.timedProducers.recent(self != null && self.standing() == Member.Standing.DRAINING),
                 parts.log.holdUps().untoldMs(),
                 parts.log.clockWitness().testimony(),
                 health);

@@ -175,18 +175,9 @@ final class SilenceWatch {
     /** One that has been seen at no other node may be keeping its rows until this one restarts. */
     private boolean hasNoProducerOfItsOwn(Member silent) {
         NodeReport last = lastWordsOf(silent);
-        return isLeaving(silent)
-                || (last != null
-                        && unseenElsewhere(last.senders()).stream()
-                                .allMatch(sender -> view.catalog().stream(sender.streamId())
-                                                .schema()
-                                                .watermark()
-                                        == null));
-    }
-
-    /** An operator has taken it out of service, so no producer is to wait for its return. */
-    private static boolean isLeaving(Member member) {
-        return member.standing() == Member.Standing.DRAINING;
+        return last != null
+                && unseenElsewhere(last.senders()).stream()
+                        .allMatch(sender -> view.catalog().stream(sender.streamId()).schema().watermark() == null);
     }
 
     private Optional<Stranded> strandedBy(Member absent, boolean isNew, long time) {
@@ -195,14 +186,14 @@ final class SilenceWatch {
                 .findAny();
         if (isNew) {
             NodeReport last = lastWordsOf(absent);
-            boolean isKnown = (last != null || isLeaving(absent)) && refusesConnections.test(absent.address());
+            boolean isKnown = last != null && refusesConnections.test(absent.address());
             known = Optional.of(new Stranded(
                     absent.id(), isKnown ? 0 : time + ANY_STREAM_MS, last == null ? List.of() : last.senders()));
         }
         return known.map(each -> new Stranded(
                         each.memberId(),
                         each.anyStreamUntil(),
-                        isLeaving(absent) ? List.of() : unseenElsewhere(each.senders())))
+                        unseenElsewhere(each.senders())))
                 .filter(each -> !each.isOverAt(time));
     }
 

@@ -29,6 +29,8 @@ public final class TimedProducers {
     /** Those whose streams may be newer than the view. */
     private final Map<Unresolved, Long> unresolvedAtMs = new LinkedHashMap<>();
 
+    private boolean wasDraining;
+
     public TimedProducers(Clock clock, ClusterView view) {
         this.clock = clock;
         this.view = view;
@@ -52,7 +54,12 @@ public final class TimedProducers {
         return stream != null;
     }
 
-    public List<Sender> recent() {
+    /** Those that have sent nothing since the order to drain are taken to have been moved, or to have finished. */
+    public List<Sender> recent(boolean isDraining) {
+        if (isDraining && !wasDraining) {
+            heardAtMs.clear();
+        }
+        wasDraining = isDraining;
         unresolvedAtMs
                 .entrySet()
                 .removeIf(each -> noteIfKnown(each.getKey().streamName, each.getKey().producer)

@@ -45,6 +45,17 @@ final class AbsentNodesTest {
     }
 
     @Test
+    void aProducerThatGoesOnAfterTheOrderToDrainIsWaitedFor() {
+        drain();
+        desk.sendThrough(leaving);
+        desk.world.runFor(1_000);
+        leaving.machine().kill();
+        desk.world.runFor(45_000);
+
+        assertThat(isMarkedNow()).isTrue();
+    }
+
+    @Test
     void marksOutlastTheClustersGivingUpAndEndWhenTheNodeIsDeclaredLost() {
         leaving.machine().kill();
         assertThat(desk.world.runUntil(
