@@ -22,6 +22,9 @@ To the nodes that is a longer shutdown. Marking on any late row would let one st
 since the time last jumped, and which only rows that the jump made late. The leader marks a stream that has only the second kind, on every node. A backlog that is flushed after a long
 shutdown is marked in the same way until its first current row.
 
+At first only the last jump counted, and only nodes' memories knew of a row on time. A second tester ended the marks with another restart, and began them with one straggler in a stream
+that was newer than the jump. The view now has `RowOnTime`, and all jumps since that, or since the stream's creation, add up.
+
 ## What is left
 
 - Clocks that are fast by less than the delay make only some rows late. The nodes get the same bytes as with right clocks, a longer shutdown and one straggler, which must mark nothing.

@@ -14,6 +14,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Submission;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Keeps the nodes' reports, and has each of the leader's controllers review them a few times a second. */
@@ -107,7 +108,7 @@ public final class Controllers implements Control {
         lastReviewTime = time;
         Consumer<Change> make = change -> decisions.add(new Decision.Make(change));
         housekeeping.review(raft.voters(), decisions::add);
-        reports.streamsWithOnlyLateRows(view).forEach(streamId -> decisions.add(new Decision.ClocksSeemFast(streamId)));
+        reviewJumps(time, decisions);
         pace.review(make);
 
         health.review(make);
@@ -117,6 +118,15 @@ public final class Controllers implements Control {
         decisions.clear();
         farewells.sift(made, decisions::add);
         raft.steerVoters(voters.wantedVoters(raft.voters()));
+    }
+
+    /** One row on time, at any node, shows that the others are merely stragglers. */
+    private void reviewJumps(long time, List<Decision> decisions) {
+        Set<Integer> onTime = reports.testifiedTo(view, NodeReport.Testimony::onTime);
+        onTime.forEach(streamId -> decisions.add(new Decision.Make(new Change.RowOnTime(streamId, time))));
+        reports.testifiedTo(view, NodeReport.Testimony::late).stream()
+                .filter(streamId -> !onTime.contains(streamId))
+                .forEach(streamId -> decisions.add(new Decision.ClocksSeemFast(streamId)));
     }
 
     @Override

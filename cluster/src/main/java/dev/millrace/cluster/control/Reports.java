@@ -15,7 +15,9 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The newest report from each node, as the leader has them. */
@@ -102,20 +104,15 @@ public final class Reports implements Evidence {
         return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
     }
 
-    /** Since the cluster's time last jumped. One row on time, at any node, shows that the others are merely stragglers. */
-    Set<Integer> streamsWithOnlyLateRows(ClusterView view) {
-        List<NodeReport.Testimony> all = view.topology().active().stream()
+    /** The streams that any node lists so, while a jump of the cluster's time is unproven for them. */
+    Set<Integer> testifiedTo(ClusterView view, Function<NodeReport.Testimony, List<Integer>> list) {
+        return view.members().stream()
                 .filter(Member::up)
                 .map(this::of)
                 .filter(Objects::nonNull)
-                .map(NodeReport::testimony)
-                .toList();
-        Set<Integer> streamIds = new TreeSet<>();
-        if (clock.steadyMs() - listeningSinceMs > 2 * view.topology().reportPeriodMs()) {
-            all.forEach(each -> streamIds.addAll(each.late()));
-            all.forEach(each -> each.onTime().forEach(streamIds::remove));
-        }
-        return streamIds;
+                .flatMap(report -> list.apply(report.testimony()).stream())
+                .filter(streamId -> streamId < view.catalog().nextStreamId() && view.unprovenJumpsMs(streamId) > 0)
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     /** What the shard's replicas last said of it. Some may have said nothing. */

@@ -13,7 +13,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What this node's rows say of the last jump in the cluster's time. The nodes cannot tell a shutdown from clocks that all came back fast, but
+ * What this node's rows say of the jumps in the cluster's time. The nodes cannot tell a shutdown from clocks that all came back fast, but
  * then no row is ever on time again.
  */
 public final class ClockWitness {
@@ -34,14 +34,15 @@ public final class ClockWitness {
 
     void onAccepted(int streamId, Stamps stamps, long acceptedAt, boolean hasLateRows) {
         Gap last = followJump();
-        if (last == null || acceptedAt < last.to() || onTime.contains(streamId)) {
+        long jumpedMs = last == null || acceptedAt < last.to() ? 0 : view.unprovenJumpsMs(streamId);
+        if (jumpedMs == 0 || onTime.contains(streamId)) {
             return;
         }
         stamps.behindClockMs(acceptedAt).ifPresent(behindMs -> {
             if (behindMs <= 0) {
                 onTime.add(streamId);
                 lateAt.remove(streamId);
-            } else if (hasLateRows && behindMs <= last.to() - last.from()) {
+            } else if (hasLateRows && behindMs <= jumpedMs) {
                 lateAt.put(streamId, acceptedAt);
             }
         });
@@ -50,7 +51,8 @@ public final class ClockWitness {
     public Testimony testimony() {
         followJump();
         lateAt.values().removeIf(time -> view.time() - time > DOUBT_MS);
-        onTime.removeIf(id -> !view.catalog().isLive(view.catalog().stream(id)));
+        onTime.removeIf(id -> view.unprovenJumpsMs(id) == 0);
+        lateAt.keySet().removeIf(id -> view.unprovenJumpsMs(id) == 0);
         return new Testimony(List.copyOf(onTime), List.copyOf(lateAt.keySet()));
     }
 

@@ -71,7 +71,8 @@ public sealed interface Change
                 Change.StrandedChanged,
                 Change.Unsealed,
                 Change.StampsUnbelieved,
-                Change.RowsMissed {
+                Change.RowsMissed,
+                Change.RowOnTime {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -138,6 +139,9 @@ public sealed interface Change
 
     /** The stream has taken rows with these stamps, too far ahead to move its watermark. */
     record StampsUnbelieved(int streamId, List<MissedRows.Stretch> stamps) implements Change {}
+
+    /** The stream has had a row on time, which shows that no jump before this tick put the clocks ahead. */
+    record RowOnTime(int streamId, long time) implements Change {}
 
     /** Only in a snapshot. These queries were created after such rows. */
     record RowsMissed(long[] queryIds, List<MissedRows.Stretch> stamps) implements Change {}

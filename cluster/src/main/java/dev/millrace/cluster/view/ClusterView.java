@@ -95,6 +95,13 @@ public final class ClusterView {
         return purges;
     }
 
+    /** How far time has jumped since the stream was created or last known to have a row on time. Its clock may be so far ahead. */
+    public long unprovenJumpsMs(int streamId) {
+        StreamInfo stream = catalog.stream(streamId);
+        long since = Math.max(stream.createdAt(), spells(streamId).onTimeAt());
+        return catalog.isLive(stream) ? time - since - running().between(since, time) : 0;
+    }
+
     public MissedRows missedRows() {
         return missedRows;
     }
@@ -398,6 +405,8 @@ public final class ClusterView {
             stranded = changed.stranded();
         } else if (change instanceof Change.Unsealed latest) {
             unsealed = latest;
+        } else if (change instanceof Change.RowOnTime row) {
+            spells.computeIfAbsent(row.streamId(), id -> new Spells()).apply(row);
         } else if (change instanceof Change.RowsDelayed delayed) {
             spells.computeIfAbsent(delayed.streamId(), id -> new Spells()).apply(delayed);
         } else if (change instanceof Change.NewRules changed) {

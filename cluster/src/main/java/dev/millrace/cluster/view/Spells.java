@@ -17,6 +17,7 @@ public final class Spells {
     private final Holds holds = new Holds();
     private final Holds marks = new Holds();
     private @Nullable Gap lastDelay;
+    private long onTimeAt;
 
     /** To be read only. */
     public Holds holds() {
@@ -36,6 +37,14 @@ public final class Spells {
     /** The end of the last {@link Change.RowsDelayed}, or 0. */
     public long delayedBefore() {
         return lastDelay == null ? 0 : lastDelay.to();
+    }
+
+    long onTimeAt() {
+        return onTimeAt;
+    }
+
+    void apply(Change.RowOnTime row) {
+        onTimeAt = row.time();
     }
 
     void apply(Change.RowsDelayed delayed) {
@@ -58,6 +67,9 @@ public final class Spells {
         marks.all().forEach(spell -> changes.add(new Change.WindowsMarked(streamId, spell.from(), spell.until())));
         if (lastDelay != null) {
             changes.add(new Change.RowsDelayed(streamId, lastDelay));
+        }
+        if (onTimeAt > 0) {
+            changes.add(new Change.RowOnTime(streamId, onTimeAt));
         }
         return changes;
     }

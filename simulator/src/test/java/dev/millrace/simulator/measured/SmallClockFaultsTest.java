@@ -55,17 +55,45 @@ final class SmallClockFaultsTest {
     @Test
     void aStragglerAfterAShutdownMarksNothingOnceAnyNodeHasHadARowOnTime() {
         Desk desk = new Desk(ON_CLOCK + countPer("1 s"));
-        desk.fleet.hosts().forEach(Host::hold);
-        desk.fleet.hosts().forEach(host -> host.machine().kill());
-        desk.world.runFor(10_000);
-        desk.fleet.hosts().forEach(Host::release);
-        desk.world.runFor(10_000);
+        shutDown(desk, 10_000);
         desk.send(desk.now());
         desk.world.runFor(1_000);
         assertThat(desk.send(desk.now() - 5_000).late()).isOne();
         desk.world.runFor(5_000);
 
         assertThat(desk.view(0).spells(0).markedBefore()).isZero();
+    }
+
+    @Test
+    void aSecondRestartDoesNotEndTheMarks() {
+        Desk desk = restartedWithClocksAhead(120_000);
+        desk.world.runFor(10_000);
+        shutDown(desk, 4_000);
+        desk.send(desk.now());
+        desk.world.runFor(10_000);
+
+        assertThat(desk.view(0).spells(0).markedBefore()).isGreaterThan(desk.view(0).time());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOldShutdownMarksNoStreamThatIsNewerOrHasBeenOnTimeSince(boolean isNewer) {
+        Desk desk = new Desk(isNewer ? "CREATE STREAM other (kw INT)" : ON_CLOCK);
+        shutDown(desk, 10_000);
+        if (isNewer) {
+            desk.sql(ON_CLOCK);
+        } else {
+            desk.send(desk.now());
+            for (Host host : desk.fleet.hosts()) {
+                desk.world.runFor(3_000);
+                host.machine().kill();
+            }
+        }
+        desk.world.runFor(10_000);
+        assertThat(desk.send(desk.now() - 5_000).late()).isOne();
+        desk.world.runFor(5_000);
+
+        assertThat(desk.view(0).spells(isNewer ? 1 : 0).markedBefore()).isLessThan(desk.now() - 5_000);
     }
 
     @KnownBug("W13")
@@ -108,6 +136,14 @@ final class SmallClockFaultsTest {
                 .matches(window -> !window.gap());
         assertThat(desk.send(0).acceptedAt() - desk.now() - (nodes > 1 ? stepMs : 0))
                 .isBetween(-70L, 50L);
+    }
+
+    private static void shutDown(Desk desk, long forMs) {
+        desk.fleet.hosts().forEach(Host::hold);
+        desk.fleet.hosts().forEach(host -> host.machine().kill());
+        desk.world.runFor(forMs);
+        desk.fleet.hosts().forEach(Host::release);
+        desk.world.runFor(10_000);
     }
 
     private static Desk restartedWithClocksAhead(long errorMs) {
