@@ -41,7 +41,8 @@ refuses connections, has stalled. Alerts do not wait, so a derived stream's wate
 | Leave the verdict to the reports | Tried first. A killed node's window came after 451 ms and a paused one's after 252, where `RerunsTest` allows 250. With a verdict after 0.4 s it was 253 |
 
 The cost: 20 small messages a second from each such node. When one pauses, windows of all streams wait for as long, up to 0.35 s, where a rerun used to hide that.
-They also wait by as much as a request takes over 0.2 s. It has not been measured on a large cluster. `StallOnsetTest` holds it.
+They also wait by as much as a request takes over 0.2 s. A shard's lag leaves that wait out. At first it did not, so credit shrank, requests waited longer, and a cold cluster refused 64 to 100 requests in 4,000 where it had refused up to 5.
+It has not been measured on a large cluster. `StallOnsetTest` holds it.
 
 ## What is left
 

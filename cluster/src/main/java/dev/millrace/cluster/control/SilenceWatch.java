@@ -177,7 +177,10 @@ final class SilenceWatch {
         NodeReport last = lastWordsOf(silent);
         return last != null
                 && unseenElsewhere(last.senders()).stream()
-                        .allMatch(sender -> view.catalog().stream(sender.streamId()).schema().watermark() == null);
+                        .allMatch(sender -> view.catalog().stream(sender.streamId())
+                                        .schema()
+                                        .watermark()
+                                == null);
     }
 
     private Optional<Stranded> strandedBy(Member absent, boolean isNew, long time) {
@@ -190,10 +193,7 @@ final class SilenceWatch {
             known = Optional.of(new Stranded(
                     absent.id(), isKnown ? 0 : time + ANY_STREAM_MS, last == null ? List.of() : last.senders()));
         }
-        return known.map(each -> new Stranded(
-                        each.memberId(),
-                        each.anyStreamUntil(),
-                        unseenElsewhere(each.senders())))
+        return known.map(each -> new Stranded(each.memberId(), each.anyStreamUntil(), unseenElsewhere(each.senders())))
                 .filter(each -> !each.isOverAt(time));
     }
 

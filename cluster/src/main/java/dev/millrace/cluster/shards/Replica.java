@@ -191,7 +191,8 @@ final class Replica {
     }
 
     long lagMs() {
-        return isFinished() ? 0 : Math.max(0, shard.lane().epochStart(view.time()) - Math.max(resultsThrough, edge()));
+        long due = shard.lane().epochStart(shard.lane().hasWindows() ? view.sealedThrough() : view.time());
+        return isFinished() ? 0 : Math.max(0, due - Math.max(resultsThrough, edge()));
     }
 
     NodeReport.ShardProgress progress() {

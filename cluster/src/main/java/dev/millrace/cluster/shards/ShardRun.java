@@ -132,7 +132,9 @@ final class ShardRun {
         }
         for (QueryInfo query : map.queriesOf(shard)) {
             if (query.registration().startsAt() <= start.time() && start.time() < namedUntil(query)) {
-                windows.add(ticks.view().catalog().replacedRules().asOf(query.registration(), start.time()), ticks.view().missedRows().spansOf(query));
+                windows.add(
+                        ticks.view().catalog().replacedRules().asOf(query.registration(), start.time()),
+                        ticks.view().missedRows().spansOf(query));
                 tables.add(query.registration(), start.nextTickIndex() - 1);
             }
         }
@@ -375,7 +377,9 @@ final class ShardRun {
         long sealed = tick.time();
         for (Change change : tick.changes()) {
             if (change instanceof Change.QueryCreated created && map.hasHad(shard, created.query())) {
-                windows.add(created.query().registration(), ticks.view().missedRows().spansOf(created.query()));
+                windows.add(
+                        created.query().registration(),
+                        ticks.view().missedRows().spansOf(created.query()));
                 departures.check(created.query().id());
             } else if (change instanceof Change.ShardSplit split
                     && split.child().parent().equals(shard)) {

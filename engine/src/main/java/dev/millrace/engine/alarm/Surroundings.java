@@ -15,10 +15,18 @@ import java.util.Map;
  * @param gaps the stretches that mark a window
  * @param missed by query, further ones that mark only its windows
  */
-public record Surroundings(Outages outages, Gaps gaps, Delays delays, Map<Long, List<Gap>> missed, RuleChange rules, CloseTimes closeTimes) {
+public record Surroundings(
+        Outages outages,
+        Gaps gaps,
+        Delays delays,
+        Map<Long, List<Gap>> missed,
+        RuleChange rules,
+        CloseTimes closeTimes) {
     Stretches gapsOf(long queryId) {
         return (start, end) -> gaps.overlap(start, end)
-                || (!missed.isEmpty() && missed.getOrDefault(queryId, List.of()).stream().anyMatch(span -> span.from() < end && span.to() > start));
+                || (!missed.isEmpty()
+                        && missed.getOrDefault(queryId, List.of()).stream()
+                                .anyMatch(span -> span.from() < end && span.to() > start));
     }
 
     /** All that marks a result of this query. */

@@ -280,8 +280,7 @@ final class WindowAlarm extends ConditionAlarm {
             return;
         }
         boolean mayDiffer = readsBounds && (state.isRaised() ? clearCounts : raiseCounts);
-        boolean spent =
-                judged && state.heardAt != end && !mayDiffer && !gaps.overlap(grid.startOf(end), end);
+        boolean spent = judged && state.heardAt != end && !mayDiffer && !gaps.overlap(grid.startOf(end), end);
         if (state.isRaised()) {
             if (spent) {
                 awake.remove(state);

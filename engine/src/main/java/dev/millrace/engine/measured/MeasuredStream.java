@@ -89,7 +89,8 @@ final class MeasuredStream {
     /** The same for those that are told of a loss. Each is among the marks too. */
     private final Map<Long, Long> losses = new TreeMap<>();
 
-    private final PriorityQueue<Missed> missed = new PriorityQueue<>(Comparator.comparingLong(each -> each.stamps.from()));
+    private final PriorityQueue<Missed> missed =
+            new PriorityQueue<>(Comparator.comparingLong(each -> each.stamps.from()));
 
     private final NavigableMap<Long, QueryStop> stops = new TreeMap<>();
     private final Map<Long, Long> foldFaults = new TreeMap<>();

@@ -518,7 +518,8 @@ final class Alarms {
     private AlarmMaker maker() {
         if (maker == null) {
             maker = new AlarmMaker(
-                    new Surroundings(outages, results.gaps, results.delays, missedById, results.rules, results.closeTimes),
+                    new Surroundings(
+                            outages, results.gaps, results.delays, missedById, results.rules, results.closeTimes),
                     results.room.work().effort);
         }
         return maker;

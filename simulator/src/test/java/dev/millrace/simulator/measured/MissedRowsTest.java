@@ -78,7 +78,10 @@ final class MissedRowsTest {
         desk.send(stamps(HISTORY, HISTORY + 3 * HOUR - 60_000));
         desk.send(stamps(resumed, resumed + HOUR / 2));
         desk.sql(count("tens", tens + " WHERE kw > 0").replace("CREATE", "CREATE OR REPLACE")
-                + count("over", "TUMBLE((SELECT COUNT(*) AS n FROM " + tens + " GROUP BY window_end), window_end, INTERVAL '1' HOUR)")
+                + count(
+                        "over",
+                        "TUMBLE((SELECT COUNT(*) AS n FROM " + tens
+                                + " GROUP BY window_end), window_end, INTERVAL '1' HOUR)")
                 + count("sessions", "SESSION(s, ts, INTERVAL '10' MINUTE)")
                 + "CREATE ALARM low ON " + HOURS + " WHERE kw > 0 RAISE WHEN SUM(kw) < 100");
         // The data goes on without them for a moment, so the replacement takes over.

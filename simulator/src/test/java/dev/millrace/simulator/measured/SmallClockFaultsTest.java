@@ -72,7 +72,8 @@ final class SmallClockFaultsTest {
         desk.send(desk.now());
         desk.world.runFor(10_000);
 
-        assertThat(desk.view(0).spells(0).markedBefore()).isGreaterThan(desk.view(0).time());
+        assertThat(desk.view(0).spells(0).markedBefore())
+                .isGreaterThan(desk.view(0).time());
     }
 
     @ParameterizedTest
