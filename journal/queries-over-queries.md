@@ -60,8 +60,8 @@ need an administrator. `CASCADE` now drops readers whoever owns them, as Postgre
 A derived stream has no delay, which the rule for holds took for the shortest patience, for the whole cluster. It needs none: its watermark waits for its rows.
 
 In a simulated flood on links of 1 MB/s, a reader's windows went on coming. On links of 200 KB/s none came in a flood of 3 s: pieces go first at the door, but share the links with what was already let in.
-The first test of that wanted one window in a flood of 4.5 s, and the first came after about 3. With other seeds it failed in 2 runs of 6: the window came too late, or the subscriber's node was called slow and the test did not resume.
-The flood now lasts 16 s. Seven starting points gave 4 to 14 windows in it, and 1 to 7 with the pieces at normal priority.
+One test of that wants a window in a flood of 4.5 s, and the first comes after about 3. With other seeds it failed in 2 runs of 6: the window came too late, or the subscriber's node was called slow and the test does not resume.
+A second test stands beside it, since it is no substitute: its load is lighter, it allows 8 s, and it resumes when its node is called slow. Its flood lasts 16 s. Seven starting points gave 4 to 14 windows in it, and 1 to 7 with the pieces at normal priority.
 
 ## A reader's "now"
 

@@ -9,11 +9,13 @@ import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.Ack;
+import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.records.Priority;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,10 +42,39 @@ class HeldUpReadersTest {
                 "CREATE QUERY total AS SELECT COUNT(*) AS n FROM TUMBLE(q, window_end, INTERVAL '1' SECOND) GROUP BY window_end");
     }
 
+    @Test
+    void aFloodThatIsRefusedDoesNotKeepResultsOut() {
+        scene.world.network().setBandwidth((from, to) -> true, 1 << 20);
+        scene.subscribe(1, "total");
+        SplittableRandom random = new SplittableRandom(1);
+        List<CompletableFuture<Ack>> replies = new ArrayList<>();
+        for (int request = 0; request < 1_500; request++) {
+            replies.add(scene.ingest(request % 3, random.longs(ROWS)));
+            scene.world.runFor(3);
+        }
+        assertThat(scene.results()).as("windows given during the flood").isNotEmpty();
+        scene.world.runFor(10_000);
+
+        assertThat(replies).allMatch(CompletableFuture::isDone).anyMatch(CompletableFuture::isCompletedExceptionally);
+        long accepted = replies.stream()
+                .filter(reply -> !reply.isCompletedExceptionally())
+                .count();
+        assertThat(scene.results().stream().mapToLong(Long::longValue).sum()).isEqualTo(accepted * ROWS);
+    }
+
+    @Test
+    void resultsKeepComingThroughALongFlood() {
+        followALongFlood(0);
+    }
+
+    @Test
+    @KnownBug("D5")
+    void aLongFloodCutsNoNodeOffFromTheTicks() {
+        followALongFlood(500);
+    }
+
     /** The links are full, so results are seconds late. But they keep coming, wherever in a window the flood begins. */
-    @ParameterizedTest
-    @ValueSource(longs = {0, 500})
-    void aFloodThatIsRefusedDoesNotKeepResultsOut(long startMs) {
+    private void followALongFlood(long startMs) {
         scene.world.runFor(startMs);
         scene.world.network().setBandwidth((from, to) -> true, 1 << 20);
         scene.subscribe(1, "total");
@@ -127,12 +158,22 @@ class HeldUpReadersTest {
     /** As a client does, it resumes when a node that is called slow sends it away. */
     private void followUntil(long time) {
         for (int node = 2; scene.world.wallMs() < time; scene.world.runFor(100)) {
-            if (scene.lines.removeIf(ResultLine.Failed.class::isInstance)) {
+            if (scene.lines.removeIf(HeldUpReadersTest::isFromASlowNode)) {
                 long after =
                         scene.windows().mapToLong(ResultLine.Window::end).max().orElse(0);
                 scene.subscribe(node++ % 3, "total", after);
             }
+            assertThat(scene.lines)
+                    .filteredOn(ResultLine.Failed.class::isInstance)
+                    .isEmpty();
         }
+    }
+
+    private static boolean isFromASlowNode(ResultLine line) {
+        return line instanceof ResultLine.Failed failed
+                && failed.error().code() == ErrorCode.UNAVAILABLE
+                && "this node is slow; resume on another node"
+                        .equals(failed.error().getMessage());
     }
 
     private static boolean hasUnknownOutcome(CompletableFuture<Ack> reply) {
