@@ -22,11 +22,13 @@ values decide, in `Neighbours`: one counter's readings under another key lie wit
 left out it is only marked, since `WHERE quality = 'good'` wants just that step.
 
 A filter inside another query hides its readings for good. So a plan records whether one may lie under it (`Absences`), and over such results a step that is longer than usual is marked.
+That first looked only at `WHERE`, for a list of operators. An independent tester of the fix billed 90 for 50 through `FILTER`, `HAVING`, `IS TRUE` and `COALESCE`. Now every condition counts unless it is known to be harmless
+(`MetersTest.soIsOneThatTheyMakeAfterTheirFilter`).
 
 **Dropped.** Refusing two plain keys is sound, but refuses `GROUP BY feeder_id, meter_id`, which 0.2.0 allows. Judging by one step alone would take two meters of a large feeder for one now
 and then, so the evidence adds up. Marking long steps in every query would keep the filter cheap, but would mark every meter that reports at uneven times.
 
-**Limits.** A lone key is taken to name the meter. A threshold inside another query, such as `feeder_id < 20`, is taken to be about the reading. Two meters that share a key, report at different times and stay within a step
+**Limits.** A lone key is taken to name the meter. A threshold inside another query, on a number that it passes on, is taken to be about the reading. Two meters that share a key, report at different times and stay within a step
 of each other give NULL.
 
 **Test.** `MetersTest`.

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** LAG, INCREASE, TIME_WEIGHTED_AVG and SESSION on three nodes. A window is shown as its values, with a ! if it has the mark. */
 final class MetersTest {
@@ -26,6 +27,7 @@ final class MetersTest {
     private static final String INTEGERS = STREAM.formatted("BIGINT");
     private static final String WITH_TARIFFS =
             "CREATE STREAM s (ts TIMESTAMP, k INT, tariff INT, v BIGINT, WATERMARK FOR ts AS ts);";
+    private static final String MINUTES = " FROM TUMBLE(s, ts, INTERVAL '1' MINUTE) ";
     private static final String FOURS = " FROM TUMBLE(s, ts, INTERVAL '4' MINUTE) ";
     private static final String USED = " AS SELECT INCREASE(v) AS used" + FOURS + "GROUP BY window_end, k";
     private static final String PREVIOUS = " AS SELECT v, LAG(v) OVER (PARTITION BY k ORDER BY ts) AS before FROM s";
@@ -218,10 +220,25 @@ final class MetersTest {
             WHERE EXTRACT(MINUTE FROM ts) NOT BETWEEN 4 AND 5  | 1, 8!, 1
             WHERE EXTRACT(MINUTE FROM ts) > 4                  | 4!, 1
             WHERE v < 104 OR v > 105                           | 1, 8, 1
+            WHERE tariff < 1                                   | 1, 8!, 1
+            WHERE COALESCE(tariff, 0) = 0                      | 1, 8!, 1
+            WHERE (tariff = 0) IS TRUE                         | 1, 8!, 1
             """)
     void anAbsenceFromAnotherQuerysResultsIsMarked(String condition, String windows) {
-        String minutes = "SELECT k, MAX(v) AS v FROM TUMBLE(s, ts, INTERVAL '1' MINUTE) " + condition
-                + " GROUP BY window_end, k";
+        assertIncreaseOver("SELECT k, MAX(v) AS v" + MINUTES + condition + " GROUP BY window_end, k", windows);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "SELECT k, MAX(v) FILTER (WHERE tariff = 0) AS v" + MINUTES + "GROUP BY window_end, k",
+        "SELECT k, CASE WHEN MAX(tariff) = 0 THEN MAX(v) END AS v" + MINUTES + "GROUP BY window_end, k",
+        "SELECT k, MAX(v) AS v" + MINUTES + "GROUP BY window_end, k, tariff HAVING tariff < 1"
+    })
+    void soIsOneThatTheyMakeAfterTheirFilter(String minutes) {
+        assertIncreaseOver(minutes, "1, 8!, 1");
+    }
+
+    private static void assertIncreaseOver(String minutes, String windows) {
         String used = " AS SELECT INCREASE(v) FROM TUMBLE(%s, window_end, INTERVAL '4' MINUTE) GROUP BY window_end, k"
                 + " HAVING INCREASE(v) > 0;";
         Desk desk = new Desk(WITH_TARIFFS

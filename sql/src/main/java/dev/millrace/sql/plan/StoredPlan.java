@@ -31,9 +31,9 @@ public record StoredPlan(
         return (flavours == null ? Codec.of(QueryPlan.class).encode(plan) : CODEC.encode(this)).toArray();
     }
 
-    /** Whether a filter, here or further down, may leave a meter out for a while. */
+    /** Whether a condition, here or further down, may leave a meter out for a while. */
     public boolean mayHaveAbsences() {
-        return readsAbsences || Absences.arePossibleUnder(plan.filter());
+        return readsAbsences || Absences.arePossibleIn(plan);
     }
 
     /** Whether what this says of its columns is true of the other's. */
