@@ -123,6 +123,15 @@ class InquiriesTest {
     }
 
     @Test
+    void andBeforeOneWhoseLateRowsTookIt() {
+        scene.sql(0, "CREATE QUERY x_late AS SELECT id FROM s; CREATE QUERY high AS SELECT id FROM x_late");
+        scene.sql(0, "CREATE STREAM x (id BIGINT, ts TIMESTAMP, WATERMARK FOR ts AS ts)");
+        scene.sql(0, "CREATE QUERY later AS SELECT id FROM x_late");
+
+        assertThat(scriptOf(scene)).containsSubsequence("QUERY high", "STREAM x", "QUERY later");
+    }
+
+    @Test
     void anExportReplaysWhenReadersAreOlderThanAnAddedColumn() {
         scene.sql(0, "CREATE STREAM north (k INT); CREATE STREAM south (k INT, phase VARCHAR)");
         scene.sql(0, "ALTER STREAM north ADD COLUMN phase VARCHAR");

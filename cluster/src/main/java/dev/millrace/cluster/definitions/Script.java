@@ -8,8 +8,8 @@ import dev.millrace.engine.table.Joins;
 import dev.millrace.records.Column;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Limits;
-import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
+import dev.millrace.records.Watermark;
 import dev.millrace.sql.Inquiry;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -44,7 +44,7 @@ final class Script {
     private final Map<Version, List<QueryInfo>> writtenFor = new HashMap<>();
     private final Map<String, StreamInfo> streamsByKey = new HashMap<>();
 
-    /** By the key of a stream's name, the queries whose texts mean a query by it. */
+    /** By the key of a stream's name, the queries whose texts mean a query by it, or by the name of its late rows. */
     private final Map<String, List<QueryInfo>> readersOfHidden = new HashMap<>();
 
     private final Set<String> addedStreams = new HashSet<>();
@@ -60,14 +60,16 @@ final class Script {
         inventory
                 .queries()
                 .forEach(query -> script.queriesByKey.put(query.name().key(), query));
-        inventory
-                .streams()
-                .values()
-                .forEach(stream -> script.streamsByKey.put(stream.name().key(), stream));
+        for (StreamInfo stream : inventory.streams().values()) {
+            script.streamsByKey.put(stream.name().key(), stream);
+            if (stream.schema().watermark() != null) {
+                script.streamsByKey.put(Watermark.companionOf(stream.name()).key(), stream);
+            }
+        }
         for (QueryInfo query : inventory.queries()) {
-            script.hiddenInputsOf(query)
-                    .forEach(name -> script.readersOfHidden
-                            .computeIfAbsent(name.key(), unused -> new ArrayList<>())
+            script.streamsHidingInputsOf(query)
+                    .forEach(stream -> script.readersOfHidden
+                            .computeIfAbsent(stream.name().key(), unused -> new ArrayList<>())
                             .add(query));
         }
         List<Turn> turns = new ArrayList<>();
@@ -172,11 +174,10 @@ final class Script {
         }
     }
 
-    private Stream<Name> hiddenInputsOf(QueryInfo query) {
+    private Stream<StreamInfo> streamsHidingInputsOf(QueryInfo query) {
         return partsOf(query).stream()
                 .flatMap(this::inputsOf)
-                .map(QueryInfo::name)
-                .filter(name -> streamsByKey.containsKey(name.key()));
+                .flatMap(input -> Stream.ofNullable(streamsByKey.get(input.name().key())));
     }
 
     /** Those that its own text reads. */
