@@ -47,6 +47,15 @@ class RunTimesTest {
     }
 
     @Test
+    void aLogThatDoesNotJoinTheTableChangesNoTie() throws IOException {
+        String sql = HOURLY_BILL + "CREATE STREAM other (k INT)";
+        String log = "other=" + Files.writeString(dir.resolve("log.csv"), "accepted_at,k\n2026-03-01T02:00:00Z,1\n");
+
+        assertThat(run(sql, "ts,k\n2026-03-01T02:00:00Z,1\n", "1,5,\n1,70,2026-03-01T02:00:00Z\n", log))
+                .contains("70");
+    }
+
+    @Test
     void aChangeAfterTheLastRecordDoesNotRunTheClockOn() throws IOException {
         String sql = HOURLY_BILL + "CREATE ALARM quiet ON r PER k RAISE WHEN SILENT FOR 2 HOURS";
 
@@ -98,12 +107,12 @@ class RunTimesTest {
                 .toList();
     }
 
-    private String run(String sql, String readings, String prices, String format) throws IOException {
+    private String run(String sql, String readings, String prices, String argument) throws IOException {
         return succeed(
                 "run",
                 Files.writeString(dir.resolve("q.sql"), sql).toString(),
                 "r=" + Files.writeString(dir.resolve("r.csv"), readings),
                 "prices=" + Files.writeString(dir.resolve("prices.csv"), "k,price,accepted_at\n" + prices),
-                format);
+                argument);
     }
 }

@@ -3,15 +3,19 @@ package dev.millrace.cli.run;
 import dev.millrace.cli.CommandFailure;
 import dev.millrace.cli.input.Progress;
 import dev.millrace.cli.output.Terminal;
+import dev.millrace.engine.table.Joins;
 import dev.millrace.records.Watermark;
+import dev.millrace.sql.Statement;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** One run of some queries over files that have been read. */
 final class Trial {
@@ -29,8 +33,8 @@ final class Trial {
     private final long rowCount;
     private final long startsAt;
 
-    /** On a cluster, a table's change is not yet in force for the records that are accepted with it. */
-    private final boolean changesFollowTheirTicks;
+    /** The dated tables that records with an {@code accepted_at} join. On a cluster, those that are accepted with a change do not see it. */
+    private final Set<Script.Source> joinedAsLogged;
 
     private long endsAt;
     private long grainMs;
@@ -57,11 +61,8 @@ final class Trial {
                 spans.add(span);
             }
         }
-        changesFollowTheirTicks = spans.stream().anyMatch(span -> span.byLog)
-                && timeline.spans().entrySet().stream()
-                        .anyMatch(read -> read.getKey().schema().isTable()
-                                && read.getValue().hasTimes());
-        grainMs = changesFollowTheirTicks ? 1 : grainMs;
+        joinedAsLogged = findJoinedAsLogged();
+        grainMs = joinedAsLogged.isEmpty() ? grainMs : 1;
         rowCount =
                 timeline.spans().values().stream().mapToLong(span -> span.rows).sum();
         startsAt = spans.stream()
@@ -127,9 +128,26 @@ final class Trial {
         return stops;
     }
 
+    private Set<Script.Source> findJoinedAsLogged() {
+        Set<String> joined = shapes.stream()
+                .map(ResultShape::query)
+                .filter(query -> !Joins.tablesOf(query.plan()).isEmpty())
+                .filter(query -> script.withInputs(List.of(query)).stream().anyMatch(this::readsALog))
+                .flatMap(query -> Joins.tablesOf(query.plan()).stream())
+                .collect(Collectors.toSet());
+        return timeline.spans().entrySet().stream()
+                .filter(read -> read.getValue().hasTimes() && joined.contains(read.getKey().name().key()))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+    }
+
+    private boolean readsALog(Statement.CreateQuery query) {
+        return query.derived() == null
+                && timeline.spans().getOrDefault(script.source(query.stream()), new Timeline.Span()).byLog;
+    }
+
     private Timeline.Tick asInForce(Timeline.Tick tick) {
-        boolean isDatedChange = tick.source().schema().isTable() && tick.last() != Arrivals.NO_TIME;
-        return changesFollowTheirTicks && isDatedChange
+        return joinedAsLogged.contains(tick.source()) && tick.last() != Arrivals.NO_TIME
                 ? new Timeline.Tick(tick.source(), tick.first() + 1, tick.last() + 1, tick.rows())
                 : tick;
     }
