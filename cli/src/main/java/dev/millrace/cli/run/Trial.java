@@ -136,7 +136,8 @@ final class Trial {
                 .flatMap(query -> Joins.tablesOf(query.plan()).stream())
                 .collect(Collectors.toSet());
         return timeline.spans().entrySet().stream()
-                .filter(read -> read.getValue().hasTimes() && joined.contains(read.getKey().name().key()))
+                .filter(read -> read.getValue().hasTimes()
+                        && joined.contains(read.getKey().name().key()))
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
     }

@@ -177,7 +177,8 @@ final class Script {
     private Stream<StreamInfo> streamsHidingInputsOf(QueryInfo query) {
         return partsOf(query).stream()
                 .flatMap(this::inputsOf)
-                .flatMap(input -> Stream.ofNullable(streamsByKey.get(input.name().key())));
+                .flatMap(
+                        input -> Stream.ofNullable(streamsByKey.get(input.name().key())));
     }
 
     /** Those that its own text reads. */

@@ -229,11 +229,12 @@ final class MetersTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "SELECT k, MAX(v) FILTER (WHERE tariff = 0) AS v" + MINUTES + "GROUP BY window_end, k",
-        "SELECT k, CASE WHEN MAX(tariff) = 0 THEN MAX(v) END AS v" + MINUTES + "GROUP BY window_end, k",
-        "SELECT k, MAX(v) AS v" + MINUTES + "GROUP BY window_end, k, tariff HAVING tariff < 1"
-    })
+    @ValueSource(
+            strings = {
+                "SELECT k, MAX(v) FILTER (WHERE tariff = 0) AS v" + MINUTES + "GROUP BY window_end, k",
+                "SELECT k, CASE WHEN MAX(tariff) = 0 THEN MAX(v) END AS v" + MINUTES + "GROUP BY window_end, k",
+                "SELECT k, MAX(v) AS v" + MINUTES + "GROUP BY window_end, k, tariff HAVING tariff < 1"
+            })
     void soIsOneThatTheyMakeAfterTheirFilter(String minutes) {
         assertIncreaseOver(minutes, "1, 8!, 1");
     }

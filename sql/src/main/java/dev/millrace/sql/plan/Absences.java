@@ -29,7 +29,10 @@ final class Absences {
         return anyPicks(windowed.filter(), arguments)
                 || !windowed.having().equals(Literals.TRUE)
                 || (ranking != null && ranking.limit() != Long.MAX_VALUE)
-                || windowed.outputs().stream().flatMap(Absences::conditionsIn).findAny().isPresent();
+                || windowed.outputs().stream()
+                        .flatMap(Absences::conditionsIn)
+                        .findAny()
+                        .isPresent();
     }
 
     /** The readings are the columns that the values are made of. */
