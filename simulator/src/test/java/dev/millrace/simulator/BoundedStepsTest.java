@@ -69,8 +69,7 @@ class BoundedStepsTest {
         scene.sql(0, "DROP QUERY p");
         scene.world.runFor(15_000);
         scene.machine(0).setBackgroundWaitMicros(0);
-        // The task under way has already been billed up to 45 s for its start, and again for each reading of the clock.
-        scene.world.runFor(400_000);
+        scene.world.runFor(150_000);
         assertGivenUp(scene, "p");
     }
 

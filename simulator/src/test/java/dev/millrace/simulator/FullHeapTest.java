@@ -67,7 +67,7 @@ class FullHeapTest {
     void aFoldThatFindsNoMemoryIsDoneAgain() {
         String copies = IntStream.range(0, 50).mapToObj(n -> "t AS c" + n).collect(Collectors.joining(", "));
         Scene scene = sceneWith(4096, "SELECT " + copies + " FROM notes");
-        scene.machine(0).setBackgroundWaitMicros(2_000_000);
+        scene.machine(0).setBackgroundWaitMicros(6_000_000);
         send(scene, "z".repeat(MIB));
         scene.world.runFor(500);
         assertThat(status(scene).heavyQueries()).isNotEmpty();

@@ -121,7 +121,7 @@ final class MachineFaults {
 
     /** The forks get little or no idle time anywhere, so they must drop live work and catch up from the log. */
     void starveForks() {
-        long micros = dice.anyScale(5000, 1_000_000);
+        long micros = dice.anyScale(15_000, 3_000_000);
         List<Host> hosts = List.copyOf(fleet.hosts());
         spells.cast(
                 "no idle time",

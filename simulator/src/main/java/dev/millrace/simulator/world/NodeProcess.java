@@ -48,9 +48,10 @@ final class NodeProcess implements Loop, Clock, Network {
         this.machine = machine;
         this.random = random;
         steadyOriginNanos = random.nextLong(-(1L << 50), 1L << 50);
-        Pool cpu = new Pool(cpuCount, machine::cpuTaskNanos);
-        FairScheduler background = new FairScheduler(new Pool(cpuCount, machine::backgroundTaskNanos), cpuCount, this);
-        Pool io = new Pool(IO_THREADS, () -> 0);
+        Pool cpu = new Pool(cpuCount, machine::cpuTaskNanos, machine::cpuTaskNanos);
+        FairScheduler background = new FairScheduler(
+                new Pool(cpuCount, machine::backgroundTaskNanos, machine::cpuTaskNanos), cpuCount, this);
+        Pool io = new Pool(IO_THREADS, () -> 0, () -> 0);
         Disk disk = new MountedDisk(machine.disk(), this);
         environment = new Environment(
                 machine.address(), this, this, random.split(), this, disk, memory, cpu, cpuCount, background, io);
@@ -132,7 +133,7 @@ final class NodeProcess implements Loop, Clock, Network {
     @Override
     public long steadyNanos() {
         if (runningPool != null) {
-            spend(runningPool.taskNanos.getAsLong());
+            spend(runningPool.readingNanos.getAsLong());
         }
         return steadyOriginNanos + world.nowNanos() + billNanos;
     }
@@ -190,9 +191,14 @@ final class NodeProcess implements Loop, Clock, Network {
         private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
         private final List<Runnable> running = new ArrayList<>();
         private final LongSupplier taskNanos;
+
+        /** Time passes between two readings of the clock in a task, but its wait for a core is paid only once. */
+        private final LongSupplier readingNanos;
+
         private int idleThreads;
 
-        Pool(int threads, LongSupplier taskNanos) {
+        Pool(int threads, LongSupplier taskNanos, LongSupplier readingNanos) {
+            this.readingNanos = readingNanos;
             idleThreads = threads;
             this.taskNanos = taskNanos;
         }
