@@ -317,6 +317,7 @@
   </build>
 
   <profiles>
+    <!-- Gains the release's archive. It is off because no test needs it. Turn it on for a release, as .ci/run does. No gain was measured; see journal/packaging.md. -->
     <profile>
       <id>archive</id>
       <modules>
@@ -324,7 +325,8 @@
       </modules>
     </profile>
 
-    <!-- On unless -Dquick is given, as the launcher does. -->
+    <!-- On unless -Dquick is given, as the launcher does. That gains a shorter build, and is off so that no finding is missed. Give it to run one test.
+         The gain was not measured, and it has no journal entry. -->
     <profile>
       <id>lint</id>
       <activation>

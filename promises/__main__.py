@@ -84,6 +84,8 @@ def parse_arguments():
     own.add_argument("--nodes", type=int, default=3)
     own.add_argument("--port", type=int, default=7600, help="the first of the nodes' ports")
     tls = argparse.ArgumentParser(add_help=False)
+    # Gains a check of the promises under tokens and TLS. It is off because the plain run is the one to pass first. Turn it on before
+    # a release, or after a change to access. No gain was measured; see journal/promise-checker.md.
     tls.add_argument("--secure", action="store_true", help="with TLS and tokens")
     small = argparse.ArgumentParser(add_help=False, parents=[output, own])
     small.add_argument("--heap", type=int, default=1024, help="each node's, in MiB")

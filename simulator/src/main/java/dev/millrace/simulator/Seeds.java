@@ -34,9 +34,17 @@ public final class Seeds implements Callable<Integer> {
     @Option(names = "--threads", description = "Default: one for each processor.")
     private int threads = Runtime.getRuntime().availableProcessors();
 
+    /**
+     * Saves the time of the remaining seeds. It is off because a sweep should count every failure. Turn it on when one
+     * failing seed is enough. No gain was measured, and it has no journal entry.
+     */
     @Option(names = "--fail-fast", description = "Stop at the lowest seed that fails.")
     private boolean failFast;
 
+    /**
+     * Shows what led to a failure. It is off because it prints a great deal. Turn it on to replay one seed. No gain was
+     * measured; see journal/simulator.md.
+     */
     @Option(names = "--trace", description = "Print the faults, the statements, the nodes' logs and stack traces.")
     private boolean trace;
 

@@ -11,7 +11,13 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 /** Runs a {@link KnownBug} in a JVM of its own, and skips it here with the outcome as the reason. */
 final class ExpectedFailure implements ExecutionCondition {
     private static final String MODE = "millrace.knownBugs";
+
+    /**
+     * This mode shows a marked test's own failure. It is off because open bugs would fail the build. Turn it on while fixing one.
+     * No gain was measured, and it has no journal entry.
+     */
     private static final String STRICT = "strict";
+
     private static final int MOST_REASON_CHARS = 300;
 
     @Override

@@ -18,6 +18,10 @@ public final class AlarmsCommand extends ClientCommand {
     @Parameters(paramLabel = "ALARM", description = "The alarms' names. Default: all.")
     private List<String> alarms = new ArrayList<>();
 
+    /**
+     * Gains a form that programs can parse. It is off because people read words more easily. Turn it on in scripts. No
+     * gain was measured, and it has no journal entry.
+     */
     @Option(names = "--json", description = "Print one JSON line for each alarm, as the HTTP API does.")
     private boolean json;
 

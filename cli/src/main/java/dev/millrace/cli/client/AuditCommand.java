@@ -20,6 +20,10 @@ public final class AuditCommand extends ClientCommand {
     @Option(names = "--from", paramLabel = "NUMBER", description = "The first entry. Default: the oldest that is kept.")
     private long from;
 
+    /**
+     * Gains a form that programs can parse. It is off because people read words more easily. Turn it on in scripts. No
+     * gain was measured, and it has no journal entry.
+     */
     @Option(names = "--json", description = "Print each page of GET /v1/audit on a line.")
     private boolean json;
 

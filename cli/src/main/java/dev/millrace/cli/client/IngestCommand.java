@@ -53,19 +53,38 @@ public final class IngestCommand extends ClientCommand {
             description = "Remember the file under this name, so that it counts once even after it has all been sent.")
     private @Nullable String producerId;
 
+    /**
+     * Gains a way to send a file from its start. It is off because whatever was sent before then counts twice. Turn it
+     * on when that is meant, or the earlier rows are gone. No gain was measured; see journal/bug-e1-resumed-file-
+     * counts-twice.md.
+     */
     @Option(names = "--restart", description = "Send the whole file, even what has been sent before.")
     private boolean restarts;
 
+    /**
+     * Lets new files into a stream where an old release left one unfinished. It is off because that file could then be
+     * sent again whole. Turn it on once, if it will never be finished. No gain was measured; see
+     * journal/bug-e1-resumed-file-counts-twice.md.
+     */
     @Option(
             names = "--forget-old-files",
             description = "First give up the files that a release before 0.3.0 left unfinished in this stream.")
     private boolean forgetsOldFiles;
 
+    /**
+     * Gets late records into the log, and to queries on accepted_at. It is off because windows on measured time would
+     * be short of them with exit 0. Turn it on when those windows do not matter. No gain was measured; see journal/run-
+     * and-ingest.md.
+     */
     @Option(
             names = "--allow-late",
             description = "Send records that are too late for windows on measured time, and succeed.")
     private boolean allowsLate;
 
+    /**
+     * Gains a form that programs can parse. It is off because people read words more easily. Turn it on in scripts. No
+     * gain was measured, and it has no journal entry.
+     */
     @Option(names = "--json", description = "Print the counts as one JSON object.")
     private boolean json;
 

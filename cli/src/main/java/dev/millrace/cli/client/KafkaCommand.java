@@ -76,9 +76,18 @@ public final class KafkaCommand {
         @Parameters(paramLabel = "STREAM", description = "A stream or a table.")
         private String stream = "";
 
+        /**
+         * Saves reading a topic's history. It is off because those messages would never count. Turn it on at a first
+         * start when only new ones matter. No gain was measured, and it has no journal entry.
+         */
         @Option(names = "--from-now", description = "On the first start, pass over what the topic already has.")
         private boolean fromNow;
 
+        /**
+         * Lets a connector go on after a loss in Kafka. It is off because results would lack those messages and nobody
+         * would know. Turn it on for one start, once the loss is understood. No gain was measured; see journal/kafka-
+         * order-and-losses.md.
+         */
         @Option(
                 names = "--skip-lost",
                 description =
@@ -102,9 +111,19 @@ public final class KafkaCommand {
         @Parameters(paramLabel = "QUERY", arity = "1..*", description = "Queries or alarms.")
         private List<String> queries = new ArrayList<>();
 
+        /**
+         * Gains a new query's stored results. It is off because consumers could act on old ones, or get them twice if
+         * cursors were lost. Turn it on to fill a new topic. No gain was measured; see journal/bug-k26-kafka-out-
+         * misses-a-loss.md.
+         */
         @Option(names = "--from-start", description = "Begin a new query at its first result, and not now.")
         private boolean fromStart;
 
+        /**
+         * Gains a way past cursors that cannot be resumed. It is off because results may then be missed or repeated.
+         * Turn it on once, when the connector's error advises it. No gain was measured; see journal/bug-k26-kafka-out-
+         * misses-a-loss.md.
+         */
         @Option(names = "--forget", description = "Only drop these queries' cursors, so that they count as new.")
         private boolean forget;
 

@@ -33,6 +33,10 @@ public final class SqlCommand extends ClientCommand {
             description = "Read the statements from this file.")
     private @Nullable Path file;
 
+    /**
+     * Gains a form that programs can parse. It is off because people read words more easily. Turn it on in scripts. No
+     * gain was measured, and it has no journal entry.
+     */
     @Option(names = "--json", description = "Print the reply of POST /v1/sql.")
     private boolean json;
 

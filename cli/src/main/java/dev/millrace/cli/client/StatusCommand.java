@@ -17,6 +17,10 @@ import picocli.CommandLine.Option;
         footerHeading = ClientCommand.EXAMPLES,
         footer = {"  millrace status", "  millrace status --url http://127.0.0.1:7402 --json"})
 public final class StatusCommand extends ClientCommand {
+    /**
+     * Gains a form that programs can parse. It is off because people read words more easily. Turn it on in scripts. No
+     * gain was measured, and it has no journal entry.
+     */
     @Option(names = "--json", description = "Print the whole reply of GET /v1/status.")
     private boolean json;
 

@@ -31,9 +31,17 @@ public final class TailCommand extends ClientCommand {
     @Parameters(arity = "1..*", paramLabel = "QUERY", description = "The queries' names.")
     private List<String> queries = new ArrayList<>();
 
+    /**
+     * Gains the stored results. It is off because there may be days of them before the live ones. Turn it on to read or
+     * copy a query's past. No gain was measured, and it has no journal entry.
+     */
     @Option(names = "--from-start", description = "Begin with each query's first stored window.")
     private boolean fromStart;
 
+    /**
+     * Gains the keys that were raised before the command began. It is off because it suits only alarms. Turn it on to
+     * know an alarm's whole state, and not just its changes. No gain was measured; see journal/alarms.md.
+     */
     @Option(names = "--raised", description = "For alarms: begin with what is raised now.")
     private boolean fromRaised;
 
@@ -52,6 +60,10 @@ public final class TailCommand extends ClientCommand {
             description = "Stop after this many windows.")
     private long count = Long.MAX_VALUE;
 
+    /**
+     * Gains a form that programs can parse. It is off because people read words more easily. Turn it on in scripts. No
+     * gain was measured, and it has no journal entry.
+     */
     @Option(names = "--json", description = "Print one JSON line for each window, as the HTTP API does.")
     private boolean json;
 

@@ -85,6 +85,10 @@ public final class TokenCommand {
             footer = "  millrace token list")
     static final class ListAll extends ClientCommand {
 
+        /**
+         * Gains a form that programs can parse. It is off because people read words more easily. Turn it on in scripts.
+         * No gain was measured, and it has no journal entry.
+         */
         @Option(names = "--json", description = "Print the reply of GET /v1/tokens.")
         private boolean json;
 

@@ -59,6 +59,10 @@ public final class InputFlags {
                     "For the hour that comes twice when the clocks go back: first, second, or infer from the rows' order.")
     private @Nullable RepeatedHour repeatedHour;
 
+    /**
+     * Lets in a file whose meters missed the change to summer time. It is off because such a time may as well mean a
+     * wrong zone. Turn it on when the zone is known to be right. No gain was measured, and it has no journal entry.
+     */
     @Option(
             names = "--shift-skipped-hour",
             description = "Read a time that never came, when the clocks went forward, as if they had not.")
@@ -91,6 +95,10 @@ public final class InputFlags {
                     "Where a column is in the file: a field's name, a path such as ENERGY.Power, or a place such as '#1'. Name a time's column twice to join a date and a time of day.")
     private List<String> sources = new ArrayList<>();
 
+    /**
+     * Lets in a file with more fields than the stream has. It is off because a misspelt column would silently be NULL.
+     * Turn it on when the further fields are not wanted. No gain was measured, and it has no journal entry.
+     */
     @Option(names = "--skip-unknown", description = "Leave out the fields that are not columns.")
     boolean skipsUnknown;
 

@@ -44,6 +44,11 @@ public final class ClusterCommand {
         @Option(names = "--port", paramLabel = "P", description = "The first of 2N ports. Default: ${DEFAULT-VALUE}.")
         private int port = LocalCluster.DEFAULT_PORT;
 
+        /**
+         * Gains tokens and TLS. It is off because a local cluster listens only on loopback, and every client would need
+         * the keys. Turn it on if the machine is shared, or to rehearse a deployment. In one round with only the quick
+         * compiler, nodes took 2.40 cores with it and 1.95 without; see journal/tls.md.
+         */
         @Option(names = "--secure", description = "Use tokens and TLS from now on, with keys made in DIR/security.")
         private boolean secure;
 

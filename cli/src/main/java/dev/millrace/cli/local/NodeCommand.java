@@ -47,12 +47,22 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(names = "--rack", paramLabel = "NAME", description = "Its failure domain. Default: one of its own.")
     private @Nullable String rack;
 
+    /**
+     * Gains tokens and TLS. It is off because it needs keys, and without it a node keeps to loopback. Turn it on for
+     * any node that other machines reach. In one round with only the quick compiler, nodes took 2.40 cores with it and
+     * 1.95 without; see journal/tls.md.
+     */
     @Option(
             names = "--security",
             paramLabel = "DIR",
             description = "Its host's folder from 'millrace secure'. Turns on tokens and TLS.")
     private @Nullable Path security;
 
+    /**
+     * Saves making keys, and the CPU of TLS. It is off because anyone who reaches the node could then read and change
+     * everything. Turn it on only in a closed test network. For the CPU see journal/tls.md: 1.95 cores in place of
+     * 2.40, in one round with only the quick compiler. For the risk see journal/outside-assumptions.md.
+     */
     @Option(names = "--insecure", description = "Allow an address beyond loopback, with no tokens and no TLS.")
     private boolean insecure;
 

@@ -11,6 +11,10 @@ public final class Reporter {
     @Spec(Spec.Target.MIXEE)
     private @Nullable CommandSpec spec;
 
+    /**
+     * Gains a form that programs can parse. It is off because people read words more easily. Turn it on in scripts. No
+     * gain was measured, and it has no journal entry.
+     */
     @Option(names = "--json", description = "Print JSON in place of words.")
     private boolean json;
 

@@ -48,9 +48,17 @@ public final class SecureCommand implements Runnable {
             description = "More names for all of these hosts, such as a load balancer's.")
     private List<String> aliases = new ArrayList<>();
 
+    /**
+     * Gains fresh certificates. It is off so that adding a host changes no other's keys. Turn it on before they expire,
+     * or when a host gets a further name. No gain was measured, and it has no journal entry.
+     */
     @Option(names = "--renew", description = "Replace the certificates that these hosts already have.")
     private boolean renew;
 
+    /**
+     * Gains a way back in. It is off because it makes a new administrator's token. Turn it on only when every such
+     * token is lost. No gain was measured; see journal/access-control.md.
+     */
     @Option(names = "--new-first-token", description = "Replace admin.token, for when every administrator's is lost.")
     private boolean newFirstToken;
 

@@ -68,6 +68,11 @@ final class StormCommand implements Callable<Integer> {
     @Option(names = "--producers", paramLabel = "P", description = "Producers, at least 40 (1000).")
     private @Nullable Integer producers;
 
+    /**
+     * Shows what the cluster does when routing can find no locality. It is off because a utility's gateways each serve
+     * one region. Turn it on to measure the worst case. It is a harder load and gains no speed;
+     * journal/figures-0.2.0.md has its figures.
+     */
     @Option(names = "--shuffle", description = "Deal meters to producers at random, so that input has no locality.")
     private boolean shuffle;
 
@@ -109,6 +114,11 @@ final class StormCommand implements Callable<Integer> {
     @Option(names = "--cpus", paramLabel = "LIST", description = "Cores for the nodes to share, such as 0-7.")
     private @Nullable String cpus;
 
+    /**
+     * Makes nodes on one machine load each other less, as separate machines would. It is off because it needs a core
+     * for each node, and limits each to that. Turn it on to compare routing rules. No gain was measured, and it has no
+     * journal entry.
+     */
     @Option(names = "--core-each", description = "Hold each node to a core of its own, as most scenarios do.")
     private boolean coreEach;
 
@@ -121,12 +131,21 @@ final class StormCommand implements Callable<Integer> {
     @Option(names = "--dir", paramLabel = "D", description = "Where to make the run's folder (the temporary folder).")
     private @Nullable Path dir;
 
+    /**
+     * Gains the nodes' logs and data after a run. It is off because they fill the disk. Turn it on to look into a run
+     * that failed. No gain was measured, and it has no journal entry.
+     */
     @Option(names = "--keep", description = "Keep the run's folder, with the nodes' logs and data.")
     private boolean keep;
 
     @Option(names = "--urls", paramLabel = "URL", split = ",", description = "Use this running cluster.")
     private List<URI> urls = new ArrayList<>();
 
+    /**
+     * Shows what tokens and TLS cost. It is off so that runs can be compared with the recorded ones, which are plain.
+     * Turn it on to size a secure cluster. In one round with only the quick compiler, nodes took 2.40 cores with it and
+     * 1.95 without; see journal/tls.md.
+     */
     @Option(names = "--secure", description = "Start the nodes with tokens and TLS.")
     private boolean secure;
 
@@ -166,6 +185,10 @@ final class StormCommand implements Callable<Integer> {
             description = "Run nothing, and write the SQL and a million records here.")
     private @Nullable Path exportFolder;
 
+    /**
+     * Gains a form that programs can parse. It is off because people read words more easily. Turn it on in scripts. No
+     * gain was measured, and it has no journal entry.
+     */
     @Option(names = "--json", description = "End with the report as one line of JSON.")
     private boolean json;
 

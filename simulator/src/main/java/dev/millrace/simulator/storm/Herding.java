@@ -63,6 +63,10 @@ public final class Herding implements Callable<Integer> {
     @Option(names = "--plot", description = "Where to draw the run, as SVG.")
     private Path plot = Path.of("herding.svg");
 
+    /**
+     * Shows routing with no locality to use. It is off because the storm's requests have regions. Turn it on to try a
+     * rule's worst case. No gain was measured; see journal/homes.md.
+     */
     @Option(names = "--shuffle", description = "Give all requests the same home, where each hot node's have their own.")
     private boolean shuffle;
 
