@@ -9,11 +9,11 @@ Windows of 1,100 rows counted 1,050, unmarked.
 and the pace was measured beforehand, so the partition was passed the moment that another showed the next round.
 
 ## Fix
-`Lag` watches a partition only from when it begins to hold others up, and for at least 5 s. A slow clock must advance in that time. One stamp that stays is waited for as long as the others are ahead of it,
+`Lag` watches a partition only from when it begins to hold others up, and for at least 5 s. A slow clock must advance in that time, at a quarter of real time's pace or more: at first any advance counted, and a second tester made rows late with stamps that crept by milliseconds. One stamp that stays is waited for as long as the others are ahead of it,
 since a right clock would by then have got there. That also ends a wait that had no end: for a clock that stopped less than a minute behind the next message.
 
 ## Tests
-`MergeTest`: `roundsOfReadingsAreWaitedFor`, `aClockThatHasStoppedIsPassedInTheEnd` and `aSlowClockThatShowsOnlyMinutesIsPassed`.
+`MergeTest`: `roundsOfReadingsAreWaitedFor`, `stampsThatCreepWithinARoundAreNoSlowClock`, `aClockThatHasStoppedIsPassedInTheEnd` and `aSlowClockThatShowsOnlyMinutesIsPassed`.
 
 ## Cost
 A clock that has stopped, and whose rows are not late yet, holds up the topic once for up to an hour, where it could be 5 s. Until its stamp moves, nothing tells it from a long round.

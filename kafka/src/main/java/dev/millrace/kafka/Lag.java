@@ -13,8 +13,6 @@ final class Lag {
 
     private long firstStamp;
     private long beganAtNanos;
-    private long lastStamp;
-    private long movedAtNanos;
 
     /**
      * Notes where the partition stands, and says whether waiting for it would never end.
@@ -30,31 +28,20 @@ final class Lag {
         if (reached >= goal) {
             goal = waiting;
             firstStamp = reached;
-            lastStamp = MessageStamps.NONE;
             beganAtNanos = nowNanos;
         }
-        if (reached != lastStamp) {
-            lastStamp = reached;
-            movedAtNanos = nowNanos;
+        if (nowNanos - beganAtNanos < Merge.IDLE_NANOS) {
+            return false;
         }
+        long watchedMs = TimeUnit.NANOSECONDS.toMillis(nowNanos - beganAtNanos);
+        long advanceMs = reached - firstStamp;
         long behindMs = waiting - reached;
-        return nowNanos - beganAtNanos >= Merge.IDLE_NANOS
-                && (runsSlow(behindMs, nowNanos) || hasStopped(behindMs, nowNanos));
-    }
-
-    /** A replay advances faster than a clock. */
-    private boolean runsSlow(long behindMs, long nowNanos) {
-        long advanceMs = lastStamp - firstStamp;
-        return behindMs > TOLERATED_MS
-                && advanceMs > 0
-                && advanceMs < 2 * TimeUnit.NANOSECONDS.toMillis(nowNanos - beganAtNanos);
-    }
-
-    /** All the readings of an interval may have one stamp, but a right clock does not give it for longer than an interval. */
-    private boolean hasStopped(long behindMs, long nowNanos) {
-        long stillMs = TimeUnit.NANOSECONDS.toMillis(nowNanos - movedAtNanos);
-        return behindMs > LONGEST_INTERVAL_MS
-                ? nowNanos - movedAtNanos >= Merge.IDLE_NANOS
-                : stillMs >= Math.min(MOST_STILL_MS, Math.max(TOLERATED_MS, behindMs));
+        if (4 * advanceMs < watchedMs) {
+            // An interval's readings may all have nearly one stamp, but a right clock does not give it for longer than an interval.
+            return behindMs > LONGEST_INTERVAL_MS
+                    || watchedMs >= Math.min(MOST_STILL_MS, Math.max(TOLERATED_MS, behindMs));
+        }
+        // A replay advances faster than a clock.
+        return behindMs > TOLERATED_MS && advanceMs < 2 * watchedMs;
     }
 }

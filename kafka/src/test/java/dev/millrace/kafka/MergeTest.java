@@ -222,6 +222,15 @@ class MergeTest {
     }
 
     @Test
+    void stampsThatCreepWithinARoundAreNoSlowClock() {
+        Lag lag = new Lag();
+        assertThat(IntStream.range(0, 1000)
+                        .filter(second -> lag.showsWrongClock(START_MS + 5L * second, START_MS + 900_000, TimeUnit.SECONDS.toNanos(second)))
+                        .findFirst())
+                .hasValue(896);
+    }
+
+    @Test
     void aSlowClockThatShowsOnlyMinutesIsPassed() {
         fetch(0, 3600);
         List<Integer> passed = new ArrayList<>();
