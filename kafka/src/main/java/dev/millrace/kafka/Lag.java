@@ -37,7 +37,8 @@ final class Lag {
         long advanceMs = reached - firstStamp;
         long behindMs = waiting - reached;
         if (4 * advanceMs < watchedMs) {
-            // An interval's readings may all have nearly one stamp, but a right clock does not give it for longer than an interval.
+            // An interval's readings may all have nearly one stamp, but a right clock does not give it for longer than
+            // an interval.
             return behindMs > LONGEST_INTERVAL_MS
                     || watchedMs >= Math.min(MOST_STILL_MS, Math.max(TOLERATED_MS, behindMs));
         }

@@ -225,7 +225,8 @@ class MergeTest {
     void stampsThatCreepWithinARoundAreNoSlowClock() {
         Lag lag = new Lag();
         assertThat(IntStream.range(0, 1000)
-                        .filter(second -> lag.showsWrongClock(START_MS + 5L * second, START_MS + 900_000, TimeUnit.SECONDS.toNanos(second)))
+                        .filter(second -> lag.showsWrongClock(
+                                START_MS + 5L * second, START_MS + 900_000, TimeUnit.SECONDS.toNanos(second)))
                         .findFirst())
                 .hasValue(896);
     }
