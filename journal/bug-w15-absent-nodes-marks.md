@@ -11,6 +11,9 @@ The test found a third: a node did not note a producer whose request came before
 
 The first fix waited for no producer of a draining member. A second tester killed one that a gateway still used, and got 29 short windows with no mark.
 
+That tester also cut the power, and left one node down. Its producers were known only to the old leader, so the marks still ended after 5 minutes. The view now has the streams that
+each member has served. A leader that has never heard from the node marks those, whether or not their producers have gone elsewhere.
+
 `status` now names the node that results are marked for, and the remedy.
 
 **Test.** `AbsentNodesTest`.

@@ -57,6 +57,9 @@ final class SilenceWatch {
     /** The nodes, members or not, whose last reports told of rows that are held up, and for how long then. */
     private final Map<String, Long> untoldMs = new TreeMap<>();
 
+    /** By member id, what its last report said that the view does not. */
+    private final Map<Integer, Change.StreamsServed> unrecorded = new TreeMap<>();
+
     private long lookedAt;
     private long reportPeriodMs;
     private boolean isNewLeader;
@@ -76,9 +79,19 @@ final class SilenceWatch {
         isNewLeader = true;
         refusedAt.clear();
         untoldMs.clear();
+        unrecorded.clear();
     }
 
     void onReport(NodeReport report) {
+        Member member = view.member(report.address());
+        List<Integer> streamIds = report.senders().stream()
+                .map(Sender::streamId)
+                .distinct()
+                .sorted()
+                .toList();
+        if (member != null && member.startId() == report.startId() && !streamIds.equals(view.streamsServedBy(member))) {
+            unrecorded.put(member.id(), new Change.StreamsServed(member.id(), streamIds));
+        }
         if (report.untoldMs() > 0) {
             untoldMs.put(report.address(), report.untoldMs());
         } else {
@@ -95,6 +108,8 @@ final class SilenceWatch {
             overdueMs = Math.max(overdueMs, Patience.MOST_MS);
         }
         isNewLeader = false;
+        unrecorded.values().forEach(served -> decide.accept(new Decision.Make(served)));
+        unrecorded.clear();
         overdueMs = Math.max(overdueMs, longestUntoldMs());
         boolean pastBound = false;
         if (time - lookedAt >= LOOK_GAP_MS) {
@@ -191,10 +206,19 @@ final class SilenceWatch {
             NodeReport last = lastWordsOf(absent);
             boolean isKnown = last != null && refusesConnections.test(absent.address());
             known = Optional.of(new Stranded(
-                    absent.id(), isKnown ? 0 : time + ANY_STREAM_MS, last == null ? List.of() : last.senders()));
+                    absent.id(),
+                    isKnown ? 0 : time + ANY_STREAM_MS,
+                    last == null ? unnamedSendersOf(absent) : last.senders()));
         }
         return known.map(each -> new Stranded(each.memberId(), each.anyStreamUntil(), unseenElsewhere(each.senders())))
                 .filter(each -> !each.isOverAt(time));
+    }
+
+    /** Who they were is lost with the last leader, so none can be seen to have gone elsewhere. */
+    private List<Sender> unnamedSendersOf(Member absent) {
+        return view.streamsServedBy(absent).stream()
+                .map(streamId -> new Sender(streamId, Sender.UNNAMED))
+                .toList();
     }
 
     private @Nullable NodeReport lastWordsOf(Member silent) {

@@ -72,7 +72,8 @@ public sealed interface Change
                 Change.Unsealed,
                 Change.StampsUnbelieved,
                 Change.RowsMissed,
-                Change.RowOnTime {
+                Change.RowOnTime,
+                Change.StreamsServed {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -142,6 +143,9 @@ public sealed interface Change
 
     /** The stream has had a row on time, which shows that no jump before this tick put the clocks ahead. */
     record RowOnTime(int streamId, long time) implements Change {}
+
+    /** The streams that have lately had rows through the member, for a leader that has never heard from it. */
+    record StreamsServed(int memberId, List<Integer> streamIds) implements Change {}
 
     /** Only in a snapshot. These queries were created after such rows. */
     record RowsMissed(long[] queryIds, List<MissedRows.Stretch> stamps) implements Change {}

@@ -47,6 +47,7 @@ public final class ClusterView {
     private final Map<Integer, WatermarkTrail> trails = new TreeMap<>();
     private final Map<Integer, Spells> spells = new TreeMap<>();
     private final Map<Integer, Change.DeclaredLost> declarations = new TreeMap<>();
+    private final Map<Integer, Change.StreamsServed> served = new TreeMap<>();
     private NamedLosses losses = new NamedLosses();
     private long checksum;
     private List<String> voters = List.of();
@@ -100,6 +101,11 @@ public final class ClusterView {
         StreamInfo stream = catalog.stream(streamId);
         long since = Math.max(stream.createdAt(), spells(streamId).onTimeAt());
         return catalog.isLive(stream) ? time - since - running().between(since, time) : 0;
+    }
+
+    public List<Integer> streamsServedBy(Member member) {
+        Change.StreamsServed streams = served.get(member.id());
+        return streams == null ? List.of() : streams.streamIds();
     }
 
     public MissedRows missedRows() {
@@ -407,6 +413,8 @@ public final class ClusterView {
             unsealed = latest;
         } else if (change instanceof Change.RowOnTime row) {
             spells.computeIfAbsent(row.streamId(), id -> new Spells()).apply(row);
+        } else if (change instanceof Change.StreamsServed streams) {
+            served.put(streams.memberId(), streams);
         } else if (change instanceof Change.RowsDelayed delayed) {
             spells.computeIfAbsent(delayed.streamId(), id -> new Spells()).apply(delayed);
         } else if (change instanceof Change.NewRules changed) {
@@ -494,6 +502,7 @@ public final class ClusterView {
         tokens.all().forEach(token -> changes.add(new Change.TokenChanged(token)));
         members.forEach(member -> changes.add(new Change.MemberChanged(member)));
         changes.addAll(declarations.values());
+        changes.addAll(served.values());
         changes.addAll(losses.toChanges());
         changes.add(new Change.Chained(checksum));
         changes.addAll(shardMap.toChanges());
@@ -538,6 +547,7 @@ public final class ClusterView {
         spells.clear();
         members.clear();
         declarations.clear();
+        served.clear();
         losses = new NamedLosses();
         checksum = 0;
         membersByAddress.clear();

@@ -70,6 +70,16 @@ final class AbsentNodesTest {
         assertThat(isMarkedNow()).isFalse();
     }
 
+    @Test
+    void aLeaderThatNeverHeardFromTheNodeGoesOnMarkingItsStreamsAndNoOthers() {
+        desk.sql(ON_CLOCK.replace(" s ", " other "));
+        desk.fleet.hosts().forEach(host -> host.machine().cutPower());
+        desk.world.runFor(360_000);
+
+        assertThat(isMarkedNow()).isTrue();
+        assertThat(desk.view(0).spells(1).markedBefore()).isLessThan(desk.now());
+    }
+
     private void drain() {
         setStanding(Member.Standing.DRAINING);
         desk.world.runFor(20_000);
