@@ -22,6 +22,12 @@ record Succession(WindowGrid leaving, WindowGrid coming, QueryInfo query, QueryI
     /** Slides that end together within 31 days do so within fewer of the longer one than this. */
     private static final int MOST_ENDS_TRIED = 1 << 16;
 
+    /** How far the data must go on without the rows that an understudy missed, before they are given up. */
+    private static final long GONE_ON_MS = TimeUnit.HOURS.toMillis(1);
+
+    /** And how long that must be waited for in the log's time, since history is sent at days a second. */
+    private static final long PATIENCE_MS = TimeUnit.MINUTES.toMillis(10);
+
     static Succession of(QueryInfo query, QueryInfo understudy) {
         return new Succession(gridOf(query), gridOf(understudy), query, understudy);
     }
@@ -63,13 +69,20 @@ record Succession(WindowGrid leaving, WindowGrid coming, QueryInfo query, QueryI
         return start >= understudy.registration().completeFrom()
                 && leaving.lastEndAtOrBefore(end) == coming.lastEndAtOrBefore(end)
                 && view.missedRows().of(understudy).stream()
-                        .allMatch(missed -> missed.last() < start || goesOnWithout(missed, reached));
+                        .allMatch(missed -> missed.last() < start || goesOnWithout(missed, reached, view));
     }
 
-    /** The data has moved on, and is still nearer to where it was. So those rows are from a wrong clock, and may never be reached. */
-    private boolean goesOnWithout(MissedRows.Stretch missed, long reached) {
+    /**
+     * The data has gone well on, and is still nearer to where it was. So those rows are from a wrong clock, and may never be reached. A little
+     * movement shows nothing, since one meter's history may be sent behind another's.
+     */
+    private boolean goesOnWithout(MissedRows.Stretch missed, long reached, ClusterView view) {
         long movedMs = reached - understudy.givesEndsAfter();
-        return movedMs > 0 && missed.first() - reached > movedMs;
+        boolean isLoneStamp = missed.first() == missed.last()
+                && view.missedRows().of(understudy).size() == 1;
+        return movedMs >= GONE_ON_MS
+                && missed.first() - reached > movedMs
+                && (isLoneStamp || view.time() - understudy.startsAt() >= PATIENCE_MS);
     }
 
     /** Why it would not be due in any reasonable time, if so. */

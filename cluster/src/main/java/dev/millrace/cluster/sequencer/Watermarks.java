@@ -89,14 +89,15 @@ final class Watermarks {
                 streamIds.remove();
             }
         }
-        ahead.forEach((streamId, runs) -> tellOfUnbelieved(streamId, runs, make));
+        ahead.forEach((streamId, runs) -> tellOfUnbelieved(streamId, runs, time, make));
         ahead.clear();
     }
 
-    private void tellOfUnbelieved(int streamId, List<StampSummary.Run> runs, Consumer<Change> make) {
+    private void tellOfUnbelieved(int streamId, List<StampSummary.Run> runs, long time, Consumer<Change> make) {
+        long lastOnTime = time - 1 + Objects.requireNonNull(ruleOf(streamId)).maxAheadMs();
         List<MissedRows.Stretch> news = runs.stream()
-                .filter(run -> !clockOf(streamId).believes(run.to()))
-                .map(run -> new MissedRows.Stretch(run.from(), run.to()))
+                .filter(run -> run.from() <= lastOnTime && !clockOf(streamId).believes(run.to()))
+                .map(run -> new MissedRows.Stretch(run.from(), Math.min(run.to(), lastOnTime)))
                 .filter(stamps -> !view.missedRows().isKnown(streamId, stamps))
                 .toList();
         if (!news.isEmpty()) {

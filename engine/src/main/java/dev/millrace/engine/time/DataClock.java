@@ -90,7 +90,11 @@ public final class DataClock {
     }
 
     /** The time is that of the clock which {@link #tick} is given. */
-    public void observe(StampSummary request, long now) {
+    public void observe(StampSummary summary, long now) {
+        StampSummary request = summary.weighed();
+        if (request.runs().isEmpty()) {
+            return;
+        }
         if (habits != null) {
             habits.noteRequest(now);
         }

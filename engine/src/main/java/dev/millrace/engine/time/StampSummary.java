@@ -7,11 +7,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A few numbers that stand for one request's stamps, since whoever orders the log sees no rows.
  *
- * @param runs the largest runs, earliest first. There is at least one
+ * @param runs the largest runs, earliest first. Any after them have 0 rows: they move no watermark, and only say where the other stamps are
  * @param tailRows how many rows the tail has: the request's last {@value DataClock#WITNESSES}, or all of fewer
  * @param tailMedian over half of the tail's stamps are at least this
  */
@@ -52,7 +55,8 @@ public record StampSummary(List<Run> runs, int tailRows, long tailMedian) {
                 .max()
                 .orElseThrow();
         Arrays.sort(stamps, 0, count);
-        List<Run> runs = cut(stamps, count, longestStep(stamps, count, maxJumpMs, inOrder));
+        List<Run> every = cut(stamps, count, longestStep(stamps, count, maxJumpMs, inOrder));
+        List<Run> runs = new ArrayList<>(every);
         // A few rows far ahead, after which the request went on without them, are from a wrong clock.
         while (runs.get(runs.size() - 1).from > lastHigh && runs.get(runs.size() - 1).rows < Outliers.LEAST_BACKERS) {
             runs.remove(runs.size() - 1);
@@ -63,7 +67,27 @@ public record StampSummary(List<Run> runs, int tailRows, long tailMedian) {
                         .limit(MOST_RUNS)
                         .sorted(Comparator.comparingLong(Run::from))
                         .toList();
-        return new StampSummary(largest, tail.length, median);
+        long[] others = every.stream()
+                .filter(run -> largest.stream().noneMatch(large -> large.from <= run.from && run.to <= large.to))
+                .flatMapToLong(run -> LongStream.of(run.from, run.to))
+                .toArray();
+        return new StampSummary(Stream.concat(largest.stream(), outline(others)).toList(), tail.length, median);
+    }
+
+    /** Adds stamps that must not move the watermark to the summary of the rest, if there are any. */
+    static StampSummary noting(long from, long to, @Nullable StampSummary rest) {
+        Run noted = new Run(from, to, 0);
+        return rest == null
+                ? new StampSummary(List.of(noted), 0, 0)
+                : new StampSummary(
+                        Stream.concat(rest.runs.stream(), Stream.of(noted)).toList(), rest.tailRows, rest.tailMedian);
+    }
+
+    /** With only the runs that may move a watermark. */
+    StampSummary weighed() {
+        return runs.get(runs.size() - 1).rows > 0
+                ? this
+                : new StampSummary(runs.stream().filter(run -> run.rows > 0).toList(), tailRows, tailMedian);
     }
 
     /** A step is unusual if it is longer than this, where steps usually have the given length. */
@@ -121,6 +145,20 @@ public record StampSummary(List<Run> runs, int tailRows, long tailMedian) {
             }
         }
         return runs;
+    }
+
+    /** A few runs of 0 rows that cover these stretches, which are given as each one's first and last stamp, in order. */
+    private static Stream<Run> outline(long[] bounds) {
+        List<Integer> starts = IntStream.range(0, bounds.length / 2)
+                .mapToObj(run -> 2 * run)
+                .sorted(Comparator.comparingLong(at -> at == 0 ? Long.MIN_VALUE : bounds[at - 1] - bounds[at]))
+                .limit(MOST_RUNS)
+                .sorted()
+                .toList();
+        return IntStream.range(0, starts.size()).mapToObj(at -> {
+            int next = at + 1 < starts.size() ? starts.get(at + 1) : bounds.length;
+            return new Run(bounds[starts.get(at)], bounds[next - 1], 0);
+        });
     }
 
     /** Joins the long runs of a history that came in order. */

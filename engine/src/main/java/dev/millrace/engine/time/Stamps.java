@@ -9,6 +9,7 @@ import dev.millrace.records.encoding.RowsReader;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LongSummaryStatistics;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class Stamps {
     /** Below every watermark. */
     private static final long NULL = -1;
+
+    /** From parsing to acceptance, by when a row that was too far ahead may be on time. */
+    private static final long LONGEST_WAIT_MS = 60_000;
 
     private final Watermark rule;
     private final long[] stamps;
@@ -101,11 +105,16 @@ public final class Stamps {
             return null;
         }
         LongArrayList plausible = new LongArrayList(stamps.length);
+        LongSummaryStatistics early = new LongSummaryStatistics();
         for (long stamp : stamps) {
             if (!rule.isLate(stamp, now, 0)) {
                 plausible.add(stamp);
+            } else if (!rule.isLate(stamp, now + LONGEST_WAIT_MS, 0)) {
+                early.accept(stamp);
             }
         }
-        return plausible.isEmpty() ? null : StampSummary.of(plausible.elements(), plausible.size(), rule.maxJumpMs());
+        StampSummary summary =
+                plausible.isEmpty() ? null : StampSummary.of(plausible.elements(), plausible.size(), rule.maxJumpMs());
+        return early.getCount() == 0 ? summary : StampSummary.noting(early.getMin(), early.getMax(), summary);
     }
 }

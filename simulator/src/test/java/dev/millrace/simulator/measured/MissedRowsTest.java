@@ -12,6 +12,7 @@ import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.view.ClusterView;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,17 +75,15 @@ final class MissedRowsTest {
     void windowsWithNoOtherRowsAreToldAsLostAndAlarmsHoldBack(boolean restarts) {
         String tens = "TUMBLE(s, ts, INTERVAL '10' MINUTE)";
         long resumed = HISTORY + 51 * HOUR;
-        desk.sql(count("tens", tens));
         desk.send(stamps(HISTORY, HISTORY + 3 * HOUR - 60_000));
         desk.send(stamps(resumed, resumed + HOUR / 2));
-        desk.sql(count("tens", tens + " WHERE kw > 0").replace("CREATE", "CREATE OR REPLACE")
+        desk.sql(count("tens", tens + " WHERE kw > 0")
                 + count(
                         "over",
                         "TUMBLE((SELECT COUNT(*) AS n FROM " + tens
                                 + " GROUP BY window_end), window_end, INTERVAL '1' HOUR)")
                 + count("sessions", "SESSION(s, ts, INTERVAL '10' MINUTE)")
                 + "CREATE ALARM low ON " + HOURS + " WHERE kw > 0 RAISE WHEN SUM(kw) < 100");
-        // The data goes on without them for a moment, so the replacement takes over.
         desk.send(null, "{\"ts\":" + (HISTORY + 3 * HOUR + 5_000) + ",\"kw\":0}");
         desk.send(stamps(resumed + HOUR / 2, resumed + 55 * 60_000));
         if (restarts) {
@@ -103,6 +102,105 @@ final class MissedRowsTest {
         assertThat(after(resumed, "over")).extracting(ResultLine.Window::gap).containsExactly(true, false, false);
         assertThat(after(resumed, "sessions")).first().matches(ResultLine.Window::gap);
         assertThat(after(resumed, "low")).isEmpty();
+    }
+
+    /** As when one meter's history is sent a little behind another's. */
+    @ParameterizedTest
+    @CsvSource({"60, 1", "60, 600", "1, 1", "1, 100"})
+    void aReplacementWaitsThoughRowsFromBeforeTheHoleStillCome(int missedRows, int earlierRows) {
+        long resumed = HISTORY + 51 * HOUR;
+        long next = resumed + missedRows * STEP_MS;
+        desk.send(stamps(HISTORY, HISTORY + 3 * HOUR));
+        desk.send(stamps(resumed, next));
+        createAndReplace();
+        desk.send(stamps(HISTORY + 3 * HOUR + STEP_MS, HISTORY + 3 * HOUR + (1 + earlierRows) * STEP_MS));
+        desk.send(stamps(next, resumed + 3 * HOUR));
+        desk.send(stamps(resumed + 3 * HOUR, resumed + 6 * HOUR));
+
+        assertReplacedWithEveryWindowWhole();
+    }
+
+    @Test
+    void aReplacementGivesUpOnAWrongClocksRowsInTheEndAndTellsOfThem() {
+        long wrong = HISTORY + 51 * HOUR;
+        desk.send(stamps(HISTORY, HISTORY + 3 * HOUR));
+        desk.send(stamps(wrong, wrong + 5 * STEP_MS));
+        createAndReplace();
+        desk.send(stamps(HISTORY + 3 * HOUR, HISTORY + 6 * HOUR));
+        desk.world.runFor(9 * 60_000);
+        assertThat(desk.view(0).catalog().understudies()).hasSize(1);
+        desk.world.runFor(61_000);
+        assertThat(desk.view(0).catalog().understudies()).isEmpty();
+
+        desk.send(stamps(wrong + HOUR, wrong + 4 * HOUR));
+        desk.send(stamps(wrong + 4 * HOUR, wrong + 6 * HOUR));
+        assertThat(Desk.only(ResultLine.Lost.class, desk.follow(new Cursor("replaced", 0L))))
+                .extracting(lost -> List.of(lost.from(), lost.to()))
+                .containsExactly(List.of(wrong, wrong + HOUR));
+    }
+
+    @Test
+    void aFewRowsAfterWhichTheirRequestWentOnAreMissedToo() {
+        long resumed = HISTORY + 51 * HOUR;
+        desk.send(stamps(HISTORY, HISTORY + 2 * HOUR));
+        desk.send(LongStream.concat(
+                        LongStream.of(stamps(resumed, resumed + 5 * STEP_MS)),
+                        LongStream.of(stamps(HISTORY + 2 * HOUR, HISTORY + 3 * HOUR)))
+                .toArray());
+        createAndReplace();
+        desk.send(stamps(resumed + 5 * STEP_MS, resumed + 3 * HOUR));
+        desk.send(stamps(resumed + 3 * HOUR, resumed + 6 * HOUR));
+
+        assertReplacedWithEveryWindowWhole();
+        assertThat(after(resumed, "created"))
+                .extracting(MissedRowsTest::isMarked)
+                .startsWith(true, false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 60})
+    void soAreThoseOfARequestWithManyRunsOfStamps(int days) {
+        desk.send(stamps(HISTORY, HISTORY + 3 * HOUR));
+        long[] far = LongStream.rangeClosed(1, days)
+                .map(day -> HISTORY + 2 * day * DAY)
+                .toArray();
+        // The last row is current, so that the others are no sparse history.
+        desk.send(LongStream.concat(LongStream.of(far), LongStream.of(HISTORY + 3 * HOUR))
+                .toArray());
+        createAndReplace();
+        long last = far[days - 1];
+        desk.send(stamps(last + STEP_MS, last + 3 * HOUR));
+        desk.send(stamps(last + 3 * HOUR, last + 6 * HOUR));
+
+        assertReplacedWithEveryWindowWhole();
+        assertThat(after(last, "created")).extracting(MissedRowsTest::isMarked).startsWith(true, false);
+    }
+
+    /** Their entry node's clock has them past {@code max_ahead}, but they are accepted a moment later. */
+    @Test
+    void soAreThoseThatAreOnlyJustOnTime() {
+        String seconds = "TUMBLE(s, ts, INTERVAL '1' SECOND)";
+        desk.sql(count("older", seconds));
+        desk.send(desk.now());
+        desk.world.network().setDelayMicros(30_000, 30_000);
+        long ahead = desk.now() + 60_020;
+        assertThat(desk.send(ahead).late()).isZero();
+        desk.sql(count("created", seconds));
+        desk.world.runFor(70_000);
+        desk.send(desk.now());
+        desk.world.runFor(4_000);
+
+        assertThat(after(ahead, "older")).hasSize(1);
+        assertThat(Desk.only(ResultLine.Lost.class, desk.follow(new Cursor("created", 0L))))
+                .anyMatch(lost -> lost.from() <= ahead && ahead < lost.to());
+    }
+
+    private void assertReplacedWithEveryWindowWhole() {
+        assertThat(desk.view(0).catalog().understudies()).isEmpty();
+        assertThat(desk.windows("replaced")).isNotEmpty().isEqualTo(desk.windows("early"));
+        assertThat(windows("replaced")).noneMatch(MissedRowsTest::isMarked);
+        assertThat(Desk.only(ResultLine.Lost.class, desk.follow(new Cursor("replaced", 0L))))
+                .isEmpty();
     }
 
     private List<ResultLine.Window> after(long time, String name) {
