@@ -13,6 +13,7 @@ The tests are `ResumingTest.tailFromTheStartBeginsWithWhatIsKept` and `KafkaTest
 ## Cost
 One request for each such query, 32 at a time. The oldest results can still expire before they are read, which gets 410.
 
-## Still open: a watermark that follows the data
+## A watermark that follows the data
 A second tester found that `/kept` can give such a query a cursor that gets 410. `KeptResults.goneThrough` takes it from `WatermarkTrail`, whose old marks are thinned and err low. Rounding up would skip
-kept windows, so it needs the replicas' own `lastDeleted`. That has not been tried. `ResumingTest.tailFromTheStartBeginsWithWhatIsKeptOnADataWatermark` shows it.
+kept windows. So the node now tries the cursor, and moves it past whatever the replicas say that they have deleted. `SELECT` with no bound begins there too.
+`ReadsAcrossLivesTest.whatIsSaidToBeKeptOnADataWatermarkCanBeRead` fails without that. It costs a read at each of the query's shards, once results have begun to expire.

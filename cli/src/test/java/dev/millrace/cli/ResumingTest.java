@@ -17,7 +17,6 @@ import dev.millrace.records.Condition;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.server.runtime.FreePorts;
-import dev.millrace.testkit.KnownBug;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.net.URI;
@@ -236,24 +235,6 @@ class ResumingTest {
                 .contains("n=2")
                 .doesNotContain("n=1");
         assertFails(run("tail", url, "aged_all", "--after=0"), 1, "deleted");
-    }
-
-    @Test
-    @KnownBug(value = "E14", seconds = 120)
-    void tailFromTheStartBeginsWithWhatIsKeptOnADataWatermark() throws InterruptedException {
-        try (MillraceClient client = MillraceClient.connect(List.of(URI.create(address)))) {
-            client.sql(
-                    "CREATE STREAM moving (ts TIMESTAMP, WATERMARK FOR ts AS ts); CREATE QUERY busy WITH (retention = '20 seconds')"
-                            + " AS SELECT COUNT(*) AS n FROM TUMBLE(moving, ts, INTERVAL '1' SECOND) GROUP BY window_end");
-            Producer producer = client.producer("moving");
-            for (int second = 0; second < 400; second++) {
-                producer.append(1_600_000_000_000L + 1000L * second).join();
-                Thread.sleep(100);
-                if (second > 150 && second % 5 == 0) {
-                    succeed("tail", url, "busy", "--from-start", "-n1");
-                }
-            }
-        }
     }
 
     @Test

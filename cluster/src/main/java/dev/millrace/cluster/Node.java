@@ -171,7 +171,7 @@ public final class Node implements Backend {
 
     @Override
     public CompletableFuture<KeptResults> keptResults(Name query) {
-        return onLoop(reply -> KeptResults.find(query, parts.ticks, reply));
+        return onLoop(reply -> KeptResults.find(query, parts.ticks, parts.delivery, reply));
     }
 
     @Override

@@ -1,10 +1,12 @@
 package dev.millrace.cluster.definitions;
 
+import dev.millrace.cluster.delivery.Delivery;
 import dev.millrace.cluster.ticks.LayerWait;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.WindowClock;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
@@ -40,20 +42,31 @@ public record KeptResults(
     }
 
     /** Answers as of a fresh tick. Call it on the loop. */
-    public static void find(Name name, Ticks ticks, CompletableFuture<KeptResults> reply) {
+    public static void find(Name name, Ticks ticks, Delivery delivery, CompletableFuture<KeptResults> reply) {
         ticks.afterFreshTick(
                 () -> new LayerWait(ticks, ticks.view().catalog().lives(name))
-                        .orFail(() -> answer(name, ticks.view(), reply), reply::completeExceptionally),
+                        .orFail(() -> answer(name, ticks.view(), delivery, reply), reply::completeExceptionally),
                 reply::completeExceptionally);
     }
 
-    private static void answer(Name name, ClusterView view, CompletableFuture<KeptResults> reply) {
+    private static void answer(Name name, ClusterView view, Delivery delivery, CompletableFuture<KeptResults> reply) {
         List<QueryInfo> lives = view.catalog().lives(name);
         if (lives.isEmpty()) {
             reply.completeExceptionally(unknown(name, view.catalog()));
-        } else {
-            reply.complete(of(lives, view));
+            return;
         }
+        KeptResults kept = of(lives, view);
+        if (kept.query.clock() instanceof WindowClock.OfData) {
+            // The view keeps such a watermark's past only thinly, so it may not know of every end that has expired.
+            delivery.passDeleted(name, kept.firstCursor, cursor -> reply.complete(kept.from(cursor)));
+        } else {
+            reply.complete(kept);
+        }
+    }
+
+    private KeptResults from(long cursor) {
+        return new KeptResults(
+                query, firstId, beginsAfter, Math.max(keptAfter, cursor), through, time, leftOut, cursor);
     }
 
     private static KeptResults of(List<QueryInfo> lives, ClusterView view) {

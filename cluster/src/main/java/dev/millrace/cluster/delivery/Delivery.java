@@ -11,12 +11,14 @@ import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.Name;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -90,6 +92,11 @@ public final class Delivery {
     /** The reply fails only with a {@link MillraceException}. */
     public void subscribe(List<Cursor> cursors, Subscriber subscriber, CompletableFuture<Subscription> reply) {
         ticks.afterFreshTick(() -> subscriptions.subscribe(cursors, subscriber, reply), reply::completeExceptionally);
+    }
+
+    /** See {@link Subscriptions#passDeleted}. */
+    public void passDeleted(Name query, long after, LongConsumer then) {
+        subscriptions.passDeleted(query, after, then);
     }
 
     /** What an operator should know, in plain sentences. */

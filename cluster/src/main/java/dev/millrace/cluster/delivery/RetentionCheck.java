@@ -51,7 +51,8 @@ final class RetentionCheck {
                     Bookmark cursor = new Bookmark(Math.max(bookmark.place(), stay.after()), bookmark.end());
                     long last = Math.min(stay.through(), lastPlace(life));
                     if (cursor.place() < last && StoredReader.hasRetiredWith(stay, life, cursor, view)) {
-                        otherwise.accept(StoredReader.pastRetention(life, bookmark.end()));
+                        otherwise.accept(StoredReader.pastRetention(
+                                life, bookmark.end(), view.catalog().lastEnds().in(stay.shard(), life.id())));
                         return;
                     } else if (cursor.place() < last && !stay.retired()) {
                         byShard.computeIfAbsent(stay.shard(), shard -> new ArrayList<>())

@@ -8,6 +8,7 @@ import dev.millrace.cluster.results.StoredWindow;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.LastEnds;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Stay;
@@ -67,7 +68,7 @@ final class StoredReader {
                 // A life that is forgotten meanwhile counts as all deleted, which is nothing to a cursor past its end.
                 long end = bookmarks.get(query).end();
                 if (page.lastDeleted()[query] > end && queries.get(query).endsAt() > afters[query]) {
-                    onError.accept(pastRetention(queries.get(query), end));
+                    onError.accept(pastRetention(queries.get(query), end, page.lastDeleted()[query]));
                     return;
                 }
             }
@@ -104,7 +105,9 @@ final class StoredReader {
                 int query = request.indexOf(block.queryIds()[window]);
                 if (StoredWindow.of(block, window).end() > bookmarks.get(query).end()) {
                     return pastRetention(
-                            queries.get(query), bookmarks.get(query).end());
+                            queries.get(query),
+                            bookmarks.get(query).end(),
+                            StoredWindow.of(block, window).end());
                 }
             }
         }
@@ -112,10 +115,14 @@ final class StoredReader {
     }
 
     static MillraceException pastRetention(QueryInfo query, long after) {
-        return new MillraceException(
-                ErrorCode.PAST_RETENTION,
+        return pastRetention(query, after, LastEnds.UNKNOWN);
+    }
+
+    static MillraceException pastRetention(QueryInfo query, long after, long deletedThrough) {
+        return new ResultsDeleted(
                 "results of query " + query.name().written() + " after " + after
-                        + " were deleted, by a PURGE or as past its retention of " + query.retentionMs() + " ms");
+                        + " were deleted, by a PURGE or as past its retention of " + query.retentionMs() + " ms",
+                deletedThrough);
     }
 
     private void ask(

@@ -10,6 +10,7 @@ import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Fork;
+import dev.millrace.cluster.view.LastEnds;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.Tick;
@@ -17,6 +18,7 @@ import dev.millrace.engine.Lane;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.Name;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 
 /** The subscriptions on this node: how they begin, and what ticks and time do to them. */
 final class Subscriptions implements Ticks.Listener {
@@ -86,6 +89,20 @@ final class Subscriptions implements Ticks.Listener {
         } else {
             reply.complete(subscription);
         }
+    }
+
+    /** Gives the cursor, moved past whatever the replicas have deleted. If they cannot tell, the read that follows will say why. */
+    void passDeleted(Name query, long after, LongConsumer then) {
+        new RetentionCheck(view, reader, () -> then.accept(after), refusal -> {
+                    if (refusal instanceof ResultsDeleted deleted
+                            && deleted.throughEnd() > after
+                            && deleted.throughEnd() != LastEnds.UNKNOWN) {
+                        passDeleted(query, deleted.throughEnd(), then);
+                    } else {
+                        then.accept(after);
+                    }
+                })
+                .start(List.of(new Start(view.catalog().lives(query), after, false)));
     }
 
     @Override

@@ -124,6 +124,23 @@ final class ReadsAcrossLivesTest {
         assertThatThrownBy(() -> desk.follow(new Cursor("q", end - 1))).hasMessageContaining("were deleted");
     }
 
+    @Test
+    void whatIsSaidToBeKeptOnADataWatermarkCanBeRead() {
+        Desk desk = new Desk(REPLAY + "CREATE QUERY q WITH (retention = '20 seconds') AS SELECT COUNT(*) AS n"
+                + " FROM TUMBLE(s, ts, INTERVAL '1' SECOND) GROUP BY window_end");
+        for (int second = 0; second < 600; second++) {
+            desk.send(T + 1_000L * second);
+            desk.world.runFor(100);
+            if (second > 150 && second % 10 == 0) {
+                KeptResults kept = kept(desk);
+                assertThat(kept.keptAfter()).isGreaterThanOrEqualTo(kept.firstCursor());
+                assertThat(Desk.windowsIn(desk.follow(new Cursor("q", kept.firstCursor()))))
+                        .isNotEmpty();
+            }
+        }
+        assertThat(kept(desk).firstCursor()).isGreaterThan(T);
+    }
+
     private static KeptResults kept(Desk desk) {
         return desk.await(desk.nextNode().keptResults(Name.unquoted("q")));
     }
