@@ -41,6 +41,10 @@ is in parts of 1 MiB at most. A reader names the last end that it has, slices ar
 
 Parts in several segments would have been wrong: after damage to one, a reader would have passed from the first to the third. A step that spilled and then shed a query is run again without it.
 
+An independent tester found that one replica which was short of disk stopped the query while two others were spilling it: a refused spill counted as the query's own limit.
+It now only rests and tries again, for 10 minutes in which no replica gets further. Asking for the word of two replicas would be exact, but needs new state in the log.
+The stop's message then still speaks of memory.
+
 ## The tests
 
 `BoundedStepsTest` and `SpilledResultsTest`. That year now gives all its 525,600 windows, 107 MB, on three nodes of 1 GiB. With every fork made to spill

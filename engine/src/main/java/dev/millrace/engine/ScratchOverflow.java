@@ -1,6 +1,6 @@
 package dev.millrace.engine;
 
-/** A step has passed {@link WindowShard#limitScratch}, or has no room left to spill its results. It can still tell its costs and split keys, and is of no other use. */
+/** A shard has passed {@link WindowShard#limitScratch}. It can still tell its costs and split keys, and is of no other use. */
 public final class ScratchOverflow extends RuntimeException {
     private static final long serialVersionUID = 1;
 

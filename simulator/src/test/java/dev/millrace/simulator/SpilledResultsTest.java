@@ -110,6 +110,34 @@ class SpilledResultsTest {
     }
 
     @Test
+    void aReplicaThatIsShortOfDiskDoesNotStopTheQueryThatTheOthersAreWorkingOn() {
+        scene.machine(0).setBackgroundWaitMicros(2_000_000);
+        scene.machine(1).setBackgroundWaitMicros(2_000_000);
+        FakeDisk disk = scene.machine(2).disk();
+        disk.setCapacityBytes(disk.usedBytes() + (6 << 20));
+        replay(TOTALS, HOURS, 1);
+        scene.world.runFor(40_000);
+        scene.machine(0).setBackgroundWaitMicros(0);
+        scene.machine(1).setBackgroundWaitMicros(0);
+        scene.world.runFor(20_000);
+        readAgain(0, 0);
+        assertGiven(0, HOURS, 1);
+    }
+
+    @Test
+    void oneThatNoDiskHasRoomForIsStoppedInTheEnd() {
+        for (int node = 0; node < 3; node++) {
+            FakeDisk disk = scene.machine(node).disk();
+            disk.setCapacityBytes(disk.usedBytes() + (6 << 20));
+        }
+        replay(TOTALS, HOURS, 1);
+        scene.world.runFor(30_000);
+        assertThat(status().stoppedQueries()).isEmpty();
+        scene.world.runFor(600_000);
+        assertThat(status().stoppedQueries()).hasSize(1);
+    }
+
+    @Test
     void anotherQueryReadsThemAll() {
         define(TOTALS);
         scene.sql(0, "CREATE QUERY above AS SELECT v FROM p");

@@ -8,6 +8,7 @@ import dev.millrace.engine.Outgrowth;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * What follows when a replica's step finds no memory, and its run is lost. At first it only rests and starts again, since the heap may
@@ -22,11 +23,18 @@ final class FailedSteps {
     /** A founding shard that shedding has not helped needs a larger heap, and ingest waits for it. */
     private static final int FAILURES_THAT_END_THE_NODE = 12;
 
+    /** The other replicas may have the disk for a step, and be in the middle of it for minutes. */
+    private static final long DISK_PATIENCE_MS = 600_000;
+
+    private static final long DISK_REST_MS = 5000;
+
     private final ShardId shard;
     private final ShardContext context;
     private final ShardMap map;
     private int failures;
     private long floor;
+    private long shortOfDiskAfter = -1;
+    private long shortOfDiskSinceMs;
 
     FailedSteps(ShardId shard, ShardContext context) {
         this.shard = shard;
@@ -41,21 +49,41 @@ final class FailedSteps {
         if (!shard.isForked() && failures >= FAILURES_THAT_END_THE_NODE) {
             throw new OutOfMemoryError("the heap has no room for the windows of shard " + shard);
         }
+        boolean isAtLimit = failures >= FAILURES_FOR_A_STOP;
         if (failures >= FAILURES_FOR_A_SPLIT && largest != null) {
-            ask(largest.cost().queryIds(), largest.cost().stateBytes(), largest.keyBounds());
+            ask(largest.cost().queryIds(), largest.cost().stateBytes(), largest.keyBounds(), isAtLimit);
         } else if (failures >= FAILURES_FOR_A_SPLIT && shard.isForked()) {
-            ask(map.queriesOf(shard).stream().mapToLong(QueryInfo::id).toArray(), 0, List.of());
+            askForAll(isAtLimit);
         }
         return FIRST_REST_MS << Math.min(MOST_DOUBLINGS, failures - 1);
     }
 
-    private void ask(long[] queryIds, long bytes, List<Bytes> keyBounds) {
+    /** The same for a step whose results this disk had no room for. It cannot wait for ever, since it holds the log's cut. */
+    long addForDisk() {
+        long nowMs = context.environment().clock().steadyMs();
+        if (shortOfDiskAfter != map.fitsThrough(shard)) {
+            shortOfDiskAfter = map.fitsThrough(shard);
+            shortOfDiskSinceMs = nowMs;
+            LoggerFactory.getLogger(FailedSteps.class)
+                    .warn("The disk has no room for the results of a step of shard {}, which will be tried again", shard);
+        }
+        if (nowMs - shortOfDiskSinceMs >= DISK_PATIENCE_MS) {
+            askForAll(true);
+        }
+        return DISK_REST_MS;
+    }
+
+    private void askForAll(boolean isAtLimit) {
+        ask(map.queriesOf(shard).stream().mapToLong(QueryInfo::id).toArray(), 0, List.of(), isAtLimit);
+    }
+
+    private void ask(long[] queryIds, long bytes, List<Bytes> keyBounds, boolean isAtLimit) {
         Submission.Outgrown request = new Submission.Outgrown(
                 shard,
                 shard.lane().epochEnd(map.fitsThrough(shard)),
                 context.environment().memory().pieceBytes(),
                 0,
-                failures >= FAILURES_FOR_A_STOP,
+                isAtLimit,
                 List.of(new Submission.Load(queryIds, 1 + bytes)),
                 keyBounds);
         context.ticks().submit(request, outcome -> {});

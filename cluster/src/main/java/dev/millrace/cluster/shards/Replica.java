@@ -671,9 +671,20 @@ final class Replica {
         @Override
         public void fail(@Nullable Outgrowth largest) {
             if (isCurrent()) {
-                Replica.this.restart();
-                searchAtMs = context.environment().clock().steadyMs() + failedSteps.add(largest);
+                restartAfter(failedSteps.add(largest));
             }
+        }
+
+        @Override
+        public void failForDisk() {
+            if (isCurrent()) {
+                restartAfter(failedSteps.addForDisk());
+            }
+        }
+
+        private void restartAfter(long restMs) {
+            Replica.this.restart();
+            searchAtMs = context.environment().clock().steadyMs() + restMs;
         }
 
         void onCopyDone() {

@@ -64,6 +64,9 @@ final class Windows {
 
         /** A step found no memory, and nothing more will come. It names the fold that held most, if any held anything. */
         void fail(@Nullable Outgrowth largest);
+
+        /** The same for a step that found no disk for its results. */
+        void failForDisk();
     }
 
     private record Advanced(
@@ -340,10 +343,10 @@ final class Windows {
                 () -> {
                     limit(applied, to);
                     ResultBlock results = handovers.trim(shard.advanceTo(to), to);
-                    Spill spill = spills.endStep(to, results);
                     chargeState();
                     settledBytes = retainedBytes;
                     outgrown.addAll(shard.takeOutgrown());
+                    Spill spill = spills.endStep(to, results, !outgrown.isEmpty());
                     List<Outgrowth> givenUp = List.copyOf(outgrown);
                     outgrown.clear();
                     return new Advanced(
@@ -488,6 +491,11 @@ final class Windows {
             return result;
         } catch (ScratchOverflow overflow) {
             fail(true);
+            return null;
+        } catch (Spills.NoDisk full) {
+            failed = true;
+            discardShard();
+            loop.execute(output::failForDisk);
             return null;
         }
     }
