@@ -12,7 +12,9 @@ import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.world.FakeDisk;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -122,6 +124,27 @@ class SpilledResultsTest {
         scene.world.runFor(20_000);
         readAgain(0, 0);
         assertGiven(0, HOURS, 1);
+    }
+
+    @Test
+    void itRestsBetweenCopiesThatDoNotFitAndGetsThemOnceItHasRoom() {
+        replay(TOTALS, HOURS, 1);
+        scene.world.runFor(40_000);
+        FakeDisk disk = scene.machine(2).disk();
+        scene.machine(2).kill();
+        disk.wipe();
+        disk.setCapacityBytes(7 << 20);
+        scene.world.runFor(10_000);
+        Set<String> begun = new HashSet<>();
+        for (int ms = 0; ms < 40_000; ms += 10) {
+            scene.world.runFor(10);
+            begun.addAll(filesIn(2, "spills/"));
+        }
+        assertThat(begun).hasSizeBetween(1, 2);
+
+        disk.setCapacityBytes(1L << 30);
+        scene.world.runFor(45_000);
+        assertThat(disk.usedBytes("results/")).isGreaterThan(1 << 20);
     }
 
     @Test

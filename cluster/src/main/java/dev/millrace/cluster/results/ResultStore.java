@@ -50,6 +50,7 @@ public final class ResultStore {
     private static final long TRICKLE_BYTES = DiskAccount.FEW_BYTES / 2;
 
     private static final long EXPIRY_GAP_MS = 10_000;
+    private static final long COPIES_REST_MS = 30_000;
     private static final int QUEUED_READS = 256;
 
     /** What all of a node's stores share. */
@@ -84,6 +85,7 @@ public final class ResultStore {
     private long unsavedFrom;
     private long unsavedBytes;
     private long expiredAt;
+    private long copiesRestUntil;
     private long purgesKnownAt;
     private int savesUnderWay;
     private long writtenThrough;
@@ -406,7 +408,12 @@ public final class ResultStore {
 
     /** A fork's old results may be of any size, and its other replicas have them. */
     boolean hasDiskForCopies() {
-        return room.hasDiskFor(copying.shard().isForked() ? DiskUse.HOGS_RESULTS : DiskUse.RESULTS);
+        return view.time() >= copiesRestUntil
+                && room.hasDiskFor(copying.shard().isForked() ? DiskUse.HOGS_RESULTS : DiskUse.RESULTS);
+    }
+
+    void restFromCopies() {
+        copiesRestUntil = view.time() + COPIES_REST_MS;
     }
 
     boolean isDiscarded() {

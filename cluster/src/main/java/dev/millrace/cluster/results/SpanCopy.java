@@ -115,7 +115,7 @@ final class SpanCopy {
         } else if (reached == to || (reached > from && isWorthWriting)) {
             write(reached, this::step);
         } else if (!store.hasDiskForCopies()) {
-            delay();
+            delayForDisk();
         } else {
             readPage(reached);
         }
@@ -202,13 +202,21 @@ final class SpanCopy {
             if (fits) {
                 context.loop().schedule(PAUSE_MS, this::step);
             } else {
-                delay();
+                delayForDisk();
             }
         });
     }
 
     private static boolean findsRoom(Runnable copying) {
         return LargeArrays.tryToRun("a copy of some results", copying);
+    }
+
+    /** Deleting the spill makes room at once, but no more than it had. */
+    private void delayForDisk() {
+        if (spill != null) {
+            store.restFromCopies();
+        }
+        delay();
     }
 
     /** The owner may never try again. */

@@ -65,7 +65,9 @@ final class FailedSteps {
             shortOfDiskAfter = map.fitsThrough(shard);
             shortOfDiskSinceMs = nowMs;
             LoggerFactory.getLogger(FailedSteps.class)
-                    .warn("The disk has no room for the results of a step of shard {}, which will be tried again", shard);
+                    .warn(
+                            "The disk has no room for the results of a step of shard {}, which will be tried again",
+                            shard);
         }
         if (nowMs - shortOfDiskSinceMs >= DISK_PATIENCE_MS) {
             askForAll(true);
