@@ -2,31 +2,20 @@ package dev.millrace.engine.alarm;
 
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.time.Delays;
-import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Gaps;
+import dev.millrace.engine.time.MissedStamps;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.engine.time.Stretches;
-import java.util.List;
-import java.util.Map;
 
 /**
  * What a shard's alarms know of the log, beside their readings.
  *
  * @param gaps the stretches that mark a window
- * @param missed by query, further ones that mark only its windows
  */
 public record Surroundings(
-        Outages outages,
-        Gaps gaps,
-        Delays delays,
-        Map<Long, List<Gap>> missed,
-        RuleChange rules,
-        CloseTimes closeTimes) {
+        Outages outages, Gaps gaps, Delays delays, MissedStamps missed, RuleChange rules, CloseTimes closeTimes) {
     Stretches gapsOf(long queryId) {
-        return (start, end) -> gaps.overlap(start, end)
-                || (!missed.isEmpty()
-                        && missed.getOrDefault(queryId, List.of()).stream()
-                                .anyMatch(span -> span.from() < end && span.to() > start));
+        return (start, end) -> gaps.overlap(start, end) || missed.overlap(queryId, start, end);
     }
 
     /** All that marks a result of this query. */

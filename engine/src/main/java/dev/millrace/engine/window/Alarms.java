@@ -65,7 +65,6 @@ final class Alarms {
     private final TreeSet<StandingAlarm> byTimer =
             new TreeSet<>(Comparator.<StandingAlarm>comparingLong(alarm -> alarm.timerEnd)
                     .thenComparingLong(alarm -> alarm.query.id));
-    private final Map<Long, List<Gap>> missedById = new TreeMap<>();
     private final Set<Long> holdingBack = new TreeSet<>();
     private final List<StandingAlarm> toClose = new ArrayList<>();
     private final List<StandingAlarm> readers = new ArrayList<>();
@@ -100,12 +99,6 @@ final class Alarms {
             rosters.add(alarm);
         }
         resetTimer(alarm);
-    }
-
-    void markMissed(long queryId, List<Gap> stamps) {
-        if (byId.containsKey(queryId)) {
-            missedById.put(queryId, stamps);
-        }
     }
 
     /** The keys go over as they would through a checkpoint. */
@@ -174,7 +167,6 @@ final class Alarms {
 
     /** Frees the query's keys, if it is an alarm. */
     void remove(StandingQuery query) {
-        missedById.remove(query.id);
         StandingAlarm alarm = query.alarm;
         if (alarm != null) {
             byTimer.remove(alarm);
@@ -519,7 +511,7 @@ final class Alarms {
         if (maker == null) {
             maker = new AlarmMaker(
                     new Surroundings(
-                            outages, results.gaps, results.delays, missedById, results.rules, results.closeTimes),
+                            outages, results.gaps, results.delays, results.missed, results.rules, results.closeTimes),
                     results.room.work().effort);
         }
         return maker;

@@ -9,6 +9,7 @@ import dev.millrace.engine.alarm.CloseTimes;
 import dev.millrace.engine.time.Delays;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gaps;
+import dev.millrace.engine.time.MissedStamps;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
@@ -30,6 +31,7 @@ final class Results {
     final TickRows tickRows = new TickRows();
     final Gaps gaps = new Gaps();
     final Delays delays = new Delays();
+    final MissedStamps missed = new MissedStamps();
     final CloseTimes closeTimes = new CloseTimes();
     final Alarms alarms = new Alarms(this);
     final LossNotices losses = new LossNotices(this);
@@ -135,6 +137,7 @@ final class Results {
         }
         long from = query.seesFrom();
         return gaps.overlap(from, query.nextEnd)
+                || missed.overlap(query.id, from, query.nextEnd)
                 || (delays.reachPast(from)
                         && delays.overlap(query.fold.identity.example().streamId(), from, query.nextEnd));
     }
@@ -207,6 +210,7 @@ final class Results {
         faults.remove(query.id);
         stops.remove(query.id);
         losses.forget(query);
+        missed.forget(query.id);
     }
 
     Map<Long, Long> faults() {

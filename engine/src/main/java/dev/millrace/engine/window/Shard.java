@@ -197,9 +197,9 @@ public final class Shard {
         results.losses.joinThrough(lastTogether);
     }
 
-    /** Only alarms and sequences mind. The owner tells of the loss when it is reached. */
+    /** For windows that give no rows, the owner tells of the loss when it is reached. */
     public void markMissed(long queryId, List<Gap> stamps) {
-        results.alarms.markMissed(queryId, stamps);
+        results.missed.put(queryId, stamps);
     }
 
     public void markDelay(int streamId, Gap span) {
