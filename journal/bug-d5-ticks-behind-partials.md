@@ -10,4 +10,5 @@ It is no regression. Over eight starting points, a node's longest time without a
 
 **Still open.** No fix was tried. As bulk frames, results would wait behind the copies of a flood, which they are meant to pass. So it needs a third connection, or a limit on what is sent ahead of a tick.
 
-**Test.** `HeldUpReadersTest.aLongFloodCutsNoNodeOffFromTheTicks`.
+**Test.** `HeldUpReadersTest.aLongFloodCutsNoNodeOffFromTheTicks`. The run that first showed it passed again after unrelated commits moved its timing. So this one floods links of 256 KB/s for up to 64 s.
+`resultsKeepComingThroughALongFlood` can meet the bug again after such a change.

@@ -6,6 +6,7 @@ import dev.millrace.cluster.Node;
 import dev.millrace.cluster.definitions.KeptResults;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.Ack;
@@ -63,18 +64,25 @@ class HeldUpReadersTest {
     }
 
     @Test
-    void resultsKeepComingThroughALongFlood() {
-        followALongFlood(0);
-    }
-
-    @Test
     @KnownBug("D5")
     void aLongFloodCutsNoNodeOffFromTheTicks() {
-        followALongFlood(500);
+        scene.world.network().setBandwidth((from, to) -> true, 1 << 18);
+        scene.subscribe(1, "total");
+        SplittableRandom random = new SplittableRandom(1);
+        List<CompletableFuture<Ack>> replies = new ArrayList<>();
+        for (int request = 0; request < 4 * FLOOD_MS / REQUEST_GAP_MS; request++) {
+            int node = request % 3;
+            replies.add(scene.ingest(node, random.longs(ROWS)));
+            scene.world.runFor(REQUEST_GAP_MS);
+            assertThat(((Node) scene.node(node)).ticks().silenceMs()).isLessThan(Ticks.CUT_OFF_MS);
+        }
+        assertThat(replies).anyMatch(CompletableFuture::isCompletedExceptionally);
     }
 
     /** The links are full, so results are seconds late. But they keep coming, wherever in a window the flood begins. */
-    private void followALongFlood(long startMs) {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 500})
+    void resultsKeepComingThroughALongFlood(long startMs) {
         scene.world.runFor(startMs);
         scene.world.network().setBandwidth((from, to) -> true, 1 << 20);
         scene.subscribe(1, "total");

@@ -195,6 +195,36 @@ final class MissedRowsTest {
                 .anyMatch(lost -> lost.from() <= ahead && ahead < lost.to());
     }
 
+    /** The day in Berlin has 25 hours, and the month 30 days. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            2020-11-03T00:00:00Z | CUMULATE(s, ts, INTERVAL '10' MINUTE, INTERVAL '1' HOUR)
+            2020-11-03T00:00:00Z | TUMBLE(s, ts, INTERVAL '1' MONTH)
+            2020-10-25T06:00:00Z | TUMBLE(s, ts, INTERVAL '1' DAY, 'Europe/Berlin')
+            2020-11-03T00:00:00Z | HOP(s, ts, INTERVAL '10' MINUTE, INTERVAL '1' HOUR)
+            """)
+    void windowsOfEveryShapeAreMarkedJustIfTheyAreShort(String resumedAt, String window) {
+        long resumed = Desk.at(resumedAt);
+        desk.sql(count("older", window));
+        desk.send(stamps(resumed - 50 * DAY, resumed - 50 * DAY + 3 * HOUR));
+        desk.send(stamps(resumed, resumed + 10 * STEP_MS));
+        desk.sql(count("created", window));
+        desk.send(stamps(resumed + 10 * STEP_MS, resumed + 3 * HOUR));
+        desk.send(stamps(resumed + 30 * DAY, resumed + 30 * DAY + 2 * HOUR));
+        desk.send(stamps(resumed + 30 * DAY + 2 * HOUR, resumed + 30 * DAY + 4 * HOUR));
+
+        List<Desk.Seen> whole = desk.windows("older");
+        List<Long> shortEnds = desk.windows("created").stream()
+                .filter(seen -> seen.end() > resumed && !whole.contains(seen))
+                .map(Desk.Seen::end)
+                .toList();
+        assertThat(after(resumed, "created"))
+                .filteredOn(MissedRowsTest::isMarked)
+                .extracting(ResultLine.Window::end)
+                .isNotEmpty()
+                .isEqualTo(shortEnds);
+    }
+
     private void assertReplacedWithEveryWindowWhole() {
         assertThat(desk.view(0).catalog().understudies()).isEmpty();
         assertThat(desk.windows("replaced")).isNotEmpty().isEqualTo(desk.windows("early"));
