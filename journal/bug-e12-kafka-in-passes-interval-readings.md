@@ -12,6 +12,9 @@ and the pace was measured beforehand, so the partition was passed the moment tha
 `Lag` watches a partition only from when it begins to hold others up, and for at least 5 s. A slow clock must advance in that time, at a quarter of real time's pace or more: at first any advance counted, and a second tester made rows late with stamps that crept by milliseconds. One stamp that stays is waited for as long as the others are ahead of it,
 since a right clock would by then have got there. That also ends a wait that had no end: for a clock that stopped less than a minute behind the next message.
 
+The fix for creeping stamps measured the pace from the start of the watch. A third tester gave a partition a day's backlog and then a stopped clock, which would have held the topic for 12 hours. The watch now
+begins again after a stretch that was faster than a clock (`aBacklogBeforeAClockStops...`).
+
 ## Tests
 `MergeTest`: `roundsOfReadingsAreWaitedFor`, `stampsThatCreepWithinARoundAreNoSlowClock`, `aClockThatHasStoppedIsPassedInTheEnd` and `aSlowClockThatShowsOnlyMinutesIsPassed`.
 

@@ -27,8 +27,7 @@ final class Lag {
         }
         if (reached >= goal) {
             goal = waiting;
-            firstStamp = reached;
-            beganAtNanos = nowNanos;
+            beginWatch(reached, nowNanos);
         }
         if (nowNanos - beganAtNanos < Merge.IDLE_NANOS) {
             return false;
@@ -42,7 +41,16 @@ final class Lag {
             return behindMs > LONGEST_INTERVAL_MS
                     || watchedMs >= Math.min(MOST_STILL_MS, Math.max(TOLERATED_MS, behindMs));
         }
-        // A replay advances faster than a clock.
-        return behindMs > TOLERATED_MS && advanceMs < 2 * watchedMs;
+        if (advanceMs >= 2 * watchedMs) {
+            // A replay advances faster than a clock, and says nothing of the clock that follows it.
+            beginWatch(reached, nowNanos);
+            return false;
+        }
+        return behindMs > TOLERATED_MS;
+    }
+
+    private void beginWatch(long reached, long nowNanos) {
+        firstStamp = reached;
+        beganAtNanos = nowNanos;
     }
 }

@@ -232,6 +232,17 @@ class MergeTest {
     }
 
     @Test
+    void aBacklogBeforeAClockStopsDoesNotLengthenTheWait() {
+        Lag lag = new Lag();
+        long stoppedAt = START_MS + TimeUnit.DAYS.toMillis(1);
+        assertThat(IntStream.range(0, 1000)
+                        .filter(second -> lag.showsWrongClock(
+                                second == 0 ? START_MS : stoppedAt, stoppedAt + 70_000, TimeUnit.SECONDS.toNanos(second)))
+                        .findFirst())
+                .hasValue(75);
+    }
+
+    @Test
     void aSlowClockThatShowsOnlyMinutesIsPassed() {
         fetch(0, 3600);
         List<Integer> passed = new ArrayList<>();
