@@ -23,7 +23,8 @@ left out it is only marked, since `WHERE quality = 'good'` wants just that step.
 
 A filter inside another query hides its readings for good. So a plan records whether one may lie under it (`Absences`), and over such results a step that is longer than usual is marked.
 That first looked only at `WHERE`, for a list of operators. An independent tester of the fix billed 90 for 50 through `FILTER`, `HAVING`, `IS TRUE` and `COALESCE`. Now every condition counts unless it is known to be harmless
-(`MetersTest.soIsOneThatTheyMakeAfterTheirFilter`).
+(`MetersTest.soIsOneThatTheyMakeAfterTheirFilter`). A third tester got through with `MOD` and `IS NULL` on a column that was also selected, so among several readings only `<` and `>` pass.
+The flag is for the whole query, so an unrelated `FILTER` there marks a meter that reports at uneven times. A factor from a `LEFT JOIN` that is NULL for a while is not seen.
 
 **Dropped.** Refusing two plain keys is sound, but refuses `GROUP BY feeder_id, meter_id`, which 0.2.0 allows. Judging by one step alone would take two meters of a large feeder for one now
 and then, so the evidence adds up. Marking long steps in every query would keep the filter cheap, but would mark every meter that reports at uneven times.

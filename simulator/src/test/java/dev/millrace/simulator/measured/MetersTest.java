@@ -220,6 +220,7 @@ final class MetersTest {
             WHERE EXTRACT(MINUTE FROM ts) NOT BETWEEN 4 AND 5  | 1, 8!, 1
             WHERE EXTRACT(MINUTE FROM ts) > 4                  | 4!, 1
             WHERE v < 104 OR v > 105                           | 1, 8, 1
+            WHERE v <> 104 AND v <> 105                        | 1, 8, 1
             WHERE tariff < 1                                   | 1, 8!, 1
             WHERE COALESCE(tariff, 0) = 0                      | 1, 8!, 1
             WHERE (tariff = 0) IS TRUE                         | 1, 8!, 1
@@ -233,7 +234,9 @@ final class MetersTest {
             strings = {
                 "SELECT k, MAX(v) FILTER (WHERE tariff = 0) AS v" + MINUTES + "GROUP BY window_end, k",
                 "SELECT k, CASE WHEN MAX(tariff) = 0 THEN MAX(v) END AS v" + MINUTES + "GROUP BY window_end, k",
-                "SELECT k, MAX(v) AS v" + MINUTES + "GROUP BY window_end, k, tariff HAVING tariff < 1"
+                "SELECT k, MAX(v) AS v" + MINUTES + "GROUP BY window_end, k, tariff HAVING tariff < 1",
+        "SELECT k, MAX(v) AS v, MAX(tariff) AS t" + MINUTES + "WHERE MOD(tariff, 2) < 1 GROUP BY window_end, k",
+        "SELECT k, MAX(v + NULLIF(tariff, 1)) AS v" + MINUTES + "GROUP BY window_end, k"
             })
     void soIsOneThatTheyMakeAfterTheirFilter(String minutes) {
         assertIncreaseOver(minutes, "1, 8!, 1");

@@ -3,7 +3,6 @@ package dev.millrace.sql.plan;
 import dev.millrace.records.ColumnType;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -13,9 +12,17 @@ import java.util.stream.Stream;
  * for a threshold on the reading itself.
  */
 final class Absences {
-    private static final Set<Operator> ON_LABELS = Set.of(
-            Operator.EQUAL, Operator.NOT_EQUAL, Operator.IN, Operator.LIKE, Operator.AND, Operator.OR, Operator.NOT);
-    private static final Set<Operator> PASSING_ON = Set.of(Operator.COALESCE, Operator.NULLIF, Operator.CAST);
+    private static final Set<Operator> IN_THRESHOLDS = Set.of(
+            Operator.LESS,
+            Operator.LESS_OR_EQUAL,
+            Operator.GREATER,
+            Operator.GREATER_OR_EQUAL,
+            Operator.AND,
+            Operator.OR,
+            Operator.NOT,
+            Operator.CAST);
+
+    private static final Set<ColumnType> NUMBERS = Set.of(ColumnType.INT, ColumnType.BIGINT, ColumnType.DOUBLE);
 
     private Absences() {}
 
@@ -37,26 +44,29 @@ final class Absences {
 
     /** The readings are the columns that the values are made of. */
     private static boolean anyPicks(Expr filter, List<Expr> values) {
-        Set<Expr> readings = values.stream().flatMap(Absences::readingsIn).collect(Collectors.toSet());
+        Set<Expr> readings = values.stream()
+                .flatMap(Absences::readingsIn)
+                .filter(Expr.Input.class::isInstance)
+                .collect(Collectors.toSet());
         return Stream.concat(Stream.of(RowScope.unwrap(filter)), values.stream().flatMap(Absences::conditionsIn))
-                .anyMatch(condition -> picks(condition, true, readings::contains));
+                .anyMatch(condition -> picks(condition, readings));
     }
 
-    private static boolean picks(Expr expr, boolean isLabel, Predicate<Expr> isReading) {
+    /** Any test of a lone reading is about that. Among several, one may be a label, so only a threshold is. */
+    private static boolean picks(Expr expr, Set<Expr> readings) {
         if (expr instanceof Expr.Call call) {
-            boolean onLabels = ON_LABELS.contains(call.operator()) || (isLabel && PASSING_ON.contains(call.operator()));
             return call.operator() == Operator.LOOKUP
-                    || call.operands().stream().anyMatch(operand -> picks(operand, onLabels, isReading));
+                    || (readings.size() > 1 && !IN_THRESHOLDS.contains(call.operator()))
+                    || call.operands().stream().anyMatch(operand -> picks(operand, readings));
         }
-        return expr instanceof Expr.Input
-                && (!isReading.test(expr)
-                        || expr.type() == ColumnType.TIMESTAMP
-                        || expr.type() == ColumnType.VARCHAR
-                        || (isLabel && expr.type() != ColumnType.DOUBLE));
+        return expr instanceof Expr.Input && !(readings.contains(expr) && NUMBERS.contains(expr.type()));
     }
 
-    /** Those of each CASE in it, which is also what a FILTER becomes. */
+    /** Those of each CASE in it, which is also what a FILTER becomes, and each NULLIF. */
     private static Stream<Expr> conditionsIn(Expr expr) {
+        if (expr instanceof Expr.Call call && call.operator() == Operator.NULLIF) {
+            return Stream.of(expr);
+        }
         return expr instanceof Expr.Call call
                 ? IntStream.range(0, call.operands().size())
                         .boxed()
