@@ -237,7 +237,9 @@ class MergeTest {
         long stoppedAt = START_MS + TimeUnit.DAYS.toMillis(1);
         assertThat(IntStream.range(0, 1000)
                         .filter(second -> lag.showsWrongClock(
-                                second == 0 ? START_MS : stoppedAt, stoppedAt + 70_000, TimeUnit.SECONDS.toNanos(second)))
+                                second == 0 ? START_MS : stoppedAt,
+                                stoppedAt + 70_000,
+                                TimeUnit.SECONDS.toNanos(second)))
                         .findFirst())
                 .hasValue(75);
     }

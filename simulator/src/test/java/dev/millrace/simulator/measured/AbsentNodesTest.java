@@ -8,6 +8,7 @@ import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Spells;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.testkit.KnownBug;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +50,20 @@ final class AbsentNodesTest {
         drain();
         desk.sendThrough(leaving);
         desk.world.runFor(1_000);
+        leaving.machine().kill();
+        desk.world.runFor(45_000);
+
+        assertThat(isMarkedNow()).isTrue();
+    }
+
+    @KnownBug("W15")
+    @Test
+    void soIsOneWhoseNodeCrashesBeforeItsNextRequest() {
+        // A slow disk keeps the others from being ready to do without it.
+        desk.fleet.hosts().get(0).machine().disk().setLatencyMicros(2_000_000, 100_000);
+        setStanding(Member.Standing.DRAINING);
+        desk.world.runFor(2_000);
+        assertThat(desk.status().nodes()).anyMatch(node -> node.state().equals("draining"));
         leaving.machine().kill();
         desk.world.runFor(45_000);
 

@@ -235,8 +235,8 @@ final class MetersTest {
                 "SELECT k, MAX(v) FILTER (WHERE tariff = 0) AS v" + MINUTES + "GROUP BY window_end, k",
                 "SELECT k, CASE WHEN MAX(tariff) = 0 THEN MAX(v) END AS v" + MINUTES + "GROUP BY window_end, k",
                 "SELECT k, MAX(v) AS v" + MINUTES + "GROUP BY window_end, k, tariff HAVING tariff < 1",
-        "SELECT k, MAX(v) AS v, MAX(tariff) AS t" + MINUTES + "WHERE MOD(tariff, 2) < 1 GROUP BY window_end, k",
-        "SELECT k, MAX(v + NULLIF(tariff, 1)) AS v" + MINUTES + "GROUP BY window_end, k"
+                "SELECT k, MAX(v) AS v, MAX(tariff) AS t" + MINUTES + "WHERE MOD(tariff, 2) < 1 GROUP BY window_end, k",
+                "SELECT k, MAX(v + NULLIF(tariff, 1)) AS v" + MINUTES + "GROUP BY window_end, k"
             })
     void soIsOneThatTheyMakeAfterTheirFilter(String minutes) {
         assertIncreaseOver(minutes, "1, 8!, 1");

@@ -99,6 +99,20 @@ final class SmallClockFaultsTest {
 
     @KnownBug("W13")
     @Test
+    void aStreamThatIsCreatedOnFastClocksIsMarkedToo() {
+        Desk desk = restartedWithClocksAhead(120_000);
+        desk.world.runFor(45_000);
+        desk.sql("DROP STREAM s CASCADE");
+        desk.sql(ON_CLOCK + countPer("1 s").replace(" q ", " again "));
+        long stamp = desk.now();
+        assertThat(desk.send(stamp).late()).isOne();
+        desk.world.runFor(10_000);
+
+        assertThat(desk.follow(new Cursor("again", 0L))).anyMatch(ResultLine.Lost.class::isInstance);
+    }
+
+    @KnownBug("W13")
+    @Test
     void rowsThatFastClocksMakeLateAreToldOfThoughOthersAreOnTime() {
         Desk desk = restartedWithClocksAhead(1_500);
         desk.world.runFor(45_000);
