@@ -63,7 +63,7 @@ final class Family {
     private @Nullable FoldTask task;
     private boolean stepping;
     private boolean overflowed;
-    private long mostStepBytes = -1;
+    private long nextStepBytes = -1;
     private long workedAtMs;
     private long behindUntilMs = Long.MIN_VALUE;
     private long restsUntilMs = Long.MIN_VALUE;
@@ -94,7 +94,7 @@ final class Family {
         Lane lane = first.lane();
         if (!first.isForked()
                 || (lane.epochStart(batches.get(0).ref().acceptedAt()) >= foldsUntil && !lane.isHeavy())
-                || nowMs() < behindUntilMs
+                || isBehind()
                 || line.queue.liveWaitMs() >= Math.max(LONGEST_WAIT_MS, lane.epochEnd(0) - lane.epochStart(0))) {
             return;
         }
@@ -104,6 +104,12 @@ final class Family {
         if (!needed.isEmpty()) {
             line.addLive(needed, shared.borrow());
         }
+    }
+
+    /** One replica that asks for old batches must not cost the others their live ones. The log shows how far the furthest has come. */
+    private boolean isBehind() {
+        return nowMs() < behindUntilMs
+                && shards.stream().allMatch(shard -> view.shardMap().fitsThrough(shard) < view.time() - BEHIND_MS);
     }
 
     void foldAgain(ShardId shard, List<LoadedBatch> batches, Consumer<LanePartial> output, Runnable done) {
@@ -144,7 +150,7 @@ final class Family {
         if (worker != null && hasPartialsToSend()) {
             return worker.openBytes();
         }
-        return mostStepBytes < 0 ? budget.nextLimitBytes() : 2 * mostStepBytes;
+        return nextStepBytes < 0 ? budget.nextLimitBytes() : nextStepBytes;
     }
 
     /** Only when it {@link #isReady}. */
@@ -167,7 +173,7 @@ final class Family {
             if (step == null) {
                 startAgain(chosen);
             } else {
-                mostStepBytes = Math.max(mostStepBytes, step.addedBytes());
+                nextStepBytes = Math.max(nextStepBytes, step.bytesForAnother());
                 if (step.done() || cancelled) {
                     settle();
                 }

@@ -19,7 +19,20 @@ final class FoldWorker {
     /** What any graph takes, for its scratch space. An account that a few of those would use up is charged less. */
     private static final long WORKSPACE_BYTES = 256 << 10;
 
-    record Step(boolean done, long cpuNanos, long heldBytes, long openBytes, long addedBytes, int overflows) {}
+    /** @param releasedBytes the scratch space that it let go of at its end */
+    record Step(
+            boolean done,
+            long cpuNanos,
+            long heldBytes,
+            long openBytes,
+            long addedBytes,
+            long releasedBytes,
+            int overflows) {
+        /** Its partials may be twice as large next time, but the scratch space that has to be made again will not. */
+        long bytesForAnother() {
+            return addedBytes + Math.max(0, addedBytes - releasedBytes);
+        }
+    }
 
     private final WorkQueue queue;
     private final Workbench bench;
@@ -119,7 +132,8 @@ final class FoldWorker {
         long heldBefore = heldBytes(task);
         boolean done = task.advance(bench, work);
         long addedBytes = Math.max(0, heldBytes(task) - heldBefore) + task.takePassingBytes();
-        if (done && bench.graph.retainedBytes() > mostScratchBytes) {
+        long scratchBytes = bench.graph.retainedBytes();
+        if (done && scratchBytes > mostScratchBytes) {
             bench.graph.releaseScratch();
         }
         return new Step(
@@ -128,6 +142,7 @@ final class FoldWorker {
                 heldBytes(task),
                 Workbench.bytesIn(bench.live),
                 addedBytes,
+                scratchBytes - bench.graph.retainedBytes(),
                 bench.overflows);
     }
 
