@@ -64,7 +64,6 @@ public final class Simulation {
         long packetMicros = fleet.dice().chance(0.5) ? fleet.dice().anyScale(1, DEAREST_PACKET_MICROS) : 0;
         world.network().setPacketMicros(packetMicros);
         fleet.note(shape + ", and a frame costs " + packetMicros + " microseconds");
-        history.forksAreFedLive = shape.feedsForksLive();
         operator = new Operator(fleet);
         workload = new Workload(fleet, history);
         nemesis = new Nemesis(fleet, operator, history);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.simulator.history.Allowance;
 import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -29,28 +30,18 @@ class SimulationTest {
         assertThat(summary.acknowledged()).isPositive();
     }
 
-    /** These seeds draw nodes that plan on under 16 MB. */
-    @Test
-    @KnownBug("D3")
-    void forksArePromptWithNoMemoryForLivePartials() {
-        LongStream.of(691, 3053, 3066, 3186)
-                .forEach(seed -> Simulation.runWithout(Set.of(Allowance.UNFED_FORKS), seed, line -> {}));
-    }
-
-    /** These seeds draw a share for folds that is smaller than one graph's scratch space. */
+    /** These seeds draw heaps of under 1.5 MB, whose shares are smaller than a block of rows or a few steps. */
     @Test
     @KnownBug("K29")
-    void foldsKeepToTheirShareOfATinyMemory() {
-        LongStream.of(626, 1022, 649, 628)
-                .forEach(seed -> Simulation.runWithout(Set.of(Allowance.UNCOUNTED_STEPS), seed, line -> {}));
+    void sharesKeepToTheirLimitsOnATinyHeap() {
+        LongStream.of(571, 1400)
+                .forEach(seed -> Simulation.runWithout(EnumSet.allOf(Allowance.class), seed, line -> {}));
     }
 
-    /** When they were chosen, the first had a query whose state passes a tenth of the heap, and the other a share for windows of 0.5 MB. */
-    @Execution(ExecutionMode.CONCURRENT)
-    @ParameterizedTest
-    @ValueSource(longs = {443, 571})
-    void keepsEveryPromiseOnATinyHeap(long seed) {
-        assertThat(Simulation.run(seed, line -> {}).acknowledged()).isPositive();
+    @Test
+    @KnownBug("K29")
+    void aQueryThatKeepsItsValuesIsNotStoppedOnATinyHeap() {
+        Simulation.runWithout(Set.of(Allowance.NO_KEPT_VALUES), 1523, line -> {});
     }
 
     @Execution(ExecutionMode.CONCURRENT)

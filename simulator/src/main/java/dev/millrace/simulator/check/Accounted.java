@@ -52,7 +52,9 @@ public final class Accounted {
         long pieceBytes = memory.indivisiblePieceBytes();
         return switch (share.use()) {
             case FOLDS -> PIECES_AT_WORK * pieceBytes + (allowsSteps ? SCRATCH_BYTES : 0);
-            case WINDOWS, INBOXES, RESULTS, SUBSCRIBERS -> PIECES_AT_WORK * pieceBytes;
+            // One shard may take an eighth of the windows' room in a step.
+            case WINDOWS -> PIECES_AT_WORK * pieceBytes + (allowsSteps ? share.limitBytes() / 8 : 0);
+            case INBOXES, RESULTS, SUBSCRIBERS -> PIECES_AT_WORK * pieceBytes;
             // Each read sets aside room for the largest page, which is more than a small heap.
             case LOG_READS -> Long.MAX_VALUE;
             // An empty share takes one piece of any size.

@@ -32,7 +32,7 @@ public record Shape(int nodes, int racks, int mostCpus, long memoryBytes, long h
         return new Shape(nodes, racks, dice.between(1, 4), Math.min(memoryBytes, heapBytes), heapBytes, shardBudget);
     }
 
-    /** With less memory a node has none to spare for forks' live partials, so they ask for every batch once it is overdue. */
+    /** With less memory a node may have none to spare for forks' live partials, and they then ask for each batch once it is overdue. */
     public boolean feedsForksLive() {
         return memoryBytes >= 16 << 20;
     }

@@ -117,7 +117,6 @@ public final class History {
     public final Set<Long> stoppedOnFullDisks = new HashSet<>();
 
     public final Set<Allowance> allowances = EnumSet.allOf(Allowance.class);
-    public boolean forksAreFedLive = true;
 
     /** From then on, no fault was in force and the cluster had said that it was ready. */
     public long readyFrom = Long.MAX_VALUE;
@@ -148,14 +147,7 @@ public final class History {
     public boolean excusesDelay(ResultLine.Window window, long heardAt) {
         boolean isGreedy = livesOf(window.query().name().written()).stream()
                 .anyMatch(life -> life.spec().isGreedy());
-        return forksOf(window, heardAt)
-                .anyMatch(fork -> isGreedy
-                        || fork.splitAt() > window.end() - CATCH_UP_MS
-                        || (excusesUnfedForks() && heardAt - window.end() < CATCH_UP_MS));
-    }
-
-    private boolean excusesUnfedForks() {
-        return !forksAreFedLive && allowances.contains(Allowance.UNFED_FORKS);
+        return forksOf(window, heardAt).anyMatch(fork -> isGreedy || fork.splitAt() > window.end() - CATCH_UP_MS);
     }
 
     /** Those that the window's query had been put in by then. */
