@@ -43,7 +43,8 @@ Copies into panes are counted as they are made, and fail the step once they pass
 ## The tests
 
 `FullHeapTest` and `FrameCodingTest` run out of a real heap, in a JVM of their own. `NodeProcessTest` has the exit. The three users then ran for five minutes: three steps
-found no room and were taken again, and no node died.
+found no room and were taken again, and no node died. Nor did any in [30 minutes of the soak](bug-soak-bystanders-are-late.md), where one step was taken again.
+No folders were kept from a cluster in the old loop, and later attempts to make some ended no node, so a start on such folders has not been tried.
 
 ## The cost
 
