@@ -48,7 +48,7 @@ A replay that takes longer is still given up, and the next test there is marked 
 does not say which of the two happened. So the upgrade's steps say to wait a minute after the last `DROP`.
 
 **Cost.** Every result is later by one round through the log, which is about one tick, and a query over queries pays it in each layer.
-An independent tester measured 20 ms a layer, where it had been 11. So 16 layers take 345 ms in place of 195, and miss 300 ms.
+An independent tester measured 20 ms a layer, where it had been 11. So 16 layers take 345 ms in place of 195, and miss 300 ms. `DeepLayersTest` is marked for that.
 Each step that has windows adds a few bytes to a tick, and a submission from each replica. While there is no leader, results of ticks that were already committed wait too.
 A dropped query's fork must work up to its reach again after a restart.
 
