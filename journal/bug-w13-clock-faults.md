@@ -28,6 +28,6 @@ that was newer than the jump. The view now has `RowOnTime`, and all jumps since 
 ## What is left
 
 - Clocks that are fast by less than the delay make only some rows late. The nodes get the same bytes as with right clocks, a longer shutdown and one straggler, which must mark nothing.
-  A new cluster has no jump to go by, and its late rows may be history.
+  A new cluster has no jump to go by, and its late rows may be history. Nor has a stream that is created after the jump: marking it let one straggler give `lost` lines under right clocks.
 - A stream that is created after the jump is not marked, since its creation counts as a row on time. A third tester found that. Inheriting the other streams' evidence has not been tried.
 - A change of leader can lose up to 200 ms unmarked. That is a stall too short to count.

@@ -19,6 +19,9 @@ each member has served. A leader that has never heard from the node marks those,
 **Still open.** A third tester killed a draining node before its gateway's next request, and got 29 short windows with no mark. The node had forgotten its producers at the order. Forgetting them only at an orderly stop
 of a drained node has not been tried. `AbsentNodesTest.soIsOneWhoseNodeCrashes...` shows it.
 
+**Open.** A node that crashes between the order to drain and a producer's next request has forgotten that producer, and marks nothing for it. Forgetting them only once it is drained,
+or at a graceful stop, has not been tried.
+
 **Test.** `AbsentNodesTest`.
 
 **Cost.** After a node has died for good, a stream that it served for a producer with no id stays marked until an operator declares the node lost. That used to end by itself after 5 minutes.
