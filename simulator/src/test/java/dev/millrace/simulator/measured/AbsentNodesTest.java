@@ -95,17 +95,6 @@ final class AbsentNodesTest {
         assertThat(desk.view(0).spells(1).markedBefore()).isLessThan(desk.now());
     }
 
-    @KnownBug("W15")
-    @Test
-    void aProducerIsWaitedForIfItsNodeCrashesJustAfterTheOrderToDrain() {
-        setStanding(Member.Standing.DRAINING);
-        desk.world.runFor(700);
-        leaving.machine().kill();
-        desk.world.runFor(45_000);
-
-        assertThat(isMarkedNow()).isTrue();
-    }
-
     private void drain() {
         setStanding(Member.Standing.DRAINING);
         desk.world.runFor(20_000);

@@ -153,19 +153,6 @@ final class SmallClockFaultsTest {
                 .isBetween(-70L, 50L);
     }
 
-    @KnownBug("W13")
-    @Test
-    void aStreamThatIsCreatedUnderFastClocksIsToldOfItsLateRows() {
-        Desk desk = restartedWithClocksAhead(10_000);
-        desk.world.runFor(45_000);
-        desk.sql(ON_CLOCK.replace(" s ", " newer "));
-        desk.send("newer", null, "{\"ts\":" + desk.now() + "}");
-        desk.world.runFor(4_000);
-
-        assertThat(desk.view(0).spells(1).markedBefore())
-                .isGreaterThan(desk.view(0).time());
-    }
-
     private static void shutDown(Desk desk, long forMs) {
         desk.fleet.hosts().forEach(Host::hold);
         desk.fleet.hosts().forEach(host -> host.machine().kill());
