@@ -13,7 +13,8 @@ and the pace was measured beforehand, so the partition was passed the moment tha
 since a right clock would by then have got there. That also ends a wait that had no end: for a clock that stopped less than a minute behind the next message.
 
 The fix for creeping stamps measured the pace from the start of the watch. A third tester gave a partition a day's backlog and then a stopped clock, which would have held the topic for 12 hours. The watch now
-begins again after a stretch that was faster than a clock (`aBacklogBeforeAClockStops...`).
+begins again after a stretch that was faster than a clock (`aBacklogBeforeAClockStops...`). That in turn took a replay for a slow clock if it paused for 4 s in 5, and made 56 of 110 rows late. So after such a
+stretch the watch lasts a minute (`aReplayThatStumbles...`). A replay at under twice real speed still looks like a slow clock.
 
 ## Tests
 `MergeTest`: `roundsOfReadingsAreWaitedFor`, `stampsThatCreepWithinARoundAreNoSlowClock`, `aClockThatHasStoppedIsPassedInTheEnd` and `aSlowClockThatShowsOnlyMinutesIsPassed`.

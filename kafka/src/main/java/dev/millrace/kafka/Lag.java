@@ -13,6 +13,7 @@ final class Lag {
 
     private long firstStamp;
     private long beganAtNanos;
+    private boolean hasReplayed;
 
     /**
      * Notes where the partition stands, and says whether waiting for it would never end.
@@ -27,6 +28,7 @@ final class Lag {
         }
         if (reached >= goal) {
             goal = waiting;
+            hasReplayed = false;
             beginWatch(reached, nowNanos);
         }
         if (nowNanos - beganAtNanos < Merge.IDLE_NANOS) {
@@ -43,10 +45,12 @@ final class Lag {
         }
         if (advanceMs >= 2 * watchedMs) {
             // A replay advances faster than a clock, and says nothing of the clock that follows it.
+            hasReplayed = true;
             beginWatch(reached, nowNanos);
             return false;
         }
-        return behindMs > TOLERATED_MS;
+        // A replay may stumble for a while.
+        return behindMs > TOLERATED_MS && (!hasReplayed || watchedMs >= TOLERATED_MS);
     }
 
     private void beginWatch(long reached, long nowNanos) {

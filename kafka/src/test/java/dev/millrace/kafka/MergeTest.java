@@ -245,6 +245,21 @@ class MergeTest {
     }
 
     @Test
+    void aReplayThatStumblesIsNoSlowClockButOneThatEndsInASlowClockIs() {
+        Lag lag = new Lag();
+        long reached = START_MS;
+        for (int second = 0; second < 100; second++) {
+            reached += second < 10 || second >= 35 || second % 5 == 4 ? 5000 : 0;
+            assertThat(lag.showsWrongClock(reached, START_MS + 3_600_000, TimeUnit.SECONDS.toNanos(second)))
+                    .isFalse();
+        }
+        long replayed = reached;
+        assertThat(IntStream.range(0, 70))
+                .anyMatch(second -> lag.showsWrongClock(
+                        replayed + 1000L * second, START_MS + 3_600_000, TimeUnit.SECONDS.toNanos(100 + second)));
+    }
+
+    @Test
     void aSlowClockThatShowsOnlyMinutesIsPassed() {
         fetch(0, 3600);
         List<Integer> passed = new ArrayList<>();
