@@ -7,6 +7,7 @@ import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.testkit.KnownBug;
 import dev.millrace.testkit.OwnHeap;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -51,6 +52,26 @@ class FullHeapTest {
         leaveFree(60);
         sendTwoLongTexts(scene, MIB);
         assertOnlyItIsStopped(scene);
+    }
+
+    @Test
+    @KnownBug(value = "C16", seconds = 120)
+    @OwnHeap(mib = 1024)
+    void aDroppedQueryWhoseCheckpointNoLongerFitsEndsAllTheSame() {
+        Scene scene = sceneWith(
+                4096,
+                "SELECT COUNT(*) AS n FROM HOP(notes, accepted_at, INTERVAL '1' SECOND, INTERVAL '1' HOUR) GROUP BY window_end, t");
+        IntStream.range(0, 60).forEach(key -> send(scene, key + "z".repeat(MIB)));
+        scene.world.runFor(33_000);
+        assertThat(status(scene).heavyQueries()).isNotEmpty();
+        scene.sql(0, "DROP QUERY p");
+        scene.machine(0).kill();
+        scene.world.runFor(1);
+        leaveFree(10);
+
+        scene.world.runFor(240_000);
+
+        assertThat(status(scene).shards()).allMatch(shard -> shard.lagMs() < 2000);
     }
 
     @Test

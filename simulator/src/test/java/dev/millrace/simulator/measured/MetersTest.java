@@ -242,6 +242,15 @@ final class MetersTest {
         assertIncreaseOver(minutes, "1, 8!, 1");
     }
 
+    @KnownBug("E26")
+    @Test
+    void aConditionOnAnotherColumnMarksNothing() {
+        assertIncreaseOver(
+                "SELECT k, MAX(v) AS v, SUM(v) / NULLIF(COUNT(*), 0) AS mean" + MINUTES
+                        + "WHERE v < 104 OR v > 105 GROUP BY window_end, k",
+                "1, 8, 1");
+    }
+
     private static void assertIncreaseOver(String minutes, String windows) {
         String used = " AS SELECT INCREASE(v) FROM TUMBLE(%s, window_end, INTERVAL '4' MINUTE) GROUP BY window_end, k"
                 + " HAVING INCREASE(v) > 0;";
