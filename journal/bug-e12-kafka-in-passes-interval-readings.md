@@ -14,7 +14,8 @@ since a right clock would by then have got there. That also ends a wait that had
 
 The fix for creeping stamps measured the pace from the start of the watch. A third tester gave a partition a day's backlog and then a stopped clock, which would have held the topic for 12 hours. The watch now
 begins again after a stretch that was faster than a clock (`aBacklogBeforeAClockStops...`). That in turn took a replay for a slow clock if it paused for 4 s in 5, and made 56 of 110 rows late. So after such a
-stretch the watch lasts a minute (`aReplayThatStumbles...`). A replay at under twice real speed still looks like a slow clock.
+stretch the watch lasts a minute (`aReplayThatStumbles...`). A fourth tester paused just after the replay had passed another partition's round, which wiped that memory. It is now kept (`norIsOneThatStumbles...`).
+A replay whose first 5 s go at under twice real speed still looks like a slow clock.
 
 ## Tests
 `MergeTest`: `roundsOfReadingsAreWaitedFor`, `stampsThatCreepWithinARoundAreNoSlowClock`, `aClockThatHasStoppedIsPassedInTheEnd` and `aSlowClockThatShowsOnlyMinutesIsPassed`.

@@ -27,8 +27,8 @@ final class Lag {
             return false;
         }
         if (reached >= goal) {
+            hasReplayed |= goal != MessageStamps.NONE && hasOutrunAClock(reached, nowNanos);
             goal = waiting;
-            hasReplayed = false;
             beginWatch(reached, nowNanos);
         }
         if (nowNanos - beganAtNanos < Merge.IDLE_NANOS) {
@@ -43,7 +43,7 @@ final class Lag {
             return behindMs > LONGEST_INTERVAL_MS
                     || watchedMs >= Math.min(MOST_STILL_MS, Math.max(TOLERATED_MS, behindMs));
         }
-        if (advanceMs >= 2 * watchedMs) {
+        if (hasOutrunAClock(reached, nowNanos)) {
             // A replay advances faster than a clock, and says nothing of the clock that follows it.
             hasReplayed = true;
             beginWatch(reached, nowNanos);
@@ -51,6 +51,10 @@ final class Lag {
         }
         // A replay may stumble for a while.
         return behindMs > TOLERATED_MS && (!hasReplayed || watchedMs >= TOLERATED_MS);
+    }
+
+    private boolean hasOutrunAClock(long reached, long nowNanos) {
+        return reached - firstStamp >= 2 * TimeUnit.NANOSECONDS.toMillis(nowNanos - beganAtNanos);
     }
 
     private void beginWatch(long reached, long nowNanos) {

@@ -19,6 +19,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two partitions under a clock that the test moves. Stamps are given in seconds from the start of 2020. */
 class MergeTest {
@@ -257,6 +258,19 @@ class MergeTest {
         assertThat(IntStream.range(0, 70))
                 .anyMatch(second -> lag.showsWrongClock(
                         replayed + 1000L * second, START_MS + 3_600_000, TimeUnit.SECONDS.toNanos(100 + second)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {15_000, 60_000})
+    void norIsOneThatStumblesJustAfterItHasPassedARound(long roundMs) {
+        Lag lag = new Lag();
+        long reached = START_MS;
+        for (int second = 0; second < 30; second++) {
+            long waiting = second < 12 ? reached + roundMs - (reached - START_MS) % roundMs : START_MS + 3_600_000;
+            assertThat(lag.showsWrongClock(reached, waiting, TimeUnit.SECONDS.toNanos(second)))
+                    .isFalse();
+            reached += second < 12 || second == 15 || second > 19 ? 5000 : 0;
+        }
     }
 
     @Test
