@@ -30,6 +30,12 @@ class SimulationTest {
         assertThat(summary.acknowledged()).isPositive();
     }
 
+    /** When it was chosen, this seed had a query whose state passes a tenth of the heap. */
+    @Test
+    void anOrdinaryQueryIsNotStoppedOnATinyHeap() {
+        assertThat(Simulation.run(443, line -> {}).acknowledged()).isPositive();
+    }
+
     /** These seeds draw heaps of under 1.5 MB, whose shares are smaller than a block of rows or a few steps. */
     @Test
     @KnownBug("K29")
