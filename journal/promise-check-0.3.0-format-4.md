@@ -1,5 +1,140 @@
 # A promise check of 0.3.0 with data format 4
 
+## The check after the fixes
+
+This checks commits c7b443d7 and 0374ae93, whose code differs only in `kafka in`. Its later change, e4608478, was not checked. **No acknowledged record was lost or doubled, no
+result was wrong, and no node exited by itself.** Of 84 promises, 77 were kept, some only in part, 5 were violated and 2 were not exercised. All five are about delay or stalls.
+No check was changed, and every run is listed. **Kept** does not clear a promise of the README's known issues.
+
+Each node was a process, on a 32-core AMD EPYC with OpenJDK 17. The runs on c7b443d7 had one to seven cores each, which other work also used at a load of 50 to 115.
+The others had 6 to 12 cores, at a load of 14 to 50. The tools are [those of the earlier check](#the-runs).
+
+| Commit | Command | Seeds | Outcome |
+|---|---|---|---|
+| c7b443d7 | `check.py` with [the two diffs](bug-w2-own-delay-unmarked.md), `120 all`: 3 nodes, and light on 5 (with `snapshots`) and 9 | 821404 to 821406 | No violation in 5.9 million records |
+| 0374ae93 | `check.py` unchanged, 3 nodes, `120 all` | 821430 | Complained of P25 |
+| c7b443d7 | `python3 -m promises local --seconds 90`: plain, `--secure`, `--kafka` twice | 821407 to 821409, 8213 | Each failed `only_gaps_mark_windows`, and nothing else |
+| 0374ae93 | The same with `--kafka`, and the drill `changing_topic` | 821432, 821431 | The same. The drill passed |
+| c7b443d7 | `python3 -m promises drills` | 821400 to 821403, 821410 | No violation |
+| c7b443d7 | `python3 -m promises upgrade RELEASE --ending kill`, from 0.2.0 (42a184b8) | | No violation |
+| c7b443d7 | `partitions.py`, with seven faults on 3 nodes and six on 5 | | No violation |
+| c7b443d7 | `power-cuts.py`, 3 nodes | 821414 | 7 cuts lost nothing |
+| c7b443d7 | `twin.py`, four kinds of input, and `ddl.py` | 821415 to 821419 | Seed 821418 complained of P29 |
+| Both | `python3 -m promises limits`, on 5 cores and then 8 | | P53 in both |
+| Both | `python3 -m promises soak --seconds 90`, on 4 cores and then 8 | 821411 | P41 in both |
+| Both | `./millrace bench storm --nodes 3 --rate 200000 --producers 200 --warmup 15 --seconds 20`, on 7 cores | 821422 | P47 in the first, and P48 in both. All 917,000 windows of each were right |
+| 0374ae93 | `./millrace bench storm --scenario overload --nodes 3 --rate 600000 --producers 200 --warmup 30 --seconds 20` | 821434 | P48 and P49. All 1,337,413 windows were right |
+| 0374ae93 | That scenario at its default rate, which is far past three one-core nodes | 821433 | The driver itself fell 55 s behind. No window was wrong. 20,940 never came, and a subscription was told that its results were past their retention of 120 s. Not looked into |
+
+### What was violated
+
+| Promise | What clients saw | Cause |
+|---|---|---|
+| P41 | The soak's bystander was up to 2.3 s late on four cores. On eight it was 5.1 s, beside requests of 20,000 and 100,000 statements | The product: the known issue D3 |
+| P47 | A p99 of 338 ms at a load of about 50. The same seed gave 204 ms at a load of 14 | Starved cores |
+| P48 | The first 15 s had a p99 of 738 ms, and 344 ms at the lower load. One-core nodes that were offered 120,000 records a second at once took few for 30 s, with a p99 of 15 s | The product: the known issue D2 |
+| P49 | Those nodes then accepted 280,000 records a second of 600,000, with a p99 of 2.4 s | The product. [The manual](../docs/overload.md#measurements) says that this scenario fails |
+| P53 | A subscription to 199,000 queries ended in "no tick for 2 s", in both runs. In the second, 32 MiB of SQL also got 503 `outcome_unknown` | Probably the product, since eight cores did not help. Neither was traced |
+
+### Complaints that were the checkers'
+
+| Check | Complaint | Why it is not a violation |
+|---|---|---|
+| `only_gaps_mark_windows` | 53 marked windows in five runs had "no gap" | Since cac22acb a mark reaches back to a stall's start, but `Holds.may_have_stalled` wants the listed hold to overlap the window. Each ended at most 220 ms before a hold, while or just before a request waited over 0.5 s. **`local` fails in this way until the check is mended** |
+| `check.py`, unchanged | 1,264 `lost` lines had no cause | It failed to read one stream's holds. Read from the kept folders, they had one of 23 s, which explains 1,261. The other 3 are an alarm's, which only the two diffs allow for. With those holds and the diffs, P25 is kept |
+| `twin.py` | Two dropped queries lacked their last windows | It takes the watermark to be at the newest stamp. The same requests, with no fault, left it 22 and 69 hours behind at those points, and short of those windows. Stamps that step unevenly [are not believed at once](../docs/time.md#wrong-clocks) |
+
+### Each promise
+
+| Promise | Verdict | By |
+|---|---|---|
+| P1 | kept | `check.py`, `local`, both rigs |
+| P2 | kept | `check.py`, `local` |
+| P3 | kept | `check.py`, `local` |
+| P4 | kept | `check.py`, `local` |
+| P5 | kept | `check.py`, `local` |
+| P6 | kept | `check.py`, `local` |
+| P7 | kept | `check.py`, `local` |
+| P8 | kept | `check.py`, `local` |
+| P9 | kept | `check.py`, `local`, both rigs |
+| P10 | kept | `check.py`, `local`, both rigs |
+| P11 | kept | `check.py`, `local`, `twin.py` |
+| P12 | kept | `check.py`, `local` |
+| P13 | kept | `check.py`, `local`, `twin.py` |
+| P14 | kept | `check.py`, `local` |
+| P15 | kept | `check.py`, `local` |
+| P16 | kept | `check.py`, `local` |
+| P17 | kept | `check.py`, `local` |
+| P18 | kept | `check.py`, `local`, `twin.py`, `power-cuts.py` |
+| P19 | kept | `check.py`, `local` |
+| P20 | kept | `check.py`, `local` |
+| P21 | kept | `check.py`, `local` |
+| P22 | kept | `check.py`, `local` |
+| P23 | kept | `check.py`, `local` |
+| P24 | kept | `passing_clock_steps`, `lasting_clock_steps` |
+| P25 | kept, though two checks complained | `check.py`, `local` |
+| P26 | kept | `check.py`, `local` |
+| P27 | kept | `check.py`, `local` |
+| P28 | kept | `check.py`, `local` |
+| P29 | kept, though `twin.py` complained | `check.py`, `local` |
+| P30 | kept | `deaf_subscribers` |
+| P31 | kept | `check.py`, `local` |
+| P32 | kept | `check.py`, `local` |
+| P33 | kept | `check.py`, `local` |
+| P34 | kept | `check.py`, `local`, `twin.py` |
+| P35 | kept | `check.py`, `local` |
+| P36 | kept | `check.py`, `partitions.py` |
+| P37 | kept | `check.py`, `local` |
+| P38 | kept | `check.py`, `local` |
+| P39 | kept | `check.py`, `soak` |
+| P40 | kept for 90 s, twice | `soak` |
+| P41 | **violated** | `soak` |
+| P42 | kept | `check.py`, `local` |
+| P43 | kept | `check.py`, `soak` |
+| P44 | kept | `local`, `lost_rack` |
+| P45 | kept | `two_lost_disks`, `backup` |
+| P46 | kept | `full_disks` |
+| P47 | **violated** on a busy machine, kept on a quiet one | The storm |
+| P48 | **violated** | The storm |
+| P49 | **violated** | The storm's `overload` |
+| P50 | not exercised |  |
+| P51 | kept | `check.py`, `local` |
+| P52 | kept | `limits` |
+| P53 | **violated** | `limits` |
+| P54 | kept | `open_nodes` |
+| P55 | kept | `secure_nodes` |
+| P56 | kept for roles, revoking and the audit record | `local --secure` |
+| P57 | kept for roles, revoking and the audit record | `local --secure` |
+| P58 | kept | `open_nodes`, `secure_nodes` |
+| P59 | kept for roles, revoking and the audit record | `local --secure` |
+| P60 | kept | `local`, `partitions.py` |
+| P61 | kept | `twin.py`, `one_answer_by_every_way` |
+| P62 | kept | `check.py`, `local` |
+| P63 | kept | `local --kafka` |
+| P64 | kept | `rolling_restart` |
+| P65 | kept for the folders of a killed 0.2.0. The refusals were not tried | `upgrade` |
+| P66 | kept for the probes and `status` | `probes` |
+| P67 | kept for the README, `demo` and `cluster stop` | `first_alarm`, `demo`, `data_folders` |
+| P68 | kept | `lost_rack` |
+| P69 | kept | `slow_node`, `absent_node` |
+| P70 | kept | `turns_in_an_overload` |
+| P71 | kept | `local` |
+| P72 | kept | `lasting_clock_steps` |
+| P73 | kept, but for a change of a zone's rules | `calendars` |
+| P74 | kept | `alarms_in_an_outage` |
+| P75 | kept | `one_answer_by_every_way` |
+| P76 | kept | `one_answer_by_every_way` |
+| P77 | kept | `java_producer` |
+| P78 | kept for `kafka in` | `changing_topic` |
+| P79 | kept | `postgres_reads` |
+| P80 | not exercised |  |
+| P81 | kept | `careful_runs` |
+| P82 | kept | `secure_nodes` |
+| P83 | kept, but a rebuild was not tried | `data_folders` |
+| P84 | kept | `counted_faults` |
+
+## The earlier check
+
 This checks commits b6217444 and 337fb2ed against [the list of promises](../promises/PROMISES.md). **No acknowledged record was lost or doubled by a fault that the
 promises cover.** Of 84 promises, 68 were kept, some only in part, 12 were violated and 4 were not exercised.
 
