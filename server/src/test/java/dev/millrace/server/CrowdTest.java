@@ -118,7 +118,7 @@ class CrowdTest {
                 .getBytes(StandardCharsets.US_ASCII);
     }
 
-    private static String firstCore() throws IOException {
+    static String firstCore() throws IOException {
         return Files.readString(Path.of("/proc/self/status")).replaceAll("(?s).*Cpus_allowed_list:\\s*(\\d+).*", "$1");
     }
 

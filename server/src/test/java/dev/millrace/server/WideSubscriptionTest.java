@@ -1,0 +1,84 @@
+package dev.millrace.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.server.runtime.Address;
+import dev.millrace.server.runtime.FreePorts;
+import dev.millrace.testkit.KnownBug;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A subscription to nearly as many queries as are allowed, at a node that has one core. It needs Linux's {@code taskset}. */
+class WideSubscriptionTest {
+    private static final int QUERIES = 199_000;
+    private static final int IN_A_REQUEST = 19_900;
+
+    private final Address address = FreePorts.address();
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    @KnownBug(value = "D6", seconds = 100)
+    @Test
+    void itGivesItsResults(@TempDir Path scratch) throws Exception {
+        List<String> command = new ArrayList<>(List.of("taskset", "-c", CrowdTest.firstCore()));
+        command.addAll(NodeProcessTest.commandFor(scratch, address, "-Xmx4g"));
+        Process node = new ProcessBuilder(command).inheritIO().start();
+        try {
+            postUntilTaken("/v1/sql", "CREATE STREAM s (k INT)");
+            for (int first = 0; first < QUERIES; first += IN_A_REQUEST) {
+                postUntilTaken(
+                        "/v1/sql",
+                        IntStream.range(first, first + IN_A_REQUEST)
+                                .mapToObj(k -> "CREATE QUERY q" + k + " AS SELECT k FROM s WHERE k = " + k)
+                                .collect(Collectors.joining(";")));
+            }
+            postUntilTaken("/v1/streams/s/records", "k\n7\n");
+
+            String cursors = IntStream.range(0, QUERIES)
+                    .mapToObj(k -> "{\"name\":\"q" + k + "\",\"after\":0}")
+                    .collect(Collectors.joining(",", "{\"queries\":[", "]}"));
+            try (Stream<String> lines = post("/v1/subscribe", cursors).body()) {
+                assertThat(lines.filter(line -> !line.contains("\"progress\"")).findFirst())
+                        .hasValueSatisfying(line -> assertThat(line).contains("\"q7\""));
+            }
+        } finally {
+            node.destroyForcibly().waitFor();
+        }
+    }
+
+    private void postUntilTaken(String path, String body) throws InterruptedException {
+        while (!isTaken(path, body)) {
+            Thread.sleep(200);
+        }
+    }
+
+    private boolean isTaken(String path, String body) throws InterruptedException {
+        try {
+            HttpResponse<Stream<String>> reply = post(path, body);
+            reply.body().close();
+            return reply.statusCode() == 200;
+        } catch (IOException notYetListening) {
+            return false;
+        }
+    }
+
+    private HttpResponse<Stream<String>> post(String path, String body) throws IOException, InterruptedException {
+        return http.send(
+                HttpRequest.newBuilder(URI.create("http://" + address + path))
+                        .header("Content-Type", path.endsWith("records") ? "text/csv" : "text/plain")
+                        .POST(HttpRequest.BodyPublishers.ofString(body))
+                        .build(),
+                HttpResponse.BodyHandlers.ofLines());
+    }
+}
