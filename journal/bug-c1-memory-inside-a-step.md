@@ -1,5 +1,7 @@
 # C1: one query and a small body put every node in a crash loop
 
+It was on the first list of known bugs.
+
 ## How it showed
 
 Six queries, with bodies of 5 kB to 12 MB, ran every replica out of memory, and again at each start. `DROP` changed nothing, since a dropped query

@@ -1,5 +1,7 @@
 # C2: `DROP` and a restart did not get rid of a query's work
 
+It was on the first list of known bugs.
+
 ## How it showed
 
 A shard that was stuck in one query's step stayed so after the `DROP`, and each start ran the step again.

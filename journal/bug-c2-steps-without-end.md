@@ -1,5 +1,7 @@
 # C2: one step stalled unrelated queries for hours
 
+It was on the first list of known bugs.
+
 ## How it showed
 
 A costly regular expression in `HAVING`, in `RAISE WHEN` or as a join's key held up its founding shard, or every stream. So did a replay into a fine

@@ -1,5 +1,7 @@
 # C3: one statement ended a node, or hung its compiler
 
+It was on the first list of known bugs.
+
 | How it showed | Cause | Fix |
 |---|---|---|
 | `EXPLAIN` of a join on a constant key ended the node | `Filters` took a look-up whose operands were all literals for a constant, and evaluated it with no table | A look-up is never folded |

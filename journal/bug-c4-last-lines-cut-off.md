@@ -1,5 +1,7 @@
 # A failed subscription's last lines were cut off
 
+It was on the first list of known bugs.
+
 **How it showed.** `StreamingTest.aHugeWindowCountsAsSentOnlyOnceTheClientReadsIt` failed now and then on busy cores, with 912,568 of 1,000,001 rows.
 
 **Cause.** It was the product. Once a subscription's last line was queued, `LineStream` closed the connection 2 s later, even while the client was reading as fast as it could.

@@ -1,5 +1,7 @@
 # C4: replies were in no account
 
+It was on the first list of known bugs.
+
 | How it showed | Cause | Fix |
 |---|---|---|
 | 33 unread lists of raised keys, or some dozens of unread `SHOW`s, ended a node | A reply was held whole until it was read, uncharged | `ReplyBudget` charges it to the new `replies` share, and `GatheredReply` does while it is fetched. Large listings are rendered as they are sent |

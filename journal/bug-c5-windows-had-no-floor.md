@@ -1,5 +1,7 @@
 # C5: tables and definitions took the windows' memory
 
+It was on the first list of known bugs.
+
 ## How it showed
 
 With `catalog` and `tables` filled to their refusals, every query that got a record was stopped. A table load alone stopped an alarm that was within its limit.

@@ -1,5 +1,7 @@
 # C6: forks starved, and recovery fell behind
 
+It was on the first list of known bugs.
+
 **How it showed.** 90 heavy queries stood up to 79 s late while their nodes used 3 of 8 cores: the background threads computed for 37 s and slept for 350 s.
 Forks whose queries had long been stopped held the log's cut. After a restart of all nodes the lag first grew.
 

@@ -1,5 +1,7 @@
 # C7: a partition with one node in the middle stopped results
 
+It was on the first list of known bugs.
+
 ## How it showed
 
 Of five nodes, two lost sight of two others, and the fifth reached all. Records were acknowledged on both sides, but up to all queries gave nothing until

@@ -1,5 +1,7 @@
 # C8: ids, forks and the catalog's memory were used up for good
 
+It was on the first list of known bugs.
+
 | How it showed | Cause | Fix |
 |---|---|---|
 | After 100,000 subqueries, nobody could create another | Every stream stayed in arrays by id, so their number had a limit | Streams are kept by id in maps. The leader has unused ones forgotten once the log is cut past them. From the third edition only their memory counts |

@@ -1,5 +1,7 @@
 # C9: one request held up other streams for seconds
 
+It was on the first list of known bugs.
+
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | 190,000 `DROP QUERY`: no ack or result for 4 to 16 s | One tick | A `DropList` is checked whole, ownership too, and applied 500 at a time. No query expires meanwhile, so the rest cannot be refused | `BulkWorkTest` |

@@ -1,5 +1,7 @@
 # D1: refusals crowded out ticks
 
+It was on the first list of known bugs.
+
 ## How it showed
 
 With 7,000 connections to each of three one-core nodes, accepted requests had a p99 of 1.4 to 1.9 s, and there were 5 to 7 elections in 25 s with no fault. The Java client retried

@@ -1,5 +1,7 @@
 # E1: a resumed file counted rows twice, or read them in two ways
 
+It was on the first list of known bugs.
+
 ## How it showed
 
 Each of these ended with exit 0.

@@ -1,5 +1,7 @@
 # E10: `run` differed from a cluster or ran out of memory, and an export did not replay
 
+It was on the first list of known bugs.
+
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | With `--json`, a day's alerts all had the time of its last record | Rows are accepted in coarse ticks where no result can tell. An alert's window can | The grain is 1 ms when such a window is shown | `RunCommandTest.eachAlertHasTheTimeOfItsOwnRecord` |

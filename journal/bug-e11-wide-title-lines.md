@@ -1,5 +1,7 @@
 # E11: an export whose title lines were as wide as its header was refused
 
+It was on the first list of known bugs.
+
 An inverter's export has lines such as `,Total,Grid` above `Stamp,Wh,Other`. A line above the header is dropped only if it cannot be a record, and the only proof of that was
 a word in the time's field. Here that field is empty.
 

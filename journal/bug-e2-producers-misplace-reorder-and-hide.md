@@ -1,5 +1,7 @@
 # E2: producers put values in the wrong columns, reordered a replay, and hid failures
 
+It was on the first list of known bugs.
+
 ## How it showed
 
 - A running `ingest` pipe stored 2.5 kW as volts after its stream was created again with two columns swapped. After `ADD COLUMN` on a stream that ignores unknown fields, it dropped the new field.

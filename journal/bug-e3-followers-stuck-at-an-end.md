@@ -1,5 +1,7 @@
 # E3: followers never got past a DROP and CREATE, or a replaced query
 
+It was on the first list of known bugs.
+
 ## How it showed
 
 After `DROP QUERY sag; CREATE QUERY sag ...`, `kafka out` and `tail --cursor` never gave the new query, however often they were restarted. After a stop and

@@ -1,5 +1,7 @@
 # E4: TIME_WEIGHTED_AVG gave 116 for 231
 
+It was on the first list of known bugs.
+
 **How it showed.** A fault value of 3.4e38 that ended before a window spoiled that window's mean.
 
 **Cause.** The first step was summed whole, the sum was rounded, and then the part before the window was subtracted.

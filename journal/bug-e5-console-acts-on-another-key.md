@@ -1,5 +1,7 @@
 # E5: the console cleared, or dropped, what the user had not chosen
 
+It was on the first list of known bugs.
+
 ## How it showed
 
 A double click on Clear cleared two keys. A raise between pressing and releasing, or while a button had the focus, cleared the new key. The question whether to drop

@@ -1,5 +1,7 @@
 # E7: one partition held up a topic, and `kafka in` made rows late or a table stale
 
+It was on the first list of known bugs.
+
 | How it showed | Cause | Fix |
 |---|---|---|
 | A gateway with a clock in 2000 let none of another partition's 45 rows in | The merge waited for the lowest stamp, and judged lateness against a watermark of 0 | A stamp behind the stream's real watermark counts as none |

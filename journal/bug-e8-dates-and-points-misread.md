@@ -1,5 +1,7 @@
 # E8: a date read from the wrong end, text read as points, and a point counted twice
 
+It was on the first list of known bugs.
+
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | `26-10-24` became 26 October 2024 | Only day-first and month-first were tried | Year-first is tried too, and if it fits as well, the file needs `--dates` | `RunCommandTest.aDateThatCouldBeginWithItsYearNeedsItsOrder` |

@@ -1,5 +1,7 @@
 # E9: the console showed what was not so, and some keys could not be found or handled
 
+It was on the first list of known bugs.
+
 | How it showed | Cause | Fix |
 |---|---|---|
 | A delay of 600 ms was shown as 0 | The page took the cluster's time from an overview that the leader keeps for 900 ms | The reply has the leader's `now` beside it, and the page adds half the round trip |

@@ -1,5 +1,7 @@
 # K22: a shard could stick on one huge partial
 
+It was on the first list of known bugs.
+
 **How it showed.** By reading. An epoch behind the floor is known to fit, so nobody could be split off or stopped in it. If one batch's partial was over 120 MiB all the same, and the only replica
 that had closed the epoch was lost, the rerun overflowed for ever and held the log's cut. Folders of 0.1.0, which had no such limit, could get there.
 

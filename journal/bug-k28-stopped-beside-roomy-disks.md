@@ -1,5 +1,7 @@
 # K28: two short disks stopped a query while others had room
 
+It was on the first list of known bugs.
+
 **How it showed.** Seed 200891 of 0.2.0. Any two nearly full disks in the cluster stopped a wordy query for good, even if they held different slices of it, and a burst that was long over counted as a rate.
 
 **Fix.** `DiskHogs` judges each shard by its own replicas. If two other nodes have room for all that the query would come to store, it is split off and moved there. It is stopped only if there

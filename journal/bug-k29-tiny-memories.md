@@ -1,5 +1,7 @@
 # K29: nodes with a few MB of memory
 
+It was on the first list of known bugs.
+
 **How it showed.** In simulator seeds, on heaps of 1 to 5 MB.
 
 | Symptom | Cause | Fix | Test |

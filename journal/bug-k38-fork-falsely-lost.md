@@ -1,5 +1,7 @@
 # K38: a newborn fork called its windows lost
 
+It was on the first list of known bugs.
+
 **How it showed.** Once, in one seed. It was then hidden by searching six times before saying so.
 
 **Cause, by reading.** The seed no longer takes that course. A search proved less than it claimed, in two ways. The parent's replicas answered from a cache that could be a second old,

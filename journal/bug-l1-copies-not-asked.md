@@ -1,5 +1,7 @@
 # L1: nobody asked the nodes that had the copies
 
+It was on the first list of known bugs.
+
 ## How it showed
 
 Three nodes grew to six, the last three were drained, and three others joined. With no fault at all, 40 of 6,000 records could be read. When three

@@ -1,5 +1,7 @@
 # L10: no way on after a lost shard, and a shard called lost that was not
 
+It was on the first list of known bugs.
+
 ## How it showed
 
 Three of five disks were lost, with every replica of some shards. `accept-loss` changed nothing: the cluster was never ready, and new queries got `data_lost`.

@@ -1,5 +1,7 @@
 # L11: folders of a build before 0.2.0 crashed a node
 
+It was on the first list of known bugs.
+
 ## How it showed
 
 Commit 3fe31654 called itself 0.2.0, with format 2. On its folders, release 0.2.0 exited with `MalformedBytesException` at each start.

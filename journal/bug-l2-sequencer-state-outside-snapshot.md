@@ -1,5 +1,7 @@
 # L2: a restored sequencer made other ticks than a running one
 
+It was on the first list of known bugs.
+
 ## How it showed
 
 A reader that was created in the very tick in which its derived stream's readers were stopped got neither rows nor an error. After the next

@@ -1,5 +1,7 @@
 # L4: the replicated state had no bound, and travelled as one frame
 
+It was on the first list of known bugs.
+
 ## How it showed
 
 Past 256 MiB of snapshot, one returning node made each leader exit in turn. Long texts, or a harmless script run again and again, ran voters out of memory.

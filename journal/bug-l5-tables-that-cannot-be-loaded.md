@@ -1,5 +1,7 @@
 # L5: a table that was accepted could not be loaded again or handed on
 
+It was on the first list of known bugs.
+
 ## How it showed
 
 With a table's file past 2 GiB, no node started. Serving a copy killed the healthy node, and fetching one killed the empty node. One CSV of 15 MB for a table of

@@ -1,5 +1,7 @@
 # L6: writers outside the disk account
 
+It was on the first list of known bugs.
+
 **How it showed.** On disks that records had filled to their 429, an `UPDATE` of one row, 25 MB of `UPSERT`, or Raft's next snapshot ended every node, and again
 at each start. With one fork at work, such disks never freed at all.
 

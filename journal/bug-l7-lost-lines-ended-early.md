@@ -1,5 +1,7 @@
 # L7: on measured time, `lost` lines told only of the start of a loss
 
+It was on the first list of known bugs.
+
 ## How it showed
 
 After a lost end of 80 s was accepted, 20 of 81 windows on `ts` had neither a mark nor a `lost` line, so they looked like a time with no records.

@@ -1,5 +1,7 @@
 # L7: replicas gave different lines after `accept-loss`
 
+It was on the first list of known bugs.
+
 ## How it showed
 
 Every copy of a record was lost when one replica of a shard had folded it, and the others had not. After `accept-loss`, 19 of 32 queries differed between

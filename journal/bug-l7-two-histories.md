@@ -1,5 +1,7 @@
 # L7: nodes spliced two histories after `accept-loss`
 
+It was on the first list of known bugs.
+
 ## How it showed
 
 Two of three disks were lost while the third node ran on. After `accept-loss` the cluster hung, and after a restart its results held unmarked rows of

@@ -1,5 +1,7 @@
 # L8: results expired before another query had read them
 
+It was on the first list of known bugs.
+
 **How it showed.** A reader that waited for a slower input, or whose derived stream was refused by full disks, stopped for good once its input's retention had passed.
 
 **Cause.** `ResultArchive.expire` and the retiring of forks knew only retention and the cut.

@@ -1,5 +1,7 @@
 # L9: an old disk beside a lost one went unnoticed
 
+It was on the first list of known bugs.
+
 ## How it showed
 
 One node of three was down, a second lost its disk, and the third was rolled back. Ten of eleven acknowledged records were gone, and the cluster said `Ready`,

@@ -1,5 +1,7 @@
 # S1: a client with no token hung a secure node, or had producers refused
 
+It was on the first list of known bugs.
+
 | How it showed | Cause | Fix |
 |---|---|---|
 | 35 connections that pipelined `GET /` and read nothing filled direct memory. With `GET /metrics`, 7 ended the node | The limit of 256 only stopped the next read, which held 27,000 requests. Replies were written whether or not the socket took them | `RequestDecoder` decodes a request only when it can be taken up. `Outlet` has one batch on its way at a time. A request whose reply may be large runs alone |

@@ -1,5 +1,7 @@
 # S2: one query on PostgreSQL's catalogs ended a node
 
+It was on the first list of known bugs.
+
 | How it showed | Cause | Fix |
 |---|---|---|
 | 22 nested `EXISTS (SELECT ... AS y ORDER BY y)` filled the heap, past any timeout | H2 writes a subquery out again for each key that names it, at each level. That touched nothing of ours, so the sandbox could not stop it | It does call `Table.getSQL`, so the limits are checked there. Nesting, keys and the translated length are bounded too, which bounds the work between two checks |

@@ -1,5 +1,7 @@
 # S3: a revoked token went on reading, and could run a recovery
 
+It was on the first list of known bugs.
+
 | How it showed | Cause | Fix |
 |---|---|---|
 | Cursors, idle sessions and a table's download outlived the revocation | The token was checked only on calls into the node, and those make none | `Gate.onRevocation` tells the protocols. A session gets a fatal error. A streamed reply has two more chunks or 1 s for its last line |

@@ -1,5 +1,7 @@
 # S5: a valid token got 401
 
+It was on the first list of known bugs.
+
 **How it showed.** `cluster start --secure` failed once in about 75 starts, as its own token was refused.
 
 **Cause.** `TokenGate` asked twice whether the node was current. If the first answer was no and the second yes, it called a token unknown without having asked the leader. By reading,

@@ -1,5 +1,7 @@
 # W1: a stall was cut out of a hold on measured time
 
+It was on the first list of known bugs.
+
 **How it showed.** All nodes paused for 5 s while a meter sagged for 3 s. Every reading arrived and none was late, yet `FOR 1 SECOND` raised nothing, with no mark.
 A sag that outlasted the stall was raised late by the stall's length.
 

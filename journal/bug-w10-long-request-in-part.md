@@ -1,5 +1,7 @@
 # W10: a long request was refused after most of it had been applied
 
+It was on the first list of known bugs.
+
 ## How it showed
 
 A request got 409 with 7,897 of its 8,000 queries created. A numbered retry of a long `CASCADE` got another reply than the first copy.

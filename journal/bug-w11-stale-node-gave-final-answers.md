@@ -1,5 +1,7 @@
 # W11: a node that was behind gave final answers
 
+It was on the first list of known bugs.
+
 ## How it showed
 
 A node was paused while a column was added, and woke when the others could not answer. It gave 400 for good records and for a good `CREATE QUERY`,

@@ -1,5 +1,7 @@
 # W12: 410 when nothing was deleted, and rows after their PURGE
 
+It was on the first list of known bugs.
+
 The tests are in `ReadsAcrossLivesTest`.
 
 | Seen | Cause | Fix |

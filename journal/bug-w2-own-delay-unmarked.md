@@ -1,5 +1,7 @@
 # W2: the cluster's own delay shortened windows and blinded alarms, unmarked
 
+It was on the first list of known bugs.
+
 | How it showed | Cause | Fix |
 |---|---|---|
 | A reading waited 30 s in a paused node. Its window gave no line, and its alarm no raise | A mark rode only on a line that had rows | A spell past the bound is now a loss too. Alarms on records give a `lost` line for each such second, and mark what is raised |

@@ -1,5 +1,7 @@
 # W3: readers of results went blind, and looked live
 
+It was on the first list of known bugs.
+
 ## How it showed
 
 | Set off by | Seen |

@@ -1,5 +1,7 @@
 # W4: the watermark was in no checkpoint
 
+It was on the first list of known bugs.
+
 **How it showed.** After a restart, `CLEAR ALARM` gave `at` = 9223372036854775807 on one replica and a sane time on the others. A silence alarm that had been
 shortened raised at once, and a restart took that raise back.
 

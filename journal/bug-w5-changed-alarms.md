@@ -1,5 +1,7 @@
 # W5: a changed alarm read the wrong column, swallowed a raise, or left a key raised
 
+It was on the first list of known bugs.
+
 Four causes. The tests are in `ChangedAlarmsTest`.
 
 | Seen | Cause | Fix |

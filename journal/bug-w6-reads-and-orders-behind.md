@@ -1,5 +1,7 @@
 # W6: reads of what is raised, and orders to alarms, missed acknowledged records
 
+It was on the first list of known bugs.
+
 ## How it showed
 
 On a watermark that follows the data, most reads just after an acknowledgment lacked the key that it raised. `ACKNOWLEDGE` of that key did nothing, and a

@@ -1,5 +1,7 @@
 # W7: a reader joined a table as it was when the results arrived
 
+It was on the first list of known bugs.
+
 ## How it showed
 
 With the writer's node paused, 6 of 24 like readers billed a window at a price that was set 375 ms after its end. Nothing was marked.

@@ -1,5 +1,7 @@
 # W7: readers skipped windows, and a replacement never took over
 
+It was on the first list of known bugs.
+
 The tests are in `SkippedWindowsTest`.
 
 | Seen | Cause | Fix |

@@ -1,5 +1,7 @@
 # W8: a new INCREASE's first whole window was short, and unmarked
 
+It was on the first list of known bugs.
+
 **How it showed.** Created between two readings, it gave 300 Wh for an hour of 400.
 
 **Cause.** A key's first reading has no step, and nothing marked the window that held it.

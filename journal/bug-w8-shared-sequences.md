@@ -1,5 +1,7 @@
 # W8: LAG and INCREASE depended on other users' queries
 
+It was on the first list of known bugs.
+
 **How it showed.** A new `LAG` query gave records from before its `starts_at`, and previous values that it had never seen, if anybody had a like query. `DROP` and
 `CREATE` did not start afresh.
 

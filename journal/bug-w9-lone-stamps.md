@@ -1,5 +1,7 @@
 # W9: one wrong stamp ruined a replay or blinded its key, and sparse streams stuck
 
+It was on the first list of known bugs.
+
 **How it showed.** One row 20 hours ahead made 1,300 later rows late, in unmarked windows. One row a year ahead moved no watermark, but its meter then stayed at
 150 V with no raise. Daily readings stopped the watermark for 100 days at the day of 25 hours.
 
