@@ -7,9 +7,9 @@ that nobody could read. One of the core saw `status` call a forgotten stream's r
 
 **Fix.** A dropped stream's retention counts as 0 for repairs. A segment that is before the log's cut goes if it is older than every live stream of its shelf.
 
-**Test.** `FullDiskTest.aDroppedStreamsRecordsGo...` fails without it. It also empties a node afterwards, which must become ready with no problem.
+**Test.** `DiskRoomTest.aDroppedStreamsRecordsGo...` fails without it. It also empties a node afterwards, which must become ready with no problem.
 
 **Still open.** Streams with about the same retention share segments, so that one sync serves them all. While an older one of them lives, the dropped stream's records stay until their retention ends
-(`FullDiskTest.soDoThoseThatShareFiles...`). Freeing them means writing segments again, on a disk that may be full, and a record there does not name its stream. Nothing is lost or wrong meanwhile.
+(`DiskRoomTest.soDoThoseThatShareFiles...`). Freeing them means writing segments again, on a disk that may be full, and a record there does not name its stream. Nothing is lost or wrong meanwhile.
 
 **Cost.** One pass over the streams in each round of chores.

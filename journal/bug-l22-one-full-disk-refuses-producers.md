@@ -6,6 +6,6 @@
 
 **Fix.** A node that passed a request on, and got `disk_full`, takes the request itself, since nothing was applied. It leaves that peer alone for 5 s. A full node passes its own clients' requests on.
 
-**Test.** `FullDiskTest.oneFullDiskRefusesNoProducerAtAnyNode` fills each disk in turn, and fails without it.
+**Test.** `DiskRoomTest.oneFullDiskRefusesNoProducerAtAnyNode` fills each disk in turn, and fails without it.
 
 **Cost.** A body is kept until the node that it was passed to answers. Its memory was booked for that long already. A body of over 4 MiB is never passed on, so a full node still refuses it.

@@ -1,0 +1,113 @@
+package dev.millrace.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.NodeOptions;
+import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.records.Ack;
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.simulator.world.FakeDisk;
+import dev.millrace.testkit.KnownBug;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Records are refused only while too few disks have room, and a dropped stream gives its room back. */
+final class DiskRoomTest {
+    private static final long MIB = 1 << 20;
+    private static final String YEAR = "365 days";
+    private static final String MEGABYTE = IntStream.range(0, 1000)
+            .mapToObj(n -> n + "x".repeat(1000) + "\n")
+            .collect(Collectors.joining("", "pad\n", ""));
+
+    private final Scene scene =
+            new Scene(new Shape(4, 0, 1, 64 * MIB, NodeOptions.DEFAULT_SHARD_BUDGET), "SELECT id FROM s");
+
+    @Test
+    void oneFullDiskRefusesNoProducerAtAnyNode() {
+        create("r", YEAR);
+        for (int full = 0; full < 4; full++) {
+            FakeDisk disk = scene.machine(full).disk();
+            disk.setCapacityBytes(disk.usedBytes() + 20 * MIB);
+            scene.world.runFor(12_000);
+            assertThat(status().problems()).anyMatch(problem -> problem.contains("its disk is nearly full"));
+            for (int sequence = 0; sequence < 30; sequence++) {
+                for (int node = 0; node < 4; node++) {
+                    ProducerNumber number = new ProducerNumber("gateway-" + full + node, sequence);
+                    assertThat(ingest(node, "r", "pad\nx\n", number).firstOffset())
+                            .isEqualTo((full * 30L + sequence) * 4 + node);
+                }
+                scene.world.runFor(300);
+            }
+            disk.setCapacityBytes(Long.MAX_VALUE);
+        }
+    }
+
+    @Test
+    void aDroppedStreamsRecordsGoWithoutWaitingForItsRetention() {
+        create("r", YEAR);
+        create("other", "100 days");
+        fill("r");
+        fill("other");
+        long before = batchBytes();
+
+        scene.sql(0, "DROP STREAM r");
+        create("r", YEAR);
+        scene.world.runFor(60_000);
+        ingest(0, "r", "pad\nx\n", null);
+        scene.world.runFor(60_000);
+
+        assertThat(batchBytes()).isBetween(before * 45 / 100, before * 55 / 100);
+        scene.machine(1).kill();
+        scene.machine(1).disk().wipe();
+        scene.world.runFor(30_000);
+        assertThat(status().problems()).isEmpty();
+        assertThat(status().ready()).isTrue();
+        assertThat(scene.await(scene.node(1).read(scene.await(scene.node(1).stream("r")), 0))
+                        .nextOffset())
+                .isEqualTo(1);
+    }
+
+    @KnownBug("L21")
+    @Test
+    void soDoThoseThatShareFilesWithAnotherStreams() {
+        create("r", YEAR);
+        create("other", YEAR);
+        fill("r");
+        long before = batchBytes();
+
+        scene.sql(0, "DROP STREAM r");
+        scene.world.runFor(120_000);
+
+        assertThat(batchBytes()).isLessThan(before / 10);
+    }
+
+    private void create(String stream, String retention) {
+        scene.sql(0, "CREATE STREAM " + stream + " (pad VARCHAR) WITH (retention = '" + retention + "')");
+    }
+
+    private void fill(String stream) {
+        IntStream.range(0, 3).forEach(unused -> ingest(0, stream, MEGABYTE, null));
+        scene.world.runFor(30_000);
+    }
+
+    private Ack ingest(int node, String stream, String csv, @Nullable ProducerNumber number) {
+        return scene.await(scene.node(node)
+                .ingest(stream, RecordFormat.CSV, Bytes.of(csv.getBytes(StandardCharsets.UTF_8)), number));
+    }
+
+    private long batchBytes() {
+        return scene.fleet.hosts().stream()
+                .mapToLong(host -> host.machine().disk().usedBytes("batches/"))
+                .sum();
+    }
+
+    private ClusterStatus status() {
+        return scene.await(scene.node(0).status());
+    }
+}
