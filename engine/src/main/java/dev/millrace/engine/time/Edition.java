@@ -10,5 +10,7 @@ public enum Edition {
     /** The rules of release 0.3.0 with data format 3. */
     THIRD,
     /** The rules of release 0.3.0 with data format 4. */
-    FOURTH
+    FOURTH,
+    /** The rules of release 0.3.0 with data format 5. */
+    FIFTH
 }
