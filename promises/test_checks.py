@@ -200,6 +200,13 @@ _ON_BOTH_CLOCKS = _all(
 )
 
 
+def _marked_before_a_hold(lead, *calls):
+    """A marked window ends at 1400, and a hold begins that much later. Each call is a pulse's (sent, got, status)."""
+    pulses = (_adding("pulse", node="n", sent=sent, got=got, status=status) for sent, got, status in calls)
+    mark = _set_line(1, gap=True, window_start=1300, window_end=1400)
+    return _all(_ticked_at(1500), _held(1400 + lead, 4500), mark, *pulses)
+
+
 def _log_gets(*entry):
     return lambda events: events["log"][0].records.append(list(entry))
 
@@ -384,6 +391,23 @@ class ChecksTest(unittest.TestCase):
         events = sound_history()
         _all(_ON_BOTH_CLOCKS, _STALL, _window("both", 1600, 1610, gap=True))(events)
         self.assertNotIn("only_gaps_mark_windows", violated(events))
+
+    def test_a_mark_reaches_back_from_a_hold_only_to_a_stall_that_a_client_met(self):
+        for what, lead, calls, excused in (
+            ("a call waits", 220, [(1200, 1900, 200)], True),
+            ("the hold begins as the window ends", 0, [(1200, 1900, 200)], True),
+            ("the next pulse finds the node gone", 100, [(1690, 1691, 0)], True),
+            ("every call is prompt", 220, [], False),
+            ("a hiccup", 220, [(1300, 1490, 200)], False),
+            ("a prompt refusal", 220, [(1450, 1451, 503)], False),
+            ("the wait was over", 220, [(700, 1390, 200)], False),
+            ("the wait began later", 220, [(1710, 2400, 200)], False),
+            ("no stall is called in time", 530, [(1200, 2400, 200)], False),
+        ):
+            with self.subTest(what):
+                events = sound_history()
+                _marked_before_a_hold(lead, *calls)(events)
+                self.assertEqual("only_gaps_mark_windows" not in violated(events), excused)
 
     def test_a_stall_after_an_election_proves_no_gap_in_it(self):
         events = sound_history()

@@ -6,6 +6,10 @@ RETRIES_MS = 8_500
 _SLOW_MS = 500
 # A stall of half a second delays some pulse by at least this.
 _NOTICED_MS = 200
+# The longest that windows stay open while a stall is told from a hiccup.
+_DOUBT_MS = 530
+# The longest between two pulses of one node.
+_PULSE_GAP_MS = 300
 
 
 class Holds:
@@ -17,7 +21,9 @@ class Holds:
             (a.sent, a.got) for a in events["attempt"] if a.status in (0, 429, 503) or a.got - a.sent > _SLOW_MS
         ]
         calls = [*events["pulse"], *events["attempt"]]
-        self._delays = self._signs + [(call.sent, call.got) for call in calls if call.got - call.sent > _NOTICED_MS]
+        waits = [(call.sent, call.got) for call in calls if call.got - call.sent > _NOTICED_MS]
+        self._delays = self._signs + waits
+        self._silences = waits + [(call.sent, call.got) for call in calls if call.status == 0]
         self._ahead = [c.time for c in events["clock"] if any("ahead of the voters' clocks" in p for p in c.problems)]
 
     def clock(self, time):
@@ -31,6 +37,11 @@ class Holds:
         """A hold overlaps the span, and some client was kept waiting or refused in it or just before."""
         held = any(begin < end and start < until for begin, until in self.spans)
         return held and any(sent < end + _SLOW_MS and start < got + RETRIES_MS for sent, got in self._delays)
+
+    def may_have_begun_to_stall(self, end):
+        """A hold is listed only once a stall is known, and marks reach back to its start. A client must have met it by then."""
+        held = any(0 <= begin - end < _DOUBT_MS for begin, _ in self.spans)
+        return held and any(sent < end + _PULSE_GAP_MS and end <= got for sent, got in self._silences)
 
     def may_not_have_waited(self, start, end):
         """The log's time was ahead of the clocks, or a hold had passed its bound and clients still saw trouble."""

@@ -114,8 +114,10 @@ def _quiet_stretches(evidence, line):
 
 
 def _may_have_been_delayed(evidence, line):
-    extent = _extent(evidence, line)
-    return evidence.holds.may_have_stalled(*extent) or evidence.holds.may_not_have_waited(*extent)
+    start, end = _extent(evidence, line)
+    holds = evidence.holds
+    stalled = holds.may_have_stalled(start, end) or holds.may_have_begun_to_stall(end)
+    return stalled or holds.may_not_have_waited(start, end)
 
 
 def only_gaps_mark_windows(evidence):
