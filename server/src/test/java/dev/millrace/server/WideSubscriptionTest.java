@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.server.runtime.Address;
 import dev.millrace.server.runtime.FreePorts;
-import dev.millrace.testkit.KnownBug;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -28,7 +27,6 @@ class WideSubscriptionTest {
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
-    @KnownBug(value = "D6", seconds = 100)
     @Test
     void itGivesItsResults(@TempDir Path scratch) throws Exception {
         List<String> command = new ArrayList<>(List.of("taskset", "-c", CrowdTest.firstCore()));

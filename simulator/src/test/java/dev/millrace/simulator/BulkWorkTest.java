@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.Node;
 import dev.millrace.cluster.NodeOptions;
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.records.text.RecordFormat;
@@ -104,6 +107,35 @@ final class BulkWorkTest {
         scene.world.runFor(3000);
 
         assertThat(scene.windows().count()).isEqualTo(windows - 1);
+    }
+
+    @Test
+    void aWideSubscriptionOpensOverSeveralTurnsAndItsProgressWaitsForTheLastName() {
+        int names = 12_000;
+        Scene alone = new Scene(new Shape(1, 0, 1, 4L << 30, NodeOptions.DEFAULT_SHARD_BUDGET), "SELECT id FROM s");
+        alone.sql(0, repeat("CREATE QUERY p%1$d AS SELECT id FROM s WHERE id = %1$d", names));
+        long before = alone.world.wallMs() - 1_000;
+        alone.await(alone.ingest(0, names - 1, 1));
+        alone.world.runFor(1_000);
+        List<Cursor> cursors = IntStream.range(0, names)
+                .mapToObj(n -> new Cursor("p" + n, n < names - 1 ? alone.world.wallMs() : before))
+                .toList();
+        Subscription subscription = alone.await(alone.node(0).subscribe(cursors, (lines, sent) -> {
+            alone.lines.addAll(lines);
+            sent.run();
+        }));
+
+        subscription.start();
+        subscription.askForProgress();
+        alone.world.runFor(1_000);
+        assertThat(alone.lines).first().isEqualTo(new ResultLine.Progress(before));
+        assertThat(alone.results()).containsExactly(names - 1L);
+
+        alone.await(alone.ingest(0, 0, 1));
+        alone.sql(0, "DROP QUERY p" + (names - 2));
+        alone.world.runFor(1_000);
+        assertThat(alone.results()).containsExactly(names - 1L, 0L);
+        assertThat(alone.lines).filteredOn(ResultLine.Ended.class::isInstance).hasSize(1);
     }
 
     private static void assertInInstalments(List<StatementResult> results) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 
 /** One subscription: its names, the legs that bring their windows, and its progress. */
 final class OpenSubscription implements Subscription {
@@ -35,18 +36,18 @@ final class OpenSubscription implements Subscription {
     private final Set<Track> ending = new LinkedHashSet<>();
 
     private final boolean isForUser;
-    private final boolean opensWithProgress;
+    private final boolean hasCursorFromNow;
     private final Progress progress;
+
+    /** So many of the tracks follow the catalog, and have their legs. Progress stands still until all do. */
+    private int begun;
+
     private boolean started;
     private boolean closed;
 
+    /** Each of the starts must then be given to {@link #addTrack}. */
     OpenSubscription(
-            Subscriptions all,
-            Environment environment,
-            ClusterView view,
-            List<Cursor> cursors,
-            List<Start> starts,
-            Subscriber subscriber) {
+            Subscriptions all, Environment environment, ClusterView view, List<Start> starts, Subscriber subscriber) {
         this.all = all;
         isForUser = subscriber.isUser();
         loop = environment.loop().ahead();
@@ -58,14 +59,12 @@ final class OpenSubscription implements Subscription {
                 allowance,
                 (request, then) -> all.reader().read(request, then, this::fail),
                 () -> legs.forEach(Leg::resume));
-        Namesakes namesakes = new Namesakes(cursors);
-        for (int index = 0; index < starts.size(); index++) {
-            String asked = cursors.get(index).name();
-            Start start = starts.get(index);
-            tracks.add(new Track(this, start.lives(), start.after(), life -> namesakes.spell(life, asked)));
-        }
         progress = new Progress(view, tracks, starts);
-        opensWithProgress = starts.stream().anyMatch(Start::fromNow) || progress.isMeasured();
+        hasCursorFromNow = starts.stream().anyMatch(Start::fromNow);
+    }
+
+    void addTrack(Start start, UnaryOperator<QueryInfo> spelling) {
+        tracks.add(new Track(this, start.lives(), start.after(), spelling));
     }
 
     @Override
@@ -76,10 +75,10 @@ final class OpenSubscription implements Subscription {
             }
             started = true;
             all.add(this);
-            if (opensWithProgress) {
+            if (hasCursorFromNow || progress.isMeasured()) {
                 send(progress.opening());
             }
-            refresh();
+            all.instalments().run(tracks.size(), this::begin, () -> {});
         });
     }
 
@@ -164,7 +163,7 @@ final class OpenSubscription implements Subscription {
 
     /** Whether to wait for the subscriber before fetching more. */
     boolean isBacklogged() {
-        return outbox.isLate() || outbox.bytes() >= allowance.bytes();
+        return closed || outbox.isLate() || outbox.bytes() >= allowance.bytes();
     }
 
     /** Every leg may have a page on its way, so they share the subscription's memory. */
@@ -175,8 +174,7 @@ final class OpenSubscription implements Subscription {
 
     /** Reads every name's lives from the catalog again. */
     void refresh() {
-        tracks.forEach(track -> track.refresh(view.catalog()));
-        settle();
+        refresh(tracks.subList(0, begun));
     }
 
     ClusterView view() {
@@ -230,11 +228,28 @@ final class OpenSubscription implements Subscription {
             return;
         }
         settle();
+        if (begun < tracks.size()) {
+            send(progress.again());
+            return;
+        }
         long through = view.time();
         for (Leg leg : legs) {
             through = Math.min(through, leg.through());
         }
         send(progress.reach(through));
+    }
+
+    private void begin(int from, int to) {
+        if (!closed) {
+            begun = to;
+            tracks.subList(from, to).forEach(all::follow);
+            refresh(tracks.subList(from, to));
+        }
+    }
+
+    private void refresh(List<Track> some) {
+        some.forEach(track -> track.refresh(view.catalog()));
+        settle();
     }
 
     private void openLegs(List<Track> candidates) {
@@ -258,10 +273,18 @@ final class OpenSubscription implements Subscription {
     }
 
     private void close() {
-        if (started && !closed) {
-            all.remove(this);
-            tracks.forEach(Track::leaveLegs);
-        }
+        boolean wasOpen = started && !closed;
         closed = true;
+        if (wasOpen) {
+            all.remove(this);
+            all.instalments().run(begun, this::leave, () -> {});
+        }
+    }
+
+    private void leave(int from, int to) {
+        for (Track track : tracks.subList(from, to)) {
+            all.unfollow(track);
+            track.leaveLegs();
+        }
     }
 }

@@ -24,6 +24,7 @@ final class Progress {
 
     private long time;
     private long logTime;
+    private boolean openedMeasured;
 
     Progress(ClusterView view, List<Track> tracks, List<Start> starts) {
         this.view = view;
@@ -49,12 +50,18 @@ final class Progress {
         if (!isMeasured()) {
             return new ResultLine.Progress(time);
         }
+        openedMeasured = true;
         logTime = clocks().logTimeAt(tracks.stream().mapToLong(Track::after).reduce(view.time(), Math::min));
         List<Cursor> ahead = tracks.stream()
                 .map(Track::resumption)
                 .filter(cursor -> Objects.requireNonNull(cursor.after()) > time)
                 .toList();
         return new ResultLine.Progress(time, logTime, ahead);
+    }
+
+    /** A sign of life that says no more than the opening. */
+    ResultLine again() {
+        return new ResultLine.Progress(time, openedMeasured ? logTime : null, List.of());
     }
 
     /** Every window whose place is at or before this has been sent. */

@@ -45,6 +45,7 @@ final class Subscriptions implements Ticks.Listener {
     private final ClusterView view;
     private final Feeds feeds;
     private final StoredReader reader;
+    private final Instalments instalments;
     private final MemoryAccount.Share memory;
     private final Set<OpenSubscription> open = new LinkedHashSet<>();
     private final Map<String, List<Track>> tracksByName = new HashMap<>();
@@ -66,6 +67,7 @@ final class Subscriptions implements Ticks.Listener {
         view = ticks.view();
         this.feeds = feeds;
         reader = new StoredReader(environment, messenger, view, feeds);
+        instalments = new Instalments(environment);
         memory = environment.memory().share(MemoryUse.SUBSCRIBERS);
         progress = new Pulse(environment.loop(), this::untilNextBeatMs, this::beat);
     }
@@ -82,8 +84,21 @@ final class Subscriptions implements Ticks.Listener {
             reply.completeExceptionally(e);
             return;
         }
-        OpenSubscription subscription = new OpenSubscription(this, environment, view, cursors, starts, subscriber);
-        if (subscriber.isUser()) {
+        OpenSubscription subscription = new OpenSubscription(this, environment, view, starts, subscriber);
+        Namesakes namesakes = new Namesakes(cursors);
+        instalments.run(
+                starts.size(),
+                (from, to) -> {
+                    for (int index = from; index < to; index++) {
+                        String asked = cursors.get(index).name();
+                        subscription.addTrack(starts.get(index), life -> namesakes.spell(life, asked));
+                    }
+                },
+                () -> offer(subscription, starts, reply));
+    }
+
+    private void offer(OpenSubscription subscription, List<Start> starts, CompletableFuture<Subscription> reply) {
+        if (subscription.isForUser()) {
             new RetentionCheck(view, reader, () -> reply.complete(subscription), reply::completeExceptionally)
                     .start(starts);
         } else {
@@ -145,9 +160,6 @@ final class Subscriptions implements Ticks.Listener {
     void add(OpenSubscription subscription) {
         open.add(subscription);
         count(subscription, 1);
-        for (Track track : subscription.tracks()) {
-            tracksByName.computeIfAbsent(track.key(), key -> new ArrayList<>(1)).add(track);
-        }
         progress.start();
     }
 
@@ -155,12 +167,18 @@ final class Subscriptions implements Ticks.Listener {
         open.remove(subscription);
         unsettled.remove(subscription);
         count(subscription, -1);
-        for (Track track : subscription.tracks()) {
-            tracksByName.computeIfPresent(track.key(), (key, named) -> {
-                named.remove(track);
-                return named.isEmpty() ? null : named;
-            });
-        }
+    }
+
+    /** From now on the track is refreshed at each change to a query of its name. */
+    void follow(Track track) {
+        tracksByName.computeIfAbsent(track.key(), key -> new ArrayList<>(1)).add(track);
+    }
+
+    void unfollow(Track track) {
+        tracksByName.computeIfPresent(track.key(), (key, named) -> {
+            named.remove(track);
+            return named.isEmpty() ? null : named;
+        });
     }
 
     void settleAtNextTick(OpenSubscription subscription) {
@@ -173,6 +191,10 @@ final class Subscriptions implements Ticks.Listener {
 
     Allowance newAllowance() {
         return new Allowance(memory, open::size, this::shedSoonIfOverdrawn);
+    }
+
+    Instalments instalments() {
+        return instalments;
     }
 
     StoredReader reader() {
