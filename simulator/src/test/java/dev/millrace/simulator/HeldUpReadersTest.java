@@ -16,7 +16,6 @@ import dev.millrace.records.Name;
 import dev.millrace.records.Priority;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
-import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,7 +63,6 @@ class HeldUpReadersTest {
     }
 
     @Test
-    @KnownBug("D5")
     void aLongFloodCutsNoNodeOffFromTheTicks() {
         scene.world.network().setBandwidth((from, to) -> true, 1 << 18);
         scene.subscribe(1, "total");

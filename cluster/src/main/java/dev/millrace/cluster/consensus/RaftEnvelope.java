@@ -1,5 +1,6 @@
 package dev.millrace.cluster.consensus;
 
+import dev.millrace.cluster.runtime.Urgent;
 import java.util.List;
 
 /**
@@ -8,7 +9,8 @@ import java.util.List;
  * @param gated whether the sender had yet to pass the vote gate when it made the message
  */
 record RaftEnvelope(
-        long clusterId, Seat from, long fromStart, long toSeat, long toStart, boolean gated, int term, Body body) {
+        long clusterId, Seat from, long fromStart, long toSeat, long toStart, boolean gated, int term, Body body)
+        implements Urgent {
 
     /** A {@code flow} number pairs a reply with its request. */
     sealed interface Body

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.consensus;
 
+import dev.millrace.cluster.runtime.Urgent;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,4 +18,5 @@ record RaftGreeting(
         boolean hasListened,
         List<String> founders,
         @Nullable ClusterKnowledge standing,
-        boolean runsAlone) {}
+        boolean runsAlone)
+        implements Urgent {}

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What one node follows of one shard here, and the span that is gathering for it. */
 final class Watch {
-    /** Spans share a connection with ticks. Past this size a span jumps, and the follower reads pages at its own pace. */
+    /** Spans share a connection with partials. Past this size a span jumps, and the follower reads pages at its own pace. */
     private static final int SPAN_BYTES = 4 << 20;
 
     private static final int FORKED_SPAN_BYTES = 256 << 10;

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.runtime;
 
+import dev.millrace.cluster.runtime.Network.Traffic;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
@@ -193,11 +194,9 @@ public final class Messenger {
             return;
         }
         framesSent++;
-        if (message instanceof Bulk) {
-            environment.network().sendBulk(to, frame);
-        } else {
-            environment.network().send(to, frame);
-        }
+        Traffic traffic =
+                message instanceof Urgent ? Traffic.URGENT : message instanceof Bulk ? Traffic.BULK : Traffic.ORDINARY;
+        environment.network().send(to, frame, traffic);
     }
 
     /** Null if the heap has no room. The message is then lost, as any may be. */

@@ -7,11 +7,15 @@ import java.util.function.BiConsumer;
 public interface Network {
     int MAX_FRAME_BYTES = 256 << 20;
 
-    /** Never blocks. Drops the frame if the peer cannot be reached, or if too much is already waiting for it. */
-    void send(String to, Bytes frame);
+    /** Each has its own connection to a peer, so a frame never queues behind one of another. The most pressing is first. */
+    enum Traffic {
+        URGENT,
+        ORDINARY,
+        BULK
+    }
 
-    /** As {@link #send}, for a frame that others never have to wait behind. */
-    void sendBulk(String to, Bytes frame);
+    /** Never blocks. Drops the frame if the peer cannot be reached, or if too much is already waiting for it. */
+    void send(String to, Bytes frame, Traffic traffic);
 
     /** Whether the peer's machine answered the last attempt to connect, and said that nothing listens there. */
     default boolean isRefusedBy(String peer) {

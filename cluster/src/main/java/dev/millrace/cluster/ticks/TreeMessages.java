@@ -1,6 +1,7 @@
 package dev.millrace.cluster.ticks;
 
 import dev.millrace.cluster.runtime.Bulk;
+import dev.millrace.cluster.runtime.Urgent;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
@@ -16,29 +17,30 @@ final class TreeMessages {
      * @param rewind it has lost some, so start again after its head
      * @param eager it wants each tick at once, not a few together
      */
-    record FollowTicks(Head head, boolean rewind, boolean eager, NodeReport report) {
+    record FollowTicks(Head head, boolean rewind, boolean eager, NodeReport report) implements Urgent {
         long nextIndex() {
             return head.index() + 1;
         }
     }
 
     /** The answer to a child whose head is not on the sender's log. */
-    record OtherLog(Head refused, Head head) {}
+    record OtherLog(Head refused, Head head) implements Urgent {}
 
     /** Consecutive encoded ticks, the head after them, and the leader as the sender knows it. */
     record TickRun(
             long firstIndex,
             List<Bytes> ticks,
             Head head,
-            @Nullable String leader) {}
+            @Nullable String leader) implements Urgent {}
 
     /** The first piece of an encoded {@link ClusterView.Snapshot}, for a child that is too far behind for ticks. It asks for the rest. */
-    record WholeView(long tickIndex, long length, Bytes firstPiece) {}
+    record WholeView(long tickIndex, long length, Bytes firstPiece) implements Urgent {}
 
-    record ViewPieceWanted(long tickIndex, int number) {}
+    record ViewPieceWanted(long tickIndex, int number) implements Urgent {}
 
     record ViewPiece(Bytes bytes) implements Bulk {}
 
     /** The count of hops stops a message from circling between nodes that each take the other for the leader. */
-    record Upward(int hops, List<Envelope> envelopes, List<NodeReport> reports, List<Vouch> vouches) {}
+    record Upward(int hops, List<Envelope> envelopes, List<NodeReport> reports, List<Vouch> vouches)
+            implements Urgent {}
 }

@@ -158,12 +158,7 @@ class MessengerTest {
         }
 
         @Override
-        public void sendBulk(String to, Bytes frame) {
-            send(to, frame);
-        }
-
-        @Override
-        public void send(String to, Bytes frame) {
+        public void send(String to, Bytes frame, Traffic traffic) {
             tasks.add(() -> receivers.get(to).accept(address, frame));
         }
 

@@ -14,10 +14,9 @@ import io.netty.channel.WriteBufferWaterMark;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,9 +35,17 @@ final class Links {
     private final Executor nameLookups;
     private final @Nullable Tls tls;
     private final Map<String, Link> byPeer = new HashMap<>();
-    private final Set<Address> refusing = new HashSet<>();
+    private final BiConsumer<Address, Boolean> onDialled;
 
-    Links(NettyLoop loop, Supplier<ByteBuf> greeting, SendBudget budget, Executor nameLookups, @Nullable Tls tls) {
+    /** @param onDialled is told of each attempt whether the peer's machine said that nothing listens there */
+    Links(
+            NettyLoop loop,
+            Supplier<ByteBuf> greeting,
+            SendBudget budget,
+            Executor nameLookups,
+            @Nullable Tls tls,
+            BiConsumer<Address, Boolean> onDialled) {
+        this.onDialled = onDialled;
         this.loop = loop;
         this.greeting = greeting;
         this.budget = budget;
@@ -54,10 +61,6 @@ final class Links {
             byPeer.put(to, link);
         }
         link.send(frame);
-    }
-
-    boolean isRefusedBy(String peer) {
-        return refusing.contains(Address.parse(peer));
     }
 
     void closeIdle() {
@@ -79,11 +82,7 @@ final class Links {
                 .handler(handler)
                 .connect(socket);
         attempt.addListener(done -> loop.execute(() -> {
-            if (isRefusal(attempt.cause())) {
-                refusing.add(peer);
-            } else {
-                refusing.remove(peer);
-            }
+            onDialled.accept(peer, isRefusal(attempt.cause()));
             if (attempt.isSuccess()) {
                 attempt.channel().write(greeting.get());
                 then.accept(attempt.channel());

@@ -11,6 +11,7 @@ import dev.millrace.server.runtime.Pools;
 import dev.millrace.server.runtime.Sockets;
 import dev.millrace.server.security.Tls;
 import io.netty.channel.Channel;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -19,19 +20,24 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The node's {@link Network}: a listener on the port after its HTTP port, and up to two links to each peer in use. */
+/** The node's {@link Network}: a listener on the port after its HTTP port, and up to three links to each peer in use. */
 public final class PeerNetwork implements Network {
     private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
     private static final long SWEEP_GAP_MS = 30_000;
 
-    /** The rest of the memory for frames is kept for urgent ones. */
+    /** The rest of the memory for frames is kept for the others. */
     private static final double BULK_PORTION = 0.75;
 
     private final NettyLoop loop;
     private final NettyLoop bulkLoop;
     private final @Nullable Tls tls;
     private final Links urgent;
+    private final Links ordinary;
     private final Links bulk;
+
+    /** By the last attempt of the links on the loop. */
+    private final Set<Address> refusing = new HashSet<>();
+
     private final Inbound.Host host;
     private final Channel listener;
     private final Set<Inbound> inbound = ConcurrentHashMap.newKeySet();
@@ -45,9 +51,15 @@ public final class PeerNetwork implements Network {
         this.bulkLoop = bulkLoop;
         MemoryAccount.Share frames = memory.share(MemoryUse.FRAMES);
         Executor names = Pools.newPool("names", 4, loop::fail);
-        urgent = new Links(loop, () -> Wire.greeting(self), new SendBudget(frames, 1), names, tls);
+        urgent = new Links(loop, () -> Wire.greeting(self), new SendBudget(frames, 1), names, tls, this::noteDialled);
+        ordinary = new Links(loop, () -> Wire.greeting(self), new SendBudget(frames, 1), names, tls, this::noteDialled);
         bulk = new Links(
-                bulkLoop, () -> Wire.greeting(self, Wire.BULK_MAGIC), new SendBudget(frames, BULK_PORTION), names, tls);
+                bulkLoop,
+                () -> Wire.greeting(self, Wire.BULK_MAGIC),
+                new SendBudget(frames, BULK_PORTION),
+                names,
+                tls,
+                (peer, refused) -> {});
         host = new Inbound.Host(loop, bulkLoop, frames, (from, frame) -> receiver.accept(from, frame), this::warn);
         listener = Sockets.listen(self.peerSocket(), loop.thread(), this::accept);
     }
@@ -60,28 +72,35 @@ public final class PeerNetwork implements Network {
     }
 
     @Override
-    public void send(String to, Bytes frame) {
+    public void send(String to, Bytes frame, Traffic traffic) {
         check(frame);
-        urgent.send(to, frame);
-    }
-
-    @Override
-    public void sendBulk(String to, Bytes frame) {
-        check(frame);
-        bulkLoop.execute(() -> bulk.send(to, frame));
+        switch (traffic) {
+            case URGENT -> urgent.send(to, frame);
+            case ORDINARY -> ordinary.send(to, frame);
+            case BULK -> bulkLoop.execute(() -> bulk.send(to, frame));
+        }
     }
 
     @Override
     public boolean isRefusedBy(String peer) {
-        return urgent.isRefusedBy(peer);
+        return refusing.contains(Address.parse(peer));
     }
 
     /** Closes connections that have fallen out of use. */
     void sweep() {
         urgent.closeIdle();
+        ordinary.closeIdle();
         bulkLoop.execute(bulk::closeIdle);
         inbound.forEach(Inbound::closeIfSilent);
         warnedLately = false;
+    }
+
+    private void noteDialled(Address peer, boolean refused) {
+        if (refused) {
+            refusing.add(peer);
+        } else {
+            refusing.remove(peer);
+        }
     }
 
     private void check(Bytes frame) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.Network.Traffic;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.server.runtime.Address;
 import dev.millrace.server.runtime.FreePorts;
@@ -53,7 +54,7 @@ class PeerNetworkTest {
         }
 
         void send(Address to, Bytes frame) {
-            loop.execute(() -> network.send(to.toString(), frame));
+            loop.execute(() -> network.send(to.toString(), frame, Traffic.ORDINARY));
         }
 
         void sendUntilHeard(Peer to) throws InterruptedException {
@@ -95,7 +96,8 @@ class PeerNetworkTest {
                 .toList();
         CompletableFuture<Void> resume = new CompletableFuture<>();
         sender.bulkLoop.execute(resume::join);
-        frames.forEach(frame -> sender.loop.execute(() -> sender.network.sendBulk(receiver.address.toString(), frame)));
+        frames.forEach(frame ->
+                sender.loop.execute(() -> sender.network.send(receiver.address.toString(), frame, Traffic.BULK)));
 
         sender.send(receiver.address, frame(99, 10));
 
@@ -138,6 +140,25 @@ class PeerNetworkTest {
             arrived += next == null ? 0 : 1;
         }
         assertThat(arrived).isLessThan(200);
+    }
+
+    @Test
+    void anUrgentFramePassesOrdinaryOnesThatAreStuck() throws Exception {
+        Peer sender = new Peer(FreePorts.address());
+        Address address = FreePorts.address();
+        try (ServerSocket listener = new ServerSocket(address.port() + 1, 1, InetAddress.getLoopbackAddress())) {
+            listener.setSoTimeout(30_000);
+            sender.send(address, frame(1, 16 << 20));
+            try (Socket unread = listener.accept()) {
+                sender.loop.execute(() -> sender.network.send(address.toString(), frame(2, 10), Traffic.URGENT));
+                try (Socket link = listener.accept()) {
+                    link.getInputStream()
+                            .skipNBytes(Wire.greeting(sender.address).readableBytes() + Wire.HEADER_BYTES);
+                    assertThat(Bytes.of(link.getInputStream().readNBytes(10))).isEqualTo(frame(2, 10));
+                    assertThat(link.getPort()).isNotEqualTo(unread.getPort());
+                }
+            }
+        }
     }
 
     @Test

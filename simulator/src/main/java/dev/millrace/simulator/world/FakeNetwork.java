@@ -1,6 +1,7 @@
 package dev.millrace.simulator.world;
 
 import dev.millrace.cluster.runtime.Network;
+import dev.millrace.cluster.runtime.Network.Traffic;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.wire.Bytes;
 import java.util.Collection;
@@ -19,7 +20,7 @@ public final class FakeNetwork {
 
     private record Link(String from, String to) {}
 
-    private record Connection(Link link, boolean bulk) {}
+    private record Connection(Link link, Traffic traffic) {}
 
     private final World world;
     private final RandomGenerator random;
@@ -129,7 +130,7 @@ public final class FakeNetwork {
         return largestFrameBytes;
     }
 
-    void send(String from, String to, Bytes frame, boolean bulk) {
+    void send(String from, String to, Bytes frame, Traffic traffic) {
         Invariants.check(frame.length() <= Network.MAX_FRAME_BYTES, "a frame is within the limit");
         framesSent++;
         bytesSent += frame.length();
@@ -141,12 +142,12 @@ public final class FakeNetwork {
         long sentNanos = throughStack(from);
         if (narrowLinks.test(from, to)) {
             Pipe wire = wires.computeIfAbsent(link, unused -> new Pipe());
-            if (wire.freeAtNanos(bulk) - sentNanos > MOST_WAITING_BYTES * nanosPerByte) {
+            if (wire.freeAtNanos(traffic) - sentNanos > MOST_WAITING_BYTES * nanosPerByte) {
                 return;
             }
-            sentNanos = wire.pass(sentNanos, (long) (frame.length() * nanosPerByte), bulk);
+            sentNanos = wire.pass(sentNanos, (long) (frame.length() * nanosPerByte), traffic);
         }
-        Connection connection = new Connection(link, bulk);
+        Connection connection = new Connection(link, traffic);
         deliver(connection, frame, sentNanos);
         if (happens(repeatRate)) {
             deliver(connection, frame, sentNanos);
@@ -179,7 +180,8 @@ public final class FakeNetwork {
     private long throughStack(String address) {
         return packetNanos == 0
                 ? world.nowNanos()
-                : stacks.computeIfAbsent(address, unused -> new Pipe()).pass(world.nowNanos(), packetNanos, false);
+                : stacks.computeIfAbsent(address, unused -> new Pipe())
+                        .pass(world.nowNanos(), packetNanos, Traffic.URGENT);
     }
 
     private boolean happens(double rate) {

@@ -139,16 +139,9 @@ final class NodeProcess implements Loop, Clock, Network {
     }
 
     @Override
-    public void send(String to, Bytes frame) {
+    public void send(String to, Bytes frame, Traffic traffic) {
         if (alive) {
-            world.network().send(machine.address(), to, frame, false);
-        }
-    }
-
-    @Override
-    public void sendBulk(String to, Bytes frame) {
-        if (alive) {
-            world.network().send(machine.address(), to, frame, true);
+            world.network().send(machine.address(), to, frame, traffic);
         }
     }
 

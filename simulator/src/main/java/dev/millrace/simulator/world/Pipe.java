@@ -1,20 +1,22 @@
 package dev.millrace.simulator.world;
 
-/** Something that serves frames one at a time. An urgent frame waits only for others like it, and sets bulk ones back. */
-final class Pipe {
-    private long urgentFreeAtNanos;
-    private long bulkFreeAtNanos;
+import dev.millrace.cluster.runtime.Network.Traffic;
 
-    long freeAtNanos(boolean bulk) {
-        return bulk ? bulkFreeAtNanos : urgentFreeAtNanos;
+/** Something that serves frames one at a time. A frame waits only for those that are at least as urgent, and sets the others back. */
+final class Pipe {
+    private final long[] freeAtNanos = new long[Traffic.values().length];
+
+    @SuppressWarnings("EnumOrdinal")
+    long freeAtNanos(Traffic traffic) {
+        return freeAtNanos[traffic.ordinal()];
     }
 
     /** Gives when the frame is through. */
-    long pass(long nowNanos, long costNanos, boolean bulk) {
-        bulkFreeAtNanos = Math.max(nowNanos, bulkFreeAtNanos) + costNanos;
-        if (!bulk) {
-            urgentFreeAtNanos = Math.max(nowNanos, urgentFreeAtNanos) + costNanos;
+    @SuppressWarnings("EnumOrdinal")
+    long pass(long nowNanos, long costNanos, Traffic traffic) {
+        for (int rank = traffic.ordinal(); rank < freeAtNanos.length; rank++) {
+            freeAtNanos[rank] = Math.max(nowNanos, freeAtNanos[rank]) + costNanos;
         }
-        return freeAtNanos(bulk);
+        return freeAtNanos(traffic);
     }
 }

@@ -8,6 +8,7 @@ import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Network;
+import dev.millrace.cluster.runtime.Network.Traffic;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
@@ -95,8 +96,8 @@ class WorldTest {
         a.listen((from, frame) -> seen.add(from));
         b.listen((from, frame) -> seen.add(from));
         world.network().partitionOneWay(List.of("a"), List.of("b"));
-        a.send("b", WORD);
-        b.send("a", WORD);
+        a.send("b", WORD, Traffic.ORDINARY);
+        b.send("a", WORD, Traffic.ORDINARY);
         world.runFor(10);
         assertThat(seen).containsExactly("b");
     }
@@ -107,7 +108,10 @@ class WorldTest {
         run.network().setReordering(0.2, 5);
         for (String address : List.of("a", "b")) {
             Environment node = run.machine(address).start();
-            node.loop().every(3, () -> node.network().send(node.random().nextBoolean() ? "a" : "b", WORD));
+            node.loop()
+                    .every(
+                            3,
+                            () -> node.network().send(node.random().nextBoolean() ? "a" : "b", WORD, Traffic.ORDINARY));
         }
         run.runFor(500);
         return run.fingerprint();
