@@ -23,8 +23,12 @@ from 0 unknown would give NULL for each new meter. The engine cannot wait for th
 **A failed attempt.** At first every such step was marked. That gave marks and NULLs in a healthy run for each register that starts at 0, where 0.2.0 was right, and failed the promise check. Now a
 step under 1,000 has no mark, and is NULL only beside steps of under a thousandth of it.
 
+**Two first readings near 0.** 0, 50, 9100 billed 9,100, and was taken for the same case as the one below. It is not: 50, 9100 was already doubted, and the step of 50 was all that made the next one sure. In `WarySteps`, an earlier
+step vouches for one of 1,000 or more only if it was over 1% of the reading. So a new meter that idles and then takes a hundred times its register in one step is marked, once. A small first step is marked too if the
+stream had records before the query, since the meter is then more likely old, and its first reading has the mark anyway.
+
 **Still open.** A lifetime under 1,000 is billed if its window has no such step. No rule can mend that: a new meter that used 910 and an old one whose first reading dropped out both give 0, 910, and the
-window is final before the next reading. The one must give 910 with no mark, so the other does too. `MetersTest.aSmallLifetimeThatIsAloneInItsWindowIsNotBilled` shows it.
+window is final before the next reading. The one must give 910 with no mark, so the other does too. A NULL with no mark would vanish in a `SUM`, and other meters' steps say nothing of this one's. `MetersTest.aSmallLifetimeThatIsAloneInItsWindowIsNotBilled` shows it.
 
 That needed the step, and not the base, so new plans have `QueryPlan.Sequence.Steps`. Plans of data format 3 keep `Look.BASE` and their results.
 

@@ -20,13 +20,13 @@ class Counter:
 
     def step_to(self, reading):
         """None if it cannot be known, and negated if it is unproven."""
-        has_risen = self.largest > 0
+        is_vouched_for = 100 * self.largest > reading
         if reading >= self.peak:
             step = self._rise(reading)
         else:
             step = 0 if _is_dip(self.peak, reading) else self._fall(reading)
         self.total += step or 0
-        if step and step >= 1000 and not has_risen and 100 * (reading - step) <= reading:
+        if step and step >= 1000 and not is_vouched_for and 100 * (reading - step) <= reading:
             self.largest = 0
             return -step
         return step

@@ -42,7 +42,7 @@ public sealed interface Statement
      *
      * @param text without any OR REPLACE
      * @param schema the stream's, as the plan reads it
-     * @param flavours as in a {@link StoredPlan}, and so is {@code readsAbsences}
+     * @param flavours as in a {@link StoredPlan}, and so is {@code absentInputs}
      */
     record CreateQuery(
             Name name,
@@ -57,10 +57,10 @@ public sealed interface Statement
             boolean replaces,
             @Nullable Derived derived,
             @Nullable List<Flavour> flavours,
-            boolean readsAbsences)
+            List<Integer> absentInputs)
             implements Statement {
         public StoredPlan stored() {
-            return new StoredPlan(plan, flavours, readsAbsences);
+            return new StoredPlan(plan, flavours, absentInputs);
         }
 
         public ResultSchema results() {

@@ -41,7 +41,9 @@ public final class AlarmMaker {
         if (plan.addition() instanceof QueryPlan.Sequence.Lookbacks lookbacks) {
             return new Lookbacks(plan, lookbacks, query.completeFrom(), keys, log.marksOf(query));
         } else if (plan.addition() instanceof QueryPlan.Sequence.Steps steps) {
-            return new Steps(plan, steps, query.completeFrom(), keys, log.marksOf(query));
+            return new Steps(plan, steps, null, query.completeFrom(), keys, log.marksOf(query));
+        } else if (plan.addition() instanceof QueryPlan.Sequence.WarySteps wary) {
+            return new Steps(plan, wary.steps(), wary.bare(), query.completeFrom(), keys, log.marksOf(query));
         }
         return plan.addition() instanceof QueryPlan.Sequence.Sessions sessions
                 ? new Sessions(plan, sessions.gapMs(), query.completeFrom(), keys, log.marksOf(query))

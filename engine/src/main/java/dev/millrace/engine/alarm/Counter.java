@@ -71,16 +71,22 @@ final class Counter {
         return peak == 0 && largestStep == 0 && falls.isEmpty();
     }
 
-    /** Takes a later reading. */
-    Step advance(ColumnVector readings, int row) {
+    /**
+     * Takes a later reading.
+     *
+     * @param isWary steps that are next to nothing beside this one are none to judge it by. Plans of data format 4 went by any
+     */
+    Step advance(ColumnVector readings, int row, boolean isWary) {
         long reading = readingOf(readings, row);
-        boolean hadStep = largestStep > 0;
+        double usual = largestStep;
         if (!moveTo(reading) || (isDouble ? Double.isInfinite(sizeOf(reading) - sizeOf(base)) : reading - base < 0)) {
             return Step.UNKNOWN;
-        } else if (hadStep || !isBelow(base, reading) || Math.abs(base()) > NEAR_ZERO * sizeOf(reading)) {
+        } else if (!isBelow(base, reading) || Math.abs(base()) > NEAR_ZERO * sizeOf(reading)) {
             return Step.SURE;
         } else if (sizeOf(reading) - base() < Register.SMALL_STEP) {
-            return Step.SMALL;
+            return usual > 0 ? Step.SURE : Step.SMALL;
+        } else if (usual > (isWary ? NEAR_ZERO * sizeOf(reading) : 0)) {
+            return Step.SURE;
         }
         largestStep = 0;
         return Step.UNPROVEN;

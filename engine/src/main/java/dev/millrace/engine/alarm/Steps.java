@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * under 0 | register | key          1 + the stamp of its last reading | its shortest step in ms, or 0 | the counter
  * under 1 | register | key          the readings that were left out, as neighbours
+ * under 1 | count + register | key  those that had no factor, as {@link Unjoined}. The count is that of the registers
  * under 2 | 0 | key                 what the lookbacks keep
  * under 3 + n | register | columns  the neighbours of the possible meter n
  * </pre>
@@ -36,13 +37,23 @@ final class Steps extends Lookbacks {
     private static final double LONG_STEP = 1.75;
 
     private final QueryPlan.Sequence.Steps plan;
+    /** As in {@link QueryPlan.Sequence.WarySteps}. It is null for a plan of data format 4. */
+    private final @Nullable List<Integer> bare;
+
     private final int[][] meters;
     private final Neighbours neighbours;
     private final ByteWriter bytes = new ByteWriter();
 
-    Steps(QueryPlan.Sequence whole, QueryPlan.Sequence.Steps plan, long completeFrom, KeyFormat keys, Stretches gaps) {
+    Steps(
+            QueryPlan.Sequence whole,
+            QueryPlan.Sequence.Steps plan,
+            @Nullable List<Integer> bare,
+            long completeFrom,
+            KeyFormat keys,
+            Stretches gaps) {
         super(whole, plan.lookbacks(), completeFrom, keys, gaps);
         this.plan = plan;
+        this.bare = bare;
         meters = plan.meters().stream()
                 .map(columns -> columns.stream().mapToInt(Integer::intValue).toArray())
                 .toArray(int[][]::new);
@@ -61,6 +72,9 @@ final class Steps extends Lookbacks {
                 step = takeOwn(key, index, stamp, readings, position, isGiven);
             } else if (!values.isNull(position)) {
                 leaveOut(key, index, new Reading(~key.hashCode(), stamp, levelOf(values, position), 0));
+            }
+            if (bare != null && bare.get(index) >= 0) {
+                markIf(spansUnjoined(key, index, bare.get(index), readings, position) && isGiven);
             }
             if (step != null && isGiven) {
                 counterOf(values).writeStep(step, values, position, row);
@@ -91,7 +105,7 @@ final class Steps extends Lookbacks {
             counter.begin(values, position);
         } else {
             counter.read(in);
-            step = counter.advance(values, position);
+            step = counter.advance(values, position, bare != null);
         }
         bytes.truncate(0);
         counter.write(bytes.putUnsigned(stamp + 1)
@@ -101,6 +115,8 @@ final class Steps extends Lookbacks {
         Reading reading = new Reading(key.hashCode(), stamp, levelOf(values, position), counter.largestStep());
         boolean hasBase = step != null && step != Step.UNKNOWN;
         boolean isInDoubt = mayLackPast(since, stamp) || (since >= 0 && gaps.overlap(since, readings.end()));
+        // A key that may have had records before the query is less likely to be a new meter than to have dropped out.
+        isInDoubt |= bare != null && step == Step.SMALL && mayLackPast(-1, stamp);
         isInDoubt |= hasBase && isLong && reading.level() > counter.base();
         isInDoubt |= hasBase && spansLeftOut(key, register, counter.base(), since, reading);
         for (int meter = 0; meter < meters.length; meter++) {
@@ -140,6 +156,26 @@ final class Steps extends Lookbacks {
         boolean spans = neighbours.areWithin(base, since, reading);
         keepNeighbours(leftOut);
         return spans;
+    }
+
+    /** Takes any record. It is false unless that has one of the register's own readings. */
+    private boolean spansUnjoined(Key key, int index, int bareColumn, Readings readings, int position) {
+        ColumnVector levels = readings.batch.column(bareColumn);
+        if (levels.isNull(position)) {
+            return false;
+        }
+        Register register = plan.registers().get(index);
+        double level = levelOf(levels, position);
+        Key entry = entry(Bytes.of(key.bytes), plan.registers().size() + index, LEFT_OUT);
+        Unjoined unjoined = has(entry) ? Unjoined.decode(keptFor(entry, UNSEEN)) : null;
+        if (!readings.batch.column(register.column()).isNull(position) && holds(register.isOwn(), readings, position)) {
+            keep(entry, Unjoined.after(level).encode());
+            return unjoined != null && unjoined.areSpannedBy(level);
+        }
+        if (unjoined != null) {
+            keep(entry, unjoined.with(level).encode());
+        }
+        return false;
     }
 
     private void keepNeighbours(Key entry) {

@@ -24,13 +24,17 @@ final class SerialCounter {
         peak = first;
     }
 
+    boolean hasRisen() {
+        return largestRise > 0;
+    }
+
     /** Null if the step cannot be known, and negated if it is unproven. No whole number under 1,000 is over 1,000 times another. */
     @Nullable
     Long stepTo(long reading) {
-        boolean hasRisen = largestRise > 0;
+        boolean isVouchedFor = 100 * largestRise > reading;
         Long step = reading >= peak ? rise(reading) : 10 * (peak - reading) <= peak ? Long.valueOf(0) : fall(reading);
         total += step == null ? 0 : step;
-        if (step != null && step >= 1000 && !hasRisen && 100 * (reading - step) <= reading) {
+        if (step != null && step >= 1000 && !isVouchedFor && 100 * (reading - step) <= reading) {
             largestRise = 0;
             return -step;
         }

@@ -22,6 +22,18 @@ import java.util.stream.Stream;
 final class SerialLayers {
     record Tally(long k, long n, long ids) {}
 
+    /** @param shortestMs the least time between two of a key's windows, or 0 */
+    private record Pace(long lastEnd, long shortestMs) {
+        Pace next(long end) {
+            long stepMs = end - lastEnd;
+            return new Pace(end, stepMs > 0 && (shortestMs == 0 || stepMs < shortestMs) ? stepMs : shortestMs);
+        }
+
+        boolean isLong(long end, long slideMs) {
+            return 4 * (end - lastEnd) > 7 * Math.max(shortestMs, slideMs);
+        }
+    }
+
     private final Reference reference;
     private final long startsAt;
 
@@ -29,6 +41,8 @@ final class SerialLayers {
     final NavigableSet<Long> unknownSteps = new TreeSet<>();
     /** Those that hold a step which may come from a partial window, or from before the tree began. */
     final NavigableSet<Long> earlySteps = new TreeSet<>();
+    /** Those that hold a rise which took long. Every tree has a filter at its foot, so the key may have been left out meanwhile. */
+    final NavigableSet<Long> longSteps = new TreeSet<>();
 
     SerialLayers(Reference reference, long startsAt) {
         this.reference = reference;
@@ -125,12 +139,20 @@ final class SerialLayers {
     private void increase(Layer layer, NavigableMap<Long, List<Tally>> input, NavigableMap<Long, List<Tally>> out) {
         noteEarlySteps(layer, input);
         Map<Long, SerialCounter> counters = new HashMap<>();
+        Map<Long, Pace> paces = new HashMap<>();
         NavigableMap<Long, List<Tally>> rowsByEnd = new TreeMap<>();
         input.forEach((end, rows) -> rows.forEach(row -> {
             SerialCounter counter = counters.putIfAbsent(row.k, new SerialCounter(row.n));
+            boolean hadRisen = counter != null && counter.hasRisen();
             Long step = counter == null ? Long.valueOf(0) : counter.stepTo(row.n);
+            Pace pace = paces.getOrDefault(row.k, new Pace(end, 0));
+            paces.put(row.k, pace.next(end));
             if (step == null || step < 0) {
                 unknownSteps.add(end);
+            } else if (step > 0 && !hadRisen && 100 * (row.n - step) <= row.n) {
+                earlySteps.add(end);
+            } else if (step > 0 && pace.isLong(end, grainOf(layer.inputs().get(0)))) {
+                longSteps.add(end);
             }
             // Here ids counts the steps that cannot be known.
             addToWindows(layer, end - 1, step == null ? new Tally(row.k, 0, 1) : new Tally(row.k, step, 0), out);

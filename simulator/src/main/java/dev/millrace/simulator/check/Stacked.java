@@ -76,6 +76,7 @@ final class Stacked implements Promise {
                                         ? mayHaveMark(layer, end, history)
                                                 || holdsAny(layer, end, serial.unknownSteps)
                                                 || holdsAny(layer, end, serial.earlySteps)
+                                                || holdsAny(layer, end, serial.longSteps)
                                         : !SerialLayers.drawsOn(layer, end, history::isMarkedIn)
                                                 && !holdsAny(layer, end, serial.unknownSteps)),
                         () -> layer + " at " + end + (window.gap() ? " has" : " lacks") + " the mark");

@@ -31,6 +31,11 @@ final class MetersTest {
     private static final String FOURS = " FROM TUMBLE(s, ts, INTERVAL '4' MINUTE) ";
     private static final String USED = " AS SELECT INCREASE(v) AS used" + FOURS + "GROUP BY window_end, k";
     private static final String PREVIOUS = " AS SELECT v, LAG(v) OVER (PARTITION BY k ORDER BY ts) AS before FROM s";
+    private static final String LEVELS = "(SELECT k, MAX(v) AS v" + MINUTES + "GROUP BY window_end, k) a";
+    private static final String PEAKS =
+            "(SELECT k, 1 AS f, MAX(tariff) AS t" + MINUTES + "WHERE tariff < 1 GROUP BY window_end, k) b";
+    private static final String FACTORS =
+            "CREATE TABLE factors (tariff INT PRIMARY KEY, f INT); INSERT INTO factors VALUES (0, 1);";
 
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', textBlock = """
@@ -52,6 +57,10 @@ final class MetersTest {
             the ends of an INT            | INT    | 2147483646 2147483647 1500000000 1500000001 1500000002 | null!, 1
             a first reading of 0          | DOUBLE | 0 0 9100.5 9101 0 9102                            | null!, 1.0
             a first reading near 0        | BIGINT | 20 9100 9101 9102 9103                            | null!, 1
+            two first readings near 0     | BIGINT | 0 50 9100 9101 9102                               | null!, 1
+            and the return alone in its window | BIGINT | null 0 20 50 9100 null null null 9101        | 50, null!, 1
+            a new meter that was idle at first | BIGINT | 0 10 2010 4010 6010                          | 4010!, 2000
+            a new meter that speeds up    | BIGINT | 0 100 2100 4100 6100                              | 4100, 2000
             a first fault value           | BIGINT | 4294967295 9100 9101 9102 9103                    | null!, 1
             a leap after a first 0        | BIGINT | 0 9100 9101 9102 9103 20000000                    | null!, null!
             a new meter                   | BIGINT | 0 10 20 30 40                                     | 30, 10
@@ -236,25 +245,82 @@ final class MetersTest {
                 "SELECT k, CASE WHEN MAX(tariff) = 0 THEN MAX(v) END AS v" + MINUTES + "GROUP BY window_end, k",
                 "SELECT k, MAX(v) AS v" + MINUTES + "GROUP BY window_end, k, tariff HAVING tariff < 1",
                 "SELECT k, MAX(v) AS v, MAX(tariff) AS t" + MINUTES + "WHERE MOD(tariff, 2) < 1 GROUP BY window_end, k",
-                "SELECT k, MAX(v + NULLIF(tariff, 1)) AS v" + MINUTES + "GROUP BY window_end, k"
+                "SELECT k, MAX(v + NULLIF(tariff, 1)) AS v" + MINUTES + "GROUP BY window_end, k",
+                "SELECT k, MAX(v) AS v, MAX(tariff) AS t" + MINUTES + "WHERE tariff < 1 GROUP BY window_end, k",
+                "SELECT k, MAX(v * (1 - tariff)) AS v" + MINUTES + "WHERE tariff < 1 GROUP BY window_end, k",
+                "SELECT k, MIN_BY(v, tariff) AS v" + MINUTES + "WHERE tariff < 1 GROUP BY window_end, k",
+                "SELECT k, MAX(v * f) AS v" + MINUTES + "LEFT JOIN factors USING (tariff) GROUP BY window_end, k",
+                "SELECT k, MAX(v) AS v, INCREASE(v) AS used" + MINUTES + "WHERE tariff = 0 GROUP BY window_end, k",
+                "SELECT k, v, t FROM (SELECT k, MAX(v) AS v, MAX(tariff) AS t" + MINUTES
+                        + "GROUP BY window_end, k) WHERE t < 1",
+                "SELECT k, v FROM " + LEVELS + " JOIN " + PEAKS + " USING (window_end, k)",
+                "SELECT k, v * f AS v FROM " + LEVELS + " LEFT JOIN " + PEAKS + " USING (window_end, k)",
+                "SELECT k, v FROM " + LEVELS + " JOIN (SELECT k, MAX(tariff) AS t" + MINUTES
+                        + "GROUP BY window_end, k) b ON a.window_end = b.window_end AND a.k = b.k AND t < 1"
             })
     void soIsOneThatTheyMakeAfterTheirFilter(String minutes) {
         assertIncreaseOver(minutes, "1, 8!, 1");
     }
 
-    @KnownBug("E26")
-    @Test
-    void aConditionOnAnotherColumnMarksNothing() {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SUM(v) / NULLIF(COUNT(*), 0)",
+                "COUNT(*) FILTER (WHERE tariff = 0)",
+                "TIME_WEIGHTED_AVG(v)",
+                "INCREASE(v)"
+            })
+    void aConditionOnAnotherColumnMarksNothing(String other) {
         assertIncreaseOver(
-                "SELECT k, MAX(v) AS v, SUM(v) / NULLIF(COUNT(*), 0) AS mean" + MINUTES
+                "SELECT k, MAX(v) AS v, " + other + " AS other" + MINUTES
                         + "WHERE v < 104 OR v > 105 GROUP BY window_end, k",
                 "1, 8, 1");
+    }
+
+    @Test
+    void norDoesALeftJoinMarkItsFirstSide() {
+        assertIncreaseOver(
+                "SELECT k, v, f FROM " + LEVELS + " LEFT JOIN " + PEAKS
+                        + " USING (window_end, k) WHERE v < 104 OR v > 105",
+                "1, 8, 1");
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+            v * f                               | LEFT JOIN factors USING (tariff)                   | 1, null, 8!
+            v * (f + 1.0)                       | JOIN factors USING (tariff)                        | 2.0, 16.0!
+            v * f                               | LEFT JOIN factors x ON x.tariff = 0 AND s.tariff = 0 | 1, null, 8!
+            v * COALESCE(f, 1)                  | LEFT JOIN factors USING (tariff)                   | 1, 4, 4
+            CASE WHEN tariff = 0 THEN v * f END | LEFT JOIN factors USING (tariff)                   | 1, null, 8
+            """)
+    void aStepOverReadingsThatHadNoFactorIsMarked(String counter, String join, String windows) {
+        Desk desk = new Desk(WITH_TARIFFS + FACTORS + "CREATE QUERY q AS SELECT INCREASE(" + counter + ") FROM"
+                + " TUMBLE(s, ts, INTERVAL '4' MINUTE) s " + join + " GROUP BY window_end, k");
+        sendWithTariffs(desk, "0 1 0 100, 1 1 0 101, 4 1 1 104, 5 1 1 105, 8 1 0 108, 9 1 0 109");
+        assertThat(shown(desk, "q")).isEqualTo(windows);
+    }
+
+    @Test
+    void anotherRegisterThatHasNoFactorMarksNothing() {
+        Desk desk = new Desk(WITH_TARIFFS + FACTORS + "CREATE QUERY q AS SELECT INCREASE(v * f)" + FOURS
+                + "JOIN factors USING (tariff) GROUP BY window_end, k");
+        sendWithTariffs(desk, "0 1 0 100, 1 1 1 7000, 2 1 0 102, 3 1 1 50, 4 1 0 104");
+        assertThat(shown(desk, "q")).isEqualTo("2, 2");
+    }
+
+    @Test
+    void aSmallFirstStepOfAMeterThatMayBeOlderThanItsQueryIsMarked() {
+        Desk desk = new Desk(INTEGERS);
+        send(desk, 0, "900 901");
+        desk.sql("CREATE QUERY q" + USED);
+        send(desk, 7, "0 910 null null null 911");
+        assertThat(shown(desk, "q")).isEqualTo("null!, 910!, 1");
     }
 
     private static void assertIncreaseOver(String minutes, String windows) {
         String used = " AS SELECT INCREASE(v) FROM TUMBLE(%s, window_end, INTERVAL '4' MINUTE) GROUP BY window_end, k"
                 + " HAVING INCREASE(v) > 0;";
-        Desk desk = new Desk(WITH_TARIFFS
+        Desk desk = new Desk(WITH_TARIFFS + FACTORS
                 + "CREATE TABLE t (tariff INT PRIMARY KEY, is_peak BOOLEAN); INSERT INTO t VALUES (0, TRUE), (1, FALSE);"
                 + ("CREATE QUERY minutes AS " + minutes + "; CREATE QUERY passed_on AS SELECT * FROM minutes;")
                 + ("CREATE QUERY inline" + used.formatted("(" + minutes + ")")));

@@ -3,91 +3,80 @@ package dev.millrace.sql.plan;
 import dev.millrace.records.ColumnType;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Finds whether a meter can be left out of a query's results for a while, though its readings are sound. Any condition can do that, but
- * for a threshold on the reading itself.
+ * Finds the columns of a query's results from which a meter can be absent for a while, though its readings are sound. Any condition on the
+ * way to a column can do that, but for a test of the one reading that the column is made of. So can a table that gives part of its value.
  */
-final class Absences {
-    private static final Set<Operator> IN_THRESHOLDS = Set.of(
-            Operator.LESS,
-            Operator.LESS_OR_EQUAL,
-            Operator.GREATER,
-            Operator.GREATER_OR_EQUAL,
-            Operator.AND,
-            Operator.OR,
-            Operator.NOT,
-            Operator.CAST);
-
+public final class Absences {
     private static final Set<ColumnType> NUMBERS = Set.of(ColumnType.INT, ColumnType.BIGINT, ColumnType.DOUBLE);
 
-    private Absences() {}
+    /** The group row starts with {@code window_start} and {@code window_end}. */
+    private static final int FIRST_KEY = 2;
 
-    static boolean arePossibleIn(QueryPlan plan) {
-        if (!(plan.source() instanceof QueryPlan.Windowed windowed)) {
-            return anyPicks(plan.filter(), plan.outputs());
+    private final IntPredicate ofInputs;
+
+    /** @param ofInputs whether a column of the rows that are read may have absences already */
+    public Absences(IntPredicate ofInputs) {
+        this.ofInputs = ofInputs;
+    }
+
+    /** Whether a value over those rows takes some over from them. */
+    public boolean areInheritedBy(Expr value) {
+        return ValueParts.readingsIn(value)
+                .anyMatch(reading -> reading instanceof Expr.Input input && ofInputs.test(input.index()));
+    }
+
+    boolean arePossibleIn(QueryPlan plan, int column) {
+        if (plan instanceof QueryPlan.Alert alert) {
+            return arePossibleIn(alert.filter(), List.of(alert.outputs().get(column)));
+        } else if (plan instanceof QueryPlan.Windowed windowed) {
+            return arePossibleIn(windowed, windowed.outputs().get(column));
+        } else if (plan instanceof QueryPlan.Sequence sequence) {
+            int origin = sequence.originOf(column);
+            return origin < 0 || sequence.leavesRecordsOut() || arePossibleIn(sequence.source(), origin);
         }
-        List<Expr> arguments =
-                windowed.aggregates().stream().map(Aggregate::argument).toList();
-        Ranking ranking = windowed.ranking();
-        return anyPicks(windowed.filter(), arguments)
-                || !windowed.having().equals(Literals.TRUE)
+        return true;
+    }
+
+    private boolean arePossibleIn(QueryPlan.Windowed plan, Expr output) {
+        Ranking ranking = plan.ranking();
+        if (!plan.having().equals(Literals.TRUE)
                 || (ranking != null && ranking.limit() != Long.MAX_VALUE)
-                || windowed.outputs().stream()
-                        .flatMap(Absences::conditionsIn)
-                        .findAny()
-                        .isPresent();
+                || ValueParts.conditionsIn(output).findAny().isPresent()) {
+            return true;
+        }
+        int keyCount = plan.keys().size();
+        List<Expr> values = ValueParts.readingsIn(output)
+                .map(input -> ((Expr.Input) input).index() - FIRST_KEY)
+                .filter(at -> at >= 0)
+                .map(at -> at < keyCount
+                        ? plan.keys().get(at)
+                        : plan.aggregates().get(at - keyCount).argument())
+                .toList();
+        return arePossibleIn(plan.filter(), values);
     }
 
-    /** The readings are the columns that the values are made of. */
-    private static boolean anyPicks(Expr filter, List<Expr> values) {
-        Set<Expr> readings = values.stream()
-                .flatMap(Absences::readingsIn)
-                .filter(Expr.Input.class::isInstance)
-                .collect(Collectors.toSet());
-        return Stream.concat(Stream.of(RowScope.unwrap(filter)), values.stream().flatMap(Absences::conditionsIn))
-                .anyMatch(condition -> picks(condition, readings));
+    /** Among several readings one may be a label, such as a price, so no test of them is harmless. */
+    private boolean arePossibleIn(Expr filter, List<Expr> values) {
+        Set<Expr> readings = values.stream().flatMap(ValueParts::readingsIn).collect(Collectors.toSet());
+        Set<Expr> harmless = readings.size() == 1 ? readings : Set.of();
+        return values.stream().anyMatch(this::areInheritedBy)
+                || readings.stream().anyMatch(reading -> TableLookup.of(reading) != null)
+                || Stream.concat(
+                                Stream.of(RowScope.unwrap(filter)),
+                                values.stream().flatMap(ValueParts::conditionsIn))
+                        .anyMatch(condition -> picks(condition, harmless));
     }
 
-    /** Any test of a lone reading is about that. Among several, one may be a label, so only a threshold is. */
-    private static boolean picks(Expr expr, Set<Expr> readings) {
-        if (expr instanceof Expr.Call call) {
+    private static boolean picks(Expr condition, Set<Expr> harmless) {
+        if (condition instanceof Expr.Call call) {
             return call.operator() == Operator.LOOKUP
-                    || (readings.size() > 1 && !IN_THRESHOLDS.contains(call.operator()))
-                    || call.operands().stream().anyMatch(operand -> picks(operand, readings));
+                    || call.operands().stream().anyMatch(operand -> picks(operand, harmless));
         }
-        return expr instanceof Expr.Input && !(readings.contains(expr) && NUMBERS.contains(expr.type()));
-    }
-
-    /** Those of each CASE in it, which is also what a FILTER becomes, and each NULLIF. */
-    private static Stream<Expr> conditionsIn(Expr expr) {
-        if (expr instanceof Expr.Call call && call.operator() == Operator.NULLIF) {
-            return Stream.of(expr);
-        }
-        return expr instanceof Expr.Call call
-                ? IntStream.range(0, call.operands().size())
-                        .boxed()
-                        .flatMap(place -> isCondition(call, place)
-                                ? Stream.of(call.operands().get(place))
-                                : conditionsIn(call.operands().get(place)))
-                : Stream.empty();
-    }
-
-    private static Stream<Expr> readingsIn(Expr expr) {
-        return expr instanceof Expr.Call call
-                ? IntStream.range(0, call.operands().size())
-                        .filter(place -> !isCondition(call, place))
-                        .mapToObj(call.operands()::get)
-                        .flatMap(Absences::readingsIn)
-                : Stream.of(expr);
-    }
-
-    private static boolean isCondition(Expr.Call call, int place) {
-        return call.operator() == Operator.CASE
-                && place % 2 == 0
-                && place < call.operands().size() - 1;
+        return condition instanceof Expr.Input && !(harmless.contains(condition) && NUMBERS.contains(condition.type()));
     }
 }

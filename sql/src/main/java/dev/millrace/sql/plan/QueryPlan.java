@@ -136,7 +136,7 @@ public sealed interface QueryPlan
      * @param source its rows are in order of time. Each has the key, the stamp, any other values, and how many records were just so
      */
     record Sequence(Windowed source, int keyCount, Addition addition) implements QueryPlan {
-        public sealed interface Addition permits Lags, Sessions, Lookbacks, Steps {}
+        public sealed interface Addition permits Lags, Sessions, Lookbacks, Steps, WarySteps {}
 
         /** Adds some of the values of the key's previous record. Only release 0.2.0 planned it. */
         public record Lags(List<Lag> lags) implements Addition {}
@@ -175,7 +175,18 @@ public sealed interface QueryPlan
                 List<Integer> passes,
                 List<List<Integer>> meters,
                 long usualSlideMs)
-                implements Addition {}
+                implements Addition {
+            Steps joiningLate() {
+                return new Steps(registers, lookbacks.joiningLate(), passes, meters, usualSlideMs);
+            }
+        }
+
+        /**
+         * The same, as planned from data format 5. It doubts more of a counter's early steps, and those over readings that a table made NULL.
+         *
+         * @param bare for each register, the column that has its counter without what tables give, or -1 if they give nothing
+         */
+        public record WarySteps(Steps steps, List<Integer> bare) implements Addition {}
 
         /**
          * The counter of one INCREASE. Its step is NULL where there is none, and negated where it may be a lifetime's total.
@@ -208,16 +219,10 @@ public sealed interface QueryPlan
 
         /** The same, on a stream that has had records. */
         public Sequence joiningLate() {
-            if (addition instanceof Steps steps) {
-                return new Sequence(
-                        source,
-                        keyCount,
-                        new Steps(
-                                steps.registers,
-                                steps.lookbacks.joiningLate(),
-                                steps.passes,
-                                steps.meters,
-                                steps.usualSlideMs));
+            if (addition instanceof WarySteps wary) {
+                return new Sequence(source, keyCount, new WarySteps(wary.steps.joiningLate(), wary.bare));
+            } else if (addition instanceof Steps steps) {
+                return new Sequence(source, keyCount, steps.joiningLate());
             }
             return addition instanceof Lookbacks early ? new Sequence(source, keyCount, early.joiningLate()) : this;
         }
@@ -239,6 +244,22 @@ public sealed interface QueryPlan
                     .toList();
         }
 
+        /** Whether it gives only some of its source's rows. */
+        boolean leavesRecordsOut() {
+            return addition instanceof WarySteps wary && !wary.steps.passes.isEmpty();
+        }
+
+        /** The source's column whose values this one of its results has, or -1 if they are computed. */
+        int originOf(int column) {
+            int added = column - (outputs().size() - 1);
+            if (added < 0) {
+                return column;
+            }
+            Addition last = addition instanceof WarySteps wary ? wary.steps.lookbacks : addition;
+            int lookback = added - (addition instanceof WarySteps wary ? wary.steps.registers.size() : 0);
+            return last instanceof Lookbacks earlier && lookback >= 0 ? earlier.all.get(lookback).column : -1;
+        }
+
         private static Stream<ColumnType> typesOf(Addition added, List<ColumnType> read) {
             if (added instanceof Lags previous) {
                 return previous.lags.stream().map(lag -> read.get(lag.column));
@@ -248,6 +269,8 @@ public sealed interface QueryPlan
                 return Stream.concat(
                         steps.registers.stream().map(register -> read.get(register.column)),
                         typesOf(steps.lookbacks, read));
+            } else if (added instanceof WarySteps wary) {
+                return typesOf(wary.steps, read);
             }
             return Stream.of(ColumnType.TIMESTAMP, ColumnType.TIMESTAMP);
         }

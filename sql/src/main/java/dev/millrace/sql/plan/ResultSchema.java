@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  * @param endColumns those that hold the window's end
  * @param nullColumns those that are always NULL, and so fit any type
  * @param flavours of each column
- * @param mayHaveAbsences see {@link StoredPlan#mayHaveAbsences}
+ * @param absentColumns those that may have {@link Absences}
  */
 public record ResultSchema(
         List<Column> columns,
@@ -24,7 +24,7 @@ public record ResultSchema(
         List<Integer> endColumns,
         List<Integer> nullColumns,
         List<Flavour> flavours,
-        boolean mayHaveAbsences) {
+        List<Integer> absentColumns) {
     private static final Expr WINDOW_END = new Expr.Input(1, ColumnType.TIMESTAMP);
 
     /** What release 0.2.0 took the checksum of. */
@@ -34,6 +34,7 @@ public record ResultSchema(
         QueryPlan plan = stored.plan();
         List<ColumnType> types = plan instanceof QueryPlan.Latest ? List.of() : plan.resultTypes();
         List<Expr> outputs = plan.source().equals(plan) ? plan.outputs() : List.of();
+        Absences absences = stored.absences();
         return new ResultSchema(
                 IntStream.range(0, types.size())
                         .mapToObj(column -> new Column(nameOf(columnNames.get(column), columnNames), types.get(column)))
@@ -42,7 +43,10 @@ public record ResultSchema(
                 plan instanceof QueryPlan.Windowed ? positions(outputs, WINDOW_END::equals) : List.of(),
                 positions(outputs, Expr.NullLiteral.class::isInstance),
                 IntStream.range(0, types.size()).mapToObj(stored::flavourOf).toList(),
-                stored.mayHaveAbsences());
+                IntStream.range(0, types.size())
+                        .filter(column -> absences.arePossibleIn(plan, column))
+                        .boxed()
+                        .toList());
     }
 
     /** The log holds it, so it leaves out which names are quoted, as release 0.2.0 did. Only flavours that were stored add to it. */

@@ -1,5 +1,6 @@
 package dev.millrace.sql.plan;
 
+import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.Appended;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
@@ -11,16 +12,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param flavours of the result's columns, or empty if all are plain. It is null for a subquery, which only its own statement reads, and
  *     for a query from before data format 4
- * @param readsAbsences whether the results that it reads {@link #mayHaveAbsences}. It is stored only with the flavours
+ * @param formerFlag data format 4 said here whether any column that is read has {@link Absences}. It missed some, and is ignored
+ * @param absentInputs the columns of the rows that it reads which may have them. It is stored only with the flavours, from data format 5
  */
 public record StoredPlan(
         QueryPlan plan,
         @Appended @Nullable List<Flavour> flavours,
-        @Appended boolean readsAbsences) {
+        @Appended boolean formerFlag,
+        @Appended @Nullable List<Integer> absentInputs) {
     private static final Codec<StoredPlan> CODEC = Codec.of(StoredPlan.class);
 
+    public StoredPlan(QueryPlan plan, @Nullable List<Flavour> flavours, @Nullable List<Integer> absentInputs) {
+        this(plan, flavours, false, absentInputs);
+    }
+
     public static StoredPlan bare(QueryPlan plan) {
-        return new StoredPlan(plan, null, false);
+        return new StoredPlan(plan, null, null);
     }
 
     public static StoredPlan decode(byte[] bytes) {
@@ -31,9 +38,11 @@ public record StoredPlan(
         return (flavours == null ? Codec.of(QueryPlan.class).encode(plan) : CODEC.encode(this)).toArray();
     }
 
-    /** Whether a condition, here or further down, may leave a meter out for a while. */
-    public boolean mayHaveAbsences() {
-        return readsAbsences || Absences.arePossibleIn(plan);
+    /** Where it is not known what lies further down, any column of results may have them. */
+    Absences absences() {
+        Watermark watermark = Cadence.of(plan).timing().watermark();
+        boolean readsResults = watermark != null && watermark.isDerived();
+        return new Absences(absentInputs == null ? column -> readsResults : absentInputs::contains);
     }
 
     /** Whether what this says of its columns is true of the other's. */

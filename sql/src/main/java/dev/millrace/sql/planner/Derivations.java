@@ -118,10 +118,7 @@ final class Derivations {
                 new StreamColumns(
                         schema,
                         new StreamColumns.OfResults(
-                                columns,
-                                List.copyOf(conditions),
-                                hasOwnWindow ? null : cadence,
-                                mayHaveAbsences(inputs) ? cadence.slideMs() : 0)),
+                                columns, List.copyOf(conditions), hasOwnWindow ? null : cadence, cadence.slideMs())),
                 tableJoins,
                 new Statement.Derived(
                         derivation,
@@ -200,11 +197,11 @@ final class Derivations {
         List<Flavour> flavours = IntStream.range(0, columns.size())
                 .mapToObj(column -> flavourOf(union, column, columns.get(column).type()))
                 .toList();
-        return new ResultSchema(columns, first.cadence(), ends, nulls, flavours, mayHaveAbsences(union));
-    }
-
-    private static boolean mayHaveAbsences(List<Branch> branches) {
-        return branches.stream().anyMatch(branch -> branch.schema().mayHaveAbsences());
+        List<Integer> absent = union.stream()
+                .flatMap(branch -> branch.schema().absentColumns().stream())
+                .distinct()
+                .toList();
+        return new ResultSchema(columns, first.cadence(), ends, nulls, flavours, absent);
     }
 
     private static Flavour flavourOf(List<Branch> union, int column, ColumnType type) {

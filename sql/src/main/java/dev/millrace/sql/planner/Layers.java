@@ -68,7 +68,7 @@ final class Layers {
                     replaces,
                     origin.derived(),
                     name.isInternal() ? null : flavours.stream().allMatch(Flavour.PLAIN::equals) ? List.of() : flavours,
-                    origin.columns().mayHaveAbsences());
+                    origin.columns().absentColumns());
         }
     }
 
@@ -258,7 +258,7 @@ final class Layers {
                         new StoredPlan(
                                 planned.plan(),
                                 planned.flavours(),
-                                origin.columns().mayHaveAbsences()),
+                                origin.columns().absentColumns()),
                         planned.columnNames()),
                 planned.as(name, place.getLine(), "", retentionMs, true),
                 place);

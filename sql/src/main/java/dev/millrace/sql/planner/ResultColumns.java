@@ -14,6 +14,7 @@ import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlParser.ReferenceContext;
 import dev.millrace.sql.syntax.Tokens;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -51,6 +52,8 @@ final class ResultColumns implements Resolver {
     /** Keys that were joined on a column of the same name, which then stands for both. */
     private final Set<Expr> repeats = new HashSet<>();
 
+    private final BitSet absent = new BitSet();
+
     /** @param mayBeMissing it is the right side of a LEFT JOIN */
     void add(@Nullable Name qualifier, ResultSchema results, boolean mayBeMissing) {
         int first = columns.size();
@@ -77,7 +80,16 @@ final class ResultColumns implements Resolver {
                                     : new Expr.Input(columns.size(), column.type()))));
             columns.add(column);
         }
+        results.absentColumns().forEach(column -> absent.set(first + 1 + column));
+        if (!blocks.isEmpty()) {
+            absent.set(mayBeMissing ? first : Derivation.FIRST_BLOCK, columns.size());
+        }
         blocks.add(new Block(qualifier, first, start, end, values));
+    }
+
+    /** Those from which a meter may be absent for a while. A join does that to any that it leaves out for want of a partner. */
+    List<Integer> absentColumns() {
+        return absent.stream().boxed().toList();
     }
 
     Schema schema() {

@@ -93,7 +93,7 @@ final class Sequences {
                 : new Picks(columns, stamp, partition, counters, RowScope.unwrap(plan.filter()), place);
         addition = sessionGapMs != null
                 ? new QueryPlan.Sequence.Sessions(sessionGapMs)
-                : picks == null ? lookbacks() : steps(picks, columns.usualSlideMs(), place);
+                : picks == null ? lookbacks() : steps(picks, columns.usualSlideMs(counters), place);
     }
 
     static Watermark measured(@Nullable Watermark watermark, String user, Token place) {
@@ -165,27 +165,31 @@ final class Sequences {
                 false);
     }
 
-    private QueryPlan.Sequence.Steps steps(Picks sorted, long usualSlideMs, Token place) {
+    private QueryPlan.Sequence.WarySteps steps(Picks sorted, long usualSlideMs, Token place) {
         Expr isOwn = sorted.ofWhere(Picks.Kind.EITHER);
         List<QueryPlan.Sequence.Register> registers = new ArrayList<>();
+        List<Integer> bare = new ArrayList<>();
         for (Expr.Call step : lags.stream().filter(Sequences::isStep).toList()) {
             Expr counter = step.operands().get(0);
             Expr filter = step.operands().get(1);
             Expr isReading = sorted.of(filter, Picks.Kind.READINGS);
+            Expr reading = isReading.equals(Literals.TRUE)
+                    ? counter
+                    : Calls.choose(List.of(isReading), List.of(counter, Types.BARE_NULL), place);
+            Expr unscaled = Factors.without(reading);
+            bare.add(unscaled.equals(reading) || Literals.isLiteral(unscaled) ? -1 : columnOf(unscaled));
             registers.add(new QueryPlan.Sequence.Register(
-                    columnOf(
-                            isReading.equals(Literals.TRUE)
-                                    ? counter
-                                    : Calls.choose(List.of(isReading), List.of(counter, Types.BARE_NULL), place)),
+                    columnOf(reading),
                     testOf(isOwn, sorted.of(filter, Picks.Kind.EITHER)),
                     testOf(sorted.of(filter, Picks.Kind.STEPS))));
         }
-        return new QueryPlan.Sequence.Steps(
+        QueryPlan.Sequence.Steps steps = new QueryPlan.Sequence.Steps(
                 List.copyOf(registers),
                 lookbacks(),
                 testOf(isOwn, sorted.ofWhere(Picks.Kind.STEPS)),
                 sorted.possibleMeters(),
                 usualSlideMs);
+        return new QueryPlan.Sequence.WarySteps(steps, List.copyOf(bare));
     }
 
     private List<Integer> testOf(Expr... conditions) {

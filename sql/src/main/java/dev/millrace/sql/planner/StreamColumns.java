@@ -6,6 +6,7 @@ import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.records.Watermark;
+import dev.millrace.sql.plan.Absences;
 import dev.millrace.sql.plan.Cadence;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.RowScope;
@@ -34,13 +35,13 @@ final class StreamColumns {
      *
      * @param conditions what its joins require beyond their keys
      * @param cadence null if the query has a window of its own. Otherwise it goes by the windows that it reads
-     * @param usualSlideMs 0, unless a filter under these results may leave a meter out for a while. It is then the slide of their windows
+     * @param slideMs that of their windows
      */
     record OfResults(
             ResultColumns columns,
             List<Expr> conditions,
             @Nullable Cadence cadence,
-            long usualSlideMs) {}
+            long slideMs) {}
 
     private final Schema schema;
     private final @Nullable OfResults results;
@@ -128,12 +129,15 @@ final class StreamColumns {
         return results;
     }
 
-    boolean mayHaveAbsences() {
-        return usualSlideMs() > 0;
+    /** Those that may have {@link Absences}. */
+    List<Integer> absentColumns() {
+        return results == null ? List.of() : results.columns.absentColumns();
     }
 
-    long usualSlideMs() {
-        return results == null ? 0 : results.usualSlideMs;
+    /** 0, unless a meter may be absent from one of these counters for a while. It is then the slide of the results that are read. */
+    long usualSlideMs(List<Expr> counters) {
+        Absences absences = new Absences(absentColumns()::contains);
+        return results != null && counters.stream().anyMatch(absences::areInheritedBy) ? results.slideMs : 0;
     }
 
     /** Null unless the query reads results and has no window of its own. */
