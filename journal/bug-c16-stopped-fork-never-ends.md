@@ -5,4 +5,17 @@ for good. It held the log back, its subscriber got no error, and `DROP` did not 
 
 **Cause.** A stop is dated at the fork's reach, so that [no delivered window is taken back](bug-l3-stop-takes-back-windows.md). The fork must work up to there from its checkpoint, and the heap has no room for that.
 
-**Still open.** `FullHeapTest.aDroppedQueryWhoseCheckpointNoLongerFitsEndsAllTheSame` shows it. No fix has been tried. Ending such a fork without what it owes could lose delivered windows, so it should need an operator's word.
+**Fix.** The windows that it owes are in no file, and only a larger heap can make them. So nothing ends it unasked. The leader's `StuckForks` watches each fork's furthest result and its floor, and `status` names one
+in which neither has moved for a minute. A loss that is accepted after that, and after its queries have left, finishes the fork. What it had not stored stays a gap, which readers are told as `data_lost`.
+
+- It goes by progress, and not by failures. A fork can also stand still on reading its file, fetching another's, a full disk or a step that hangs.
+- It waits 20 s after the operator's word, which may have been meant for a lost batch that the fork was waiting for.
+- If one replica has stored everything, the fork finishes unasked. The others may be unable even to load their own checkpoints, and so would never look for a better one.
+- A query over the lost results tried to read them for ever. It now stops, if its input has stopped and a loss was accepted since.
+
+**Tests.** `FullHeapTest` has a dropped query, a stopped one with a reader, and a heap that grows again with every window kept. `PlacementControllerTest` has the order of the steps, and several replicas.
+The marked test had asked for an end with no operator, which would have lost windows that a restart could still save. It now gives that word, and checks what a reader is told.
+
+**A way not taken.** Restarting the shard from nothing, as for a lost checkpoint, rests on one replica's word, and would have had to make the others' good checkpoints void.
+
+**Cost.** The log is held until an operator acts. A new leader counts the minute again.

@@ -43,7 +43,7 @@ Parts in several segments would have been wrong: after damage to one, a reader w
 
 An independent tester found that one replica which was short of disk stopped the query while two others were spilling it: a refused spill counted as the query's own limit.
 It now only rests and tries again, for 10 minutes in which no replica gets further. Asking for the word of two replicas would be exact, but needs new state in the log.
-The stop's message then still speaks of memory. The same tester saw such a replica copy some parts, delete them and begin again every 0.7 s. It now rests for 30 s.
+Its message spoke of memory, until the request came to say what is short (`Submission.OutOfDisk`, `SpilledResultsTest.oneThatNoDisk...`). The same tester saw such a replica copy some parts, delete them and begin again every 0.7 s. It now rests for 30 s.
 
 ## The tests
 

@@ -42,10 +42,12 @@ The marked test in `ForkTest` had come to pass by chance, as other changes moved
 windows past the stop, which no subscriber can be given. The check now ends at the stop, and `Final` still fails on any window past it.
 
 **Across an upgrade.** An independent tester of this fix dropped six costly queries on 0.1.0, and upgraded a minute later. 48 of 354 delivered windows could not be read again. An old log has no reach, the replay split
-the queries off, and the downtime had used up their grace. A query that was dropped before the upgrade now has a minute from then (`PlacementControllerTest.aQueryThatWasDroppedBeforeAnUpgrade...`).
+the queries off, and the downtime had used up their grace. The first fix gave a query that was dropped before the upgrade a minute from then.
 
-A replay that takes longer is still given up, and the next test there is marked for it. Taking the old log's end for the reach would close that, but then a step that hung the old release could never be abandoned. The old log
-does not say which of the two happened. So the upgrade's steps say to wait a minute after the last `DROP`.
+That left a longer replay, a query that is dropped just after the upgrade, and a live one that is stopped for room or for one step while it is replayed. Taking the old log's end for the reach would close those, but then a step
+that hung the old release could never be abandoned. The old log does not say which of the two happened, and we took that for a reason to choose the loss. An operator can say. From the fifth edition `UpgradeReplay` forbids every stop of a fork's
+query that is dated before the upgrade, until a loss is accepted. `PlacementControllerTest` has each case. The price is that a query which hung the old release, or was hours behind in it, holds the log until `accept-loss`. If its state
+fills a node, large founding shards wait too.
 
 **Cost.** Every result is later by one round through the log, which is about one tick, and a query over queries pays it in each layer.
 An independent tester measured 20 ms a layer, where it had been 11. So 16 layers take 345 ms in place of 195, and miss 300 ms. `DeepLayersTest` is marked for that.

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.records.ErrorCode;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Shape;
-import dev.millrace.testkit.KnownBug;
 import dev.millrace.testkit.OwnHeap;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -55,22 +55,58 @@ class FullHeapTest {
     }
 
     @Test
-    @KnownBug(value = "C16", seconds = 120)
     @OwnHeap(mib = 1024)
-    void aDroppedQueryWhoseCheckpointNoLongerFitsEndsAllTheSame() {
-        Scene scene = sceneWith(
-                4096,
-                "SELECT COUNT(*) AS n FROM HOP(notes, accepted_at, INTERVAL '1' SECOND, INTERVAL '1' HOUR) GROUP BY window_end, t");
-        IntStream.range(0, 60).forEach(key -> send(scene, key + "z".repeat(MIB)));
-        scene.world.runFor(33_000);
-        assertThat(status(scene).heavyQueries()).isNotEmpty();
+    void aDroppedQueryWhoseCheckpointNoLongerFitsEndsOnAnOperatorsWord() {
+        Scene scene = sceneWithALargeCheckpoint();
         scene.sql(0, "DROP QUERY p");
-        scene.machine(0).kill();
-        scene.world.runFor(1);
-        leaveFree(10);
+        restartWithNoRoom(scene);
+        assertThat(status(scene).problems()).anyMatch(problem -> problem.contains("accept-loss"));
+        scene.await(scene.node(0).acceptLoss());
+        scene.world.runFor(30_000);
+        assertThat(status(scene).shards()).allMatch(shard -> shard.lagMs() < 2000);
+        assertThat(status(scene).problems()).noneMatch(problem -> problem.contains("accept-loss"));
 
-        scene.world.runFor(240_000);
+        List<Long> given = scene.windows().map(ResultLine.Window::end).toList();
+        readAgain(scene);
+        assertThat(given).startsWith(scene.windows().map(ResultLine.Window::end).toArray(Long[]::new));
+        assertThat(scene.lines)
+                .last()
+                .isInstanceOfSatisfying(
+                        ResultLine.Failed.class,
+                        failed -> assertThat(failed.error().code()).isEqualTo(ErrorCode.DATA_LOST));
+    }
 
+    @Test
+    @OwnHeap(mib = 1024)
+    void withoutThatWordItKeepsEveryWindowForALargerHeap() {
+        Scene scene = sceneWithALargeCheckpoint();
+        scene.await(scene.node(0).acceptLoss());
+        scene.sql(0, "DROP QUERY p");
+        restartWithNoRoom(scene);
+        scene.world.runFor(60_000);
+        ballast.clear();
+        scene.world.runFor(30_000);
+        assertThat(status(scene).problems()).isEmpty();
+
+        List<Long> given = scene.windows().map(ResultLine.Window::end).toList();
+        readAgain(scene);
+        assertThat(scene.windows().map(ResultLine.Window::end)).containsAll(given);
+    }
+
+    @Test
+    @OwnHeap(mib = 1024)
+    void aStoppedOneEndsOnThatWordTooAndSoDoesAQueryThatHadYetToReadIt() {
+        Scene scene = sceneWithALargeCheckpoint();
+        scene.sql(0, "CREATE QUERY above AS SELECT n FROM p");
+        scene.world.runFor(2000);
+        long given = scene.windows().count();
+        assertThat(scene.world.runUntil(() -> scene.windows().count() > given, 2000))
+                .isTrue();
+        restartWithNoRoom(scene);
+        assertThat(status(scene).stoppedQueries()).isNotEmpty();
+        scene.await(scene.node(0).acceptLoss());
+        scene.world.runFor(30_000);
+        assertThat(status(scene).stoppedQueries()).hasSize(2);
         assertThat(status(scene).shards()).allMatch(shard -> shard.lagMs() < 2000);
     }
 
@@ -111,6 +147,29 @@ class FullHeapTest {
         scene.subscribe(0, "p");
         scene.world.runFor(2000);
         return scene;
+    }
+
+    private static Scene sceneWithALargeCheckpoint() {
+        Scene scene = sceneWith(
+                4096,
+                "SELECT COUNT(*) AS n FROM HOP(notes, accepted_at, INTERVAL '1' SECOND, INTERVAL '1' HOUR) GROUP BY window_end, t");
+        IntStream.range(0, 60).forEach(key -> send(scene, key + "z".repeat(MIB)));
+        scene.world.runFor(33_000);
+        assertThat(status(scene).heavyQueries()).isNotEmpty();
+        return scene;
+    }
+
+    private void restartWithNoRoom(Scene scene) {
+        scene.machine(0).kill();
+        scene.world.runFor(1);
+        leaveFree(10);
+        scene.world.runFor(70_000);
+    }
+
+    private static void readAgain(Scene scene) {
+        scene.lines.clear();
+        scene.subscribe(0, "p");
+        scene.world.runFor(5000);
     }
 
     /** Panes are gathered by the sixty, so one of the two comes after at least thirty others. They are in ninety windows. */

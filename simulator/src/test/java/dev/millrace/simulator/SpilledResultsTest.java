@@ -158,6 +158,11 @@ class SpilledResultsTest {
         assertThat(status().stoppedQueries()).isEmpty();
         scene.world.runFor(600_000);
         assertThat(status().stoppedQueries()).hasSize(1);
+        assertThat(scene.lines)
+                .filteredOn(ResultLine.Stopped.class::isInstance)
+                .extracting(line -> ((ResultLine.Stopped) line).message())
+                .singleElement()
+                .matches(message -> message.contains("no room on disk") && !message.contains("memory"));
     }
 
     @Test

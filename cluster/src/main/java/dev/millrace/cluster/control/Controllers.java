@@ -11,6 +11,7 @@ import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Vouch;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Submission;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,6 +70,11 @@ public final class Controllers implements Control {
     /** Whether no shard or vote is about to move. */
     public boolean isSettled() {
         return placement.isSettled() && voters.isSettled();
+    }
+
+    /** See {@link PlacementController#stuckForks}. */
+    public List<ShardId> stuckForks() {
+        return placement.stuckForks();
     }
 
     @Override

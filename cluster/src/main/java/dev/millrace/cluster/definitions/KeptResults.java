@@ -78,8 +78,9 @@ public record KeptResults(
             first--;
         }
         long beginsAfter = Math.max(0, lives.get(first).givesEndsAfter());
-        long keptAfter = Math.max(beginsAfter, goneThrough(lives.subList(first, lives.size()), view));
-        long gone = goneThrough(lives, view);
+        long goneOfThese = goneThrough(lives.subList(first, lives.size()), view);
+        long keptAfter = Math.max(beginsAfter, goneOfThese);
+        long gone = Math.max(goneOfThese, goneThrough(lives.subList(0, first), view));
         return new KeptResults(
                 newest,
                 lives.get(first).id(),

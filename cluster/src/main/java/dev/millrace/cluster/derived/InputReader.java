@@ -20,6 +20,7 @@ import dev.millrace.records.wire.Bytes;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows one input of a derived stream. Its windows are charged as open ones are, until their rows are in the log. */
@@ -212,12 +213,22 @@ final class InputReader implements Subscriber {
     private void onError(MillraceException error) {
         if (error.code() == ErrorCode.PAST_RETENTION) {
             fail("no longer has results that were still to be read: they were purged, or passed their retention");
+        } else if (error.code() == ErrorCode.DATA_LOST && isGivenUp()) {
+            fail("has stopped, and its last results were lost");
         } else if (error.code().retryable() || error.code() == ErrorCode.DATA_LOST) {
             // Lost data may come back with a node, or be given up by an operator.
             deriver.close();
         } else {
             fail("cannot be read: " + error.getMessage());
         }
+    }
+
+    /** Whether the input has stopped, and an operator has accepted a loss since. */
+    private boolean isGivenUp() {
+        return host.view().catalog().lives(name).stream()
+                .filter(this::isOurs)
+                .flatMap(query -> Stream.ofNullable(host.view().catalog().stop(query.id())))
+                .anyMatch(stopped -> stopped.time() < host.view().losses().acceptedAt());
     }
 
     private void fail(String what) {

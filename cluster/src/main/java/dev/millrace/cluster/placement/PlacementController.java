@@ -6,12 +6,12 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Fork;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.Redundancy;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.ShardMap;
 import dev.millrace.cluster.view.Stay;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.FoldCost;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
 import java.util.function.Predicate;
@@ -46,6 +46,7 @@ public final class PlacementController {
     private final long workBudget;
     private final Laggards laggards;
     private final DiskHogs diskHogs;
+    private final StuckForks stuck;
 
     /** Shards leave a node that is {@code evicted} for being slow. */
     public PlacementController(ClusterView view, Evidence evidence, Predicate<Member> evicted, long workBudget) {
@@ -56,6 +57,7 @@ public final class PlacementController {
         map = view.shardMap();
         laggards = new Laggards(view, evidence);
         diskHogs = new DiskHogs(view, evidence);
+        stuck = new StuckForks(view, evidence);
     }
 
     /**
@@ -65,6 +67,7 @@ public final class PlacementController {
      */
     public void review(Orders orders, boolean mayMove) {
         laggards.review();
+        stuck.review();
         long spareForks = spareForks();
         for (ShardId shard : view.shards()) {
             List<NodeReport.ShardProgress> standings = evidence.standings(shard, view);
@@ -95,13 +98,18 @@ public final class PlacementController {
     public boolean isSettled() {
         return new ReplicaMoves(view, evidence, evicted).ofFoundingShards().isEmpty()
                 && IntStream.range(0, ClusterView.PARTITIONS)
-                        .allMatch(partition -> view.replicas(partition).size() == ReplicaMoves.copies(view));
+                        .allMatch(partition -> view.replicas(partition).size() == Redundancy.copies(view));
+    }
+
+    /** Those in which no replica has got any further for a minute, as of the last review. */
+    public List<ShardId> stuckForks() {
+        return stuck.all();
     }
 
     private long spareForks() {
         long cores =
                 view.topology().active().stream().mapToLong(evidence::coresOf).sum();
-        return cores * MOST_REPLICAS_PER_CORE / Math.max(1, ReplicaMoves.copies(view))
+        return cores * MOST_REPLICAS_PER_CORE / Math.max(1, Redundancy.copies(view))
                 - map.workingForks().size();
     }
 
@@ -162,12 +170,7 @@ public final class PlacementController {
                         .filter(life -> life.id() > query.id() && life.ending() == QueryInfo.Ending.DROPPED)
                         .findFirst()
                         .orElse(query);
-        // An earlier release gave windows with no reach in the log, so its last ones are safe only once they have been
-        // made again.
-        long upgradedAt = view.rulesChangedAt(Edition.FOURTH);
-        return last.ending() == QueryInfo.Ending.DROPPED
-                && last.endsAt() < view.time() - agoMs
-                && (last.endsAt() > upgradedAt || upgradedAt < view.time() - LONGEST_GRACE_MS);
+        return last.ending() == QueryInfo.Ending.DROPPED && last.endsAt() < view.time() - agoMs;
     }
 
     /** No understudy could rebuild an alarm's keys, or see the rows on measured time that were stamped ahead. */
@@ -197,14 +200,17 @@ public final class PlacementController {
 
     private void reviewStage(Fork fork, Orders orders) {
         ShardId shard = fork.shard();
-        if (map.isNewborn(shard)) {
+        if (stuck.isGivenUp(shard) || (stuck.includes(shard) && disksThrough(shard, map.lastPlaceIn(fork)) > 0)) {
+            // Its replicas copy what one of them has stored. Whoever reads into the rest is told that it is lost.
+            orders.make(new Change.ForkStaged(shard, Fork.Stage.FINISHED));
+        } else if (map.isNewborn(shard)) {
             if (map.lastPlaceIn(fork) == fork.edge()) {
                 // Its queries were given up before it owed any window, so it need not even start.
                 orders.make(new Change.ForkStaged(shard, Fork.Stage.FINISHED));
             } else if (isSafeThrough(shard, fork.needsLogFrom())) {
                 orders.make(new Change.ForkStaged(shard, Fork.Stage.ESTABLISHED));
             }
-        } else if (map.childrenOf(shard).stream().noneMatch(child -> map.isNewborn(child.shard()))) {
+        } else if (!map.hasNewbornChild(shard)) {
             if (map.queriesOf(shard).stream().allMatch(query -> hasExpiredIn(shard, query))) {
                 orders.make(new Change.ForkStaged(shard, Fork.Stage.RETIRED));
             } else if (!map.isFinished(shard) && isSafeThrough(shard, map.lastPlaceIn(fork))) {
@@ -214,10 +220,13 @@ public final class PlacementController {
     }
 
     private boolean isSafeThrough(ShardId shard, long time) {
-        long disks = evidence.standings(shard, view).stream()
+        return disksThrough(shard, time) >= Math.min(2, Redundancy.copies(view));
+    }
+
+    private long disksThrough(ShardId shard, long time) {
+        return evidence.standings(shard, view).stream()
                 .filter(progress -> progress.isCaughtUp(Math.max(view.cut().time(), time)))
                 .count();
-        return disks >= Math.min(2, ReplicaMoves.copies(view));
     }
 
     /** A registration that has rejoined stays in the catalog as long as its heir, but its results do not. */

@@ -5,6 +5,7 @@ import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Fork;
 import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.Redundancy;
 import dev.millrace.cluster.view.ShardId;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -39,10 +40,6 @@ final class ReplicaMoves {
         view.members().stream().filter(evicted).forEach(member -> loads.add(member, NodeLoads.AVOIDED));
     }
 
-    static int copies(ClusterView view) {
-        return Math.min(ClusterView.COPIES, view.topology().active().size());
-    }
-
     /** At most one step for each partition. Call it once, before {@link #ofForks}. */
     List<Change.ReplicasChanged> ofFoundingShards() {
         Map<Integer, List<ShardId>> byPartition =
@@ -63,7 +60,7 @@ final class ReplicaMoves {
                 .distinct()
                 .forEach(member -> loads.add(member, 2 * NodeLoads.REPLICA));
         long moving = working.stream()
-                .filter(fork -> view.replicas(fork.shard().partition()).size() > copies(view))
+                .filter(fork -> view.replicas(fork.shard().partition()).size() > Redundancy.copies(view))
                 .count();
         Set<Fork> weighty = new HashSet<>(working);
         for (Fork fork : view.shardMap().forks()) {
@@ -93,9 +90,9 @@ final class ReplicaMoves {
     private void step(int partition, List<ShardId> shards, int weight, boolean forLoad) {
         List<Member> before = view.replicaMembers(partition);
         List<Member> after;
-        if (before.size() < copies(view)) {
+        if (before.size() < Redundancy.copies(view)) {
             after = fill(view, before, loads, weight);
-        } else if (before.size() == copies(view)) {
+        } else if (before.size() == Redundancy.copies(view)) {
             after = exchange(before, weight, forLoad);
         } else if (before.stream().filter(member -> !isGone(member)).count() < holdersNeeded()) {
             after = fillTo(before.size() + 1, view, before, loads, weight);
@@ -109,7 +106,7 @@ final class ReplicaMoves {
     }
 
     static List<Member> fill(ClusterView view, List<Member> replicas, NodeLoads loads, int weight) {
-        return fillTo(copies(view), view, replicas, loads, weight);
+        return fillTo(Redundancy.copies(view), view, replicas, loads, weight);
     }
 
     private static List<Member> fillTo(int size, ClusterView view, List<Member> replicas, NodeLoads loads, int weight) {
@@ -170,7 +167,7 @@ final class ReplicaMoves {
     }
 
     private int holdersNeeded() {
-        return Math.min(2, copies(view));
+        return Math.min(2, Redundancy.copies(view));
     }
 
     /** It is down, and no longer expected back. */

@@ -4,6 +4,7 @@ import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.Redundancy;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.FoldCost;
 import java.util.ArrayList;
@@ -150,6 +151,6 @@ final class Rooms {
         return view.replicaMembers(shard.partition()).stream()
                         .filter(member -> member.up() && !isFull(member))
                         .count()
-                >= Math.min(2, ReplicaMoves.copies(view));
+                >= Math.min(2, Redundancy.copies(view));
     }
 }

@@ -8,6 +8,7 @@ import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.ShardMap;
 import dev.millrace.cluster.view.Submission;
+import dev.millrace.cluster.view.UpgradeReplay;
 import dev.millrace.engine.Engine;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.QueryStop;
@@ -21,12 +22,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Turns a request to split a shard into forks, or into a stop. It reads only the view, so every voter comes to the same. */
 public final class SplitRule {
+    private static final String FOR_DISK =
+            "the results of one step of it have found no room on disk for 10 minutes; enlarge the disks, PURGE"
+                    + " results, or let fewer windows close at once";
+
     private record Part(List<QueryInfo> queries, long amount) {
         int streamId() {
             return queries.get(0).registration().streamId();
@@ -57,7 +63,22 @@ public final class SplitRule {
     /** {@code make} must apply each change to the view at once. */
     public static void apply(
             Submission.Outgrown request, ClusterView view, Consumer<Change> make, Consumer<QueryStop> stop) {
-        new SplitRule(view, request).apply(make, stop);
+        new SplitRule(view, request).apply(make, stop, bytes -> forMemory(bytes, view));
+    }
+
+    /** As the other, with another reason for a stop. */
+    public static void apply(
+            Submission.OutOfDisk outOfDisk, ClusterView view, Consumer<Change> make, Consumer<QueryStop> stop) {
+        new SplitRule(view, outOfDisk.request()).apply(make, stop, bytes -> FOR_DISK);
+    }
+
+    /** A load of 1 stands for a step that failed before anything could be measured. */
+    private static String forMemory(long bytes, ClusterView view) {
+        String cause = bytes == 1 && view.follows(Edition.FIFTH)
+                ? "the heap has had no room for its windows, time after time"
+                : "one step of it takes " + bytes + " bytes or more, which no node has room for";
+        return cause
+                + ", and it cannot be split further; use fewer groups, rows or columns, or give the nodes more memory";
     }
 
     /** The only stops that may be dated before windows that were given. Nobody has those, and the shard's other queries wait. */
@@ -70,7 +91,7 @@ public final class SplitRule {
                 .toList();
     }
 
-    private void apply(Consumer<Change> make, Consumer<QueryStop> stop) {
+    private void apply(Consumer<Change> make, Consumer<QueryStop> stop, LongFunction<String> reason) {
         Fork fork = map.fork(parent);
         List<Part> leaving = map.hasCheckpoints(parent) ? leaving() : List.of();
         if (leaving.isEmpty()) {
@@ -84,11 +105,11 @@ public final class SplitRule {
                     leaving,
                     Comparator.comparing((Part part) -> part.queries().stream()
                             .anyMatch(query -> query.registration().isAlarm())));
-            String message =
-                    "one step of it takes " + costliest.amount() + " bytes or more, which no node has room for, and it"
-                            + " cannot be split further; use fewer groups, rows or columns, or give the nodes more memory";
+            String message = reason.apply(costliest.amount());
             long at = Math.max(epochStart, fork == null ? 0 : fork.edge()) + 1;
-            costliest.queries().forEach(query -> stop.accept(new QueryStop(query.id(), at, message)));
+            costliest.queries().stream()
+                    .filter(query -> fork == null || !UpgradeReplay.forbidsStop(query, at - 1, view))
+                    .forEach(query -> stop.accept(new QueryStop(query.id(), at, message)));
         }
     }
 

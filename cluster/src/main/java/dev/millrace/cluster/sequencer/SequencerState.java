@@ -302,6 +302,8 @@ public final class SequencerState {
             });
         } else if (submission instanceof Submission.Outgrown outgrown) {
             split(outgrown);
+        } else if (submission instanceof Submission.OutOfDisk outOfDisk) {
+            SplitRule.apply(outOfDisk, view, this::make, stop -> registry.stop(stop, this::make));
         } else if (submission instanceof Submission.RaiseFloor raise) {
             raiseFloor(raise);
         } else if (submission instanceof Submission.RaiseReaches raise) {

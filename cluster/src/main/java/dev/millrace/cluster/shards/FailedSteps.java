@@ -51,9 +51,9 @@ final class FailedSteps {
         }
         boolean isAtLimit = failures >= FAILURES_FOR_A_STOP;
         if (failures >= FAILURES_FOR_A_SPLIT && largest != null) {
-            ask(largest.cost().queryIds(), largest.cost().stateBytes(), largest.keyBounds(), isAtLimit);
+            ask(requestFor(largest.cost().queryIds(), largest.cost().stateBytes(), largest.keyBounds(), isAtLimit));
         } else if (failures >= FAILURES_FOR_A_SPLIT && shard.isForked()) {
-            askForAll(isAtLimit);
+            ask(requestForAll(isAtLimit));
         }
         return FIRST_REST_MS << Math.min(MOST_DOUBLINGS, failures - 1);
     }
@@ -70,17 +70,17 @@ final class FailedSteps {
                             shard);
         }
         if (nowMs - shortOfDiskSinceMs >= DISK_PATIENCE_MS) {
-            askForAll(true);
+            ask(new Submission.OutOfDisk(requestForAll(true)));
         }
         return DISK_REST_MS;
     }
 
-    private void askForAll(boolean isAtLimit) {
-        ask(map.queriesOf(shard).stream().mapToLong(QueryInfo::id).toArray(), 0, List.of(), isAtLimit);
+    private Submission.Outgrown requestForAll(boolean isAtLimit) {
+        return requestFor(map.queriesOf(shard).stream().mapToLong(QueryInfo::id).toArray(), 0, List.of(), isAtLimit);
     }
 
-    private void ask(long[] queryIds, long bytes, List<Bytes> keyBounds, boolean isAtLimit) {
-        Submission.Outgrown request = new Submission.Outgrown(
+    private Submission.Outgrown requestFor(long[] queryIds, long bytes, List<Bytes> keyBounds, boolean isAtLimit) {
+        return new Submission.Outgrown(
                 shard,
                 shard.lane().epochEnd(map.fitsThrough(shard)),
                 context.environment().memory().pieceBytes(),
@@ -88,6 +88,9 @@ final class FailedSteps {
                 isAtLimit,
                 List.of(new Submission.Load(queryIds, 1 + bytes)),
                 keyBounds);
+    }
+
+    private void ask(Submission request) {
         context.ticks().submit(request, outcome -> {});
     }
 }

@@ -294,10 +294,8 @@ final class Replica {
             close();
             problem = null;
             lastPlace = view.shardMap().lastPlaceIn(Objects.requireNonNull(fork));
-            if (lastPlace == edge()) {
-                // It was given up before it had any window of its own.
-                results.append(0, lastPlace, ResultBlock.EMPTY, List.of());
-            }
+            // It may have been given up before it ever ran.
+            results.append(0, edge(), ResultBlock.EMPTY, List.of());
             // Whatever this disk lacks is then a gap, and is copied from the others.
             results.append(lastPlace, Math.max(view.time(), lastPlace + 1), ResultBlock.EMPTY, List.of());
         }

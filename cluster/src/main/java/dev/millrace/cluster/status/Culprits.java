@@ -2,7 +2,9 @@ package dev.millrace.cluster.status;
 
 import dev.millrace.cluster.control.Reports;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.UpgradeReplay;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -10,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Names the queries that have been split off, those that cannot keep up, and those that are holding the log back. */
 final class Culprits {
@@ -37,6 +40,13 @@ final class Culprits {
 
     List<String> problems() {
         List<String> problems = new ArrayList<>();
+        String replaying = namesOf(UpgradeReplay.overdue(view));
+        if (!replaying.isEmpty()) {
+            problems.add(
+                    "These queries cannot be stopped until they have worked out again the windows that the release before the"
+                            + " upgrade may have delivered: " + replaying
+                            + ". Wait for that, or run 'millrace accept-loss' to let them be stopped without those.");
+        }
         for (ShardId shard : view.shards()) {
             long lagMs = lagMs(shard);
             if (lagMs > (shard.isForked() ? BEHIND_MS : HOLDING_BACK_MS)) {
@@ -53,6 +63,24 @@ final class Culprits {
             }
         }
         return problems.stream().limit(MOST_PROBLEMS).toList();
+    }
+
+    List<String> adviceOnStuck(List<ShardId> forks) {
+        return forks.stream()
+                .limit(MOST_PROBLEMS)
+                .map(
+                        fork -> "No replica of shard " + fork + " has got any further for a minute. Its queries: "
+                                + namesOf(view.shardMap().queriesOf(fork).stream())
+                                + ". If their logs say that memory or disk is short, give the nodes more. Or drop any of those queries that is"
+                                + " live, and then run 'millrace accept-loss' to go on without their last windows, which may have been delivered.")
+                .toList();
+    }
+
+    private static String namesOf(Stream<QueryInfo> queries) {
+        return queries.map(query -> query.name().written())
+                .distinct()
+                .limit(MOST_NAMED_IN_PROBLEM)
+                .collect(Collectors.joining(", "));
     }
 
     /** A dropped query counts until the shard has got past its end. */

@@ -5,6 +5,7 @@ import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Fork;
 import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.Redundancy;
 import dev.millrace.cluster.view.ShardId;
 import java.util.List;
 
@@ -17,7 +18,7 @@ final class ForkCopies {
 
     /** A newborn fork is never short, since its parent can make its results again. */
     static List<ShardId> shortOfCopies(ClusterView view, Reports reports) {
-        int copies = Math.min(ClusterView.COPIES, view.topology().active().size());
+        int copies = Redundancy.copies(view);
         return view.shardMap().forks().stream()
                 .map(Fork::shard)
                 .filter(shard -> !view.shardMap().isNewborn(shard) && holdersOf(shard, view, reports) < copies)

@@ -238,6 +238,7 @@ public final class StatusService {
         sequencer.clockProblem().ifPresent(problems::add);
         problems.addAll(StoppedQueries.problems(view.catalog()));
         problems.addAll(culprits.problems());
+        problems.addAll(culprits.adviceOnStuck(control.stuckForks()));
         return problems;
     }
 

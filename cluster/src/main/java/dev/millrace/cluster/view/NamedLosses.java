@@ -24,6 +24,11 @@ public final class NamedLosses {
         return acceptedAt > cut.time();
     }
 
+    /** When an operator last accepted a loss, or 0. */
+    public long acceptedAt() {
+        return acceptedAt;
+    }
+
     public Change.@Nullable ShardRestarted restartOf(ShardId shard) {
         return restarts.get(shard);
     }

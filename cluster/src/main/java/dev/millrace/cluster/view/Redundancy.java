@@ -11,6 +11,11 @@ public final class Redundancy {
 
     private Redundancy() {}
 
+    /** How many replicas a shard should have. */
+    public static int copies(ClusterView view) {
+        return Math.min(ClusterView.COPIES, view.topology().active().size());
+    }
+
     /** Null if the cluster can do without the member. */
     public static @Nullable String obstacleToDraining(Member member, ClusterView view) {
         if (!member.isActive()) {

@@ -131,7 +131,7 @@ public final class ShardMap {
         return Math.max(floorOf(shard), reachOf(shard));
     }
 
-    /** Nobody has been given a window of the query that is placed later. Empty if that is about to be told. */
+    /** Nobody has been given a window of the query that is placed later. Empty while that is not known. */
     public OptionalLong givenThrough(QueryInfo query) {
         long through = view.time();
         for (Stay stay : at(query, Stay.STILL_THERE)) {
@@ -146,7 +146,9 @@ public final class ShardMap {
                 through = Math.min(through, fitsThrough(stay.shard()));
             }
         }
-        return OptionalLong.of(Math.max(through, query.registration().startsAt()));
+        return UpgradeReplay.forbidsStop(query, through, view)
+                ? OptionalLong.empty()
+                : OptionalLong.of(Math.max(through, query.registration().startsAt()));
     }
 
     /** Whether the view would change by it. */
@@ -168,6 +170,10 @@ public final class ShardMap {
     public boolean isNewborn(ShardId shard) {
         Fork fork = fork(shard);
         return fork != null && stageOf(fork) == Fork.Stage.NEWBORN;
+    }
+
+    public boolean hasNewbornChild(ShardId shard) {
+        return childrenOf(shard).stream().anyMatch(child -> isNewborn(child.shard()));
     }
 
     public boolean isFinished(ShardId shard) {

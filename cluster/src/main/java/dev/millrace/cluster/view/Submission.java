@@ -27,7 +27,8 @@ public sealed interface Submission
                 Submission.GiveUp,
                 Submission.RestartShard,
                 Submission.Stalled,
-                Submission.Unfoldable {
+                Submission.Unfoldable,
+                Submission.OutOfDisk {
     /** Changes nothing. Its receipt is a tick that was committed after it was made. */
     record Barrier() implements Submission {}
 
@@ -150,6 +151,9 @@ public sealed interface Submission
 
     /** One batch is too much for these queries on any node, though a replica that is now lost had closed its epoch. They are stopped there. */
     record Unfoldable(ShardId shard, long epochEnd, long[] queryIds) implements Submission {}
+
+    /** As its request, where what a step lacks is room on disk for its results. */
+    record OutOfDisk(Outgrown request) implements Submission {}
 
     /** What a fold's queries would take together, in the unit of the budget. */
     record Load(long[] queryIds, long amount) {

@@ -27,7 +27,6 @@ import dev.millrace.records.wire.Codec;
 import dev.millrace.sql.SqlCompiler;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.QueryPlan;
-import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -52,6 +51,8 @@ class PlacementControllerTest {
     private final Map<ShardId, NodeReport.ShardProgress> reports = new HashMap<>();
     private final List<QueryStop> stops = new ArrayList<>();
     private final List<Long> rejoins = new ArrayList<>();
+    private final Map<ShardId, NodeReport.ShardProgress> firstReplicasReports = new HashMap<>();
+    private final PlacementController controller = new PlacementController(view, evidence(), member -> false, WORK);
 
     @BeforeEach
     void found() {
@@ -151,11 +152,115 @@ class PlacementControllerTest {
         assertThat(stops).isEmpty();
     }
 
-    @KnownBug("L3")
     @Test
     void andNoLaterStopTakesBackWhatTheOldReleaseMayHaveGiven() {
         long droppedAt = replayADroppedQueryAfterAnUpgrade(62_000);
         assertThat(stops).allMatch(stop -> stop.at() > droppedAt);
+    }
+
+    @Test
+    void untilAnOperatorAcceptsThat() {
+        long droppedAt = replayADroppedQueryAfterAnUpgrade(62_000);
+        view.apply(new Change.LossAcceptedAt(view.time()));
+        review();
+        assertThat(stops).singleElement().matches(stop -> stop.at() < droppedAt);
+    }
+
+    @Test
+    void aLossThatWasAcceptedBeforeTheStatusToldOfTheReplayDoesNotCount() {
+        replayADroppedQueryAfterAnUpgrade(30_000);
+        view.apply(new Change.LossAcceptedAt(view.time()));
+        passTo(view.time() + 60_000);
+        review();
+        assertThat(stops).isEmpty();
+    }
+
+    @Test
+    void norIsALiveQueryStoppedForRoomOrForAStepBeforeItHasBeenReplayed() {
+        forkAndFill();
+        map.forks().forEach(fork -> view.apply(new Change.ForkStaged(fork.shard(), Fork.Stage.ESTABLISHED)));
+        passTo(FLOOR + 8000);
+        upgrade();
+        Fork fork = map.forks().get(0);
+        List<Submission.Load> loads = List.of(new Submission.Load(fork.queryIds(), 1));
+        review();
+        SplitRule.apply(
+                new Submission.Outgrown(fork.shard(), FLOOR + 1000, 1, 0, true, loads, List.of()),
+                view,
+                view::apply,
+                stops::add);
+        assertThat(stops).isEmpty();
+
+        view.apply(new Change.ReachesRaised(map.forks().stream()
+                .map(each -> new Reach(each.shard(), view.time()))
+                .toList()));
+        review();
+        assertThat(stops).extracting(QueryStop::at).containsExactly(view.time() + 1);
+    }
+
+    @Test
+    void aStuckForkEndsOnlyForALossThatIsAcceptedAfterItsQueriesHaveLeft() {
+        ShardId fork = forkThatStandsStill();
+        reviewFor(70_000);
+        view.apply(new Change.LossAcceptedAt(view.time()));
+        reviewFor(30_000);
+        dropWithItsWindowsGiven(fork);
+        reviewFor(90_000);
+        assertThat(controller.stuckForks()).containsExactly(fork);
+
+        view.apply(new Change.LossAcceptedAt(view.time()));
+        reviewFor(21_000);
+        assertThat(map.isFinished(fork)).isTrue();
+    }
+
+    @Test
+    void itNeedsNoOperatorIfOneReplicaHasStoredAllItsWindows() {
+        ShardId fork = forkThatStandsStill();
+        dropWithItsWindowsGiven(fork);
+        NodeReport.Usage usage = new NodeReport.Usage(view.time(), 0, ROOM, 0, List.of(), List.of());
+        firstReplicasReports.put(fork, new NodeReport.ShardProgress(fork, 0, view.time(), List.of(), usage, List.of()));
+        reviewFor(10_000);
+        assertThat(map.isFinished(fork)).isFalse();
+        reviewFor(60_000);
+        assertThat(map.isFinished(fork)).isTrue();
+    }
+
+    @Test
+    void norIsItGivenUpWhileAReplicaIsDown() {
+        ShardId fork = forkThatStandsStill();
+        dropWithItsWindowsGiven(fork);
+        view.apply(new Change.MemberChanged(view.member(2).with(Member.Standing.ACTIVE, false)));
+        reviewFor(70_000);
+        view.apply(new Change.LossAcceptedAt(view.time()));
+        reviewFor(30_000);
+        assertThat(map.isFinished(fork)).isFalse();
+    }
+
+    private ShardId forkThatStandsStill() {
+        report(FOUNDING, 0, List.of(), work(0, 2500));
+        review();
+        ShardId fork = map.forks().get(0).shard();
+        reports.clear();
+        reports.put(
+                fork, new NodeReport.ShardProgress(fork, 0, FLOOR, List.of(), NodeReport.Usage.none(ROOM), List.of()));
+        return fork;
+    }
+
+    private void dropWithItsWindowsGiven(ShardId fork) {
+        view.apply(new Change.ReachesRaised(List.of(new Reach(fork, view.time()))));
+        view.apply(new Change.QueryDropped(0, FOUNDING, view.time()));
+    }
+
+    private void reviewFor(long ms) {
+        for (long passedMs = 0; passedMs < ms; passedMs += 1000) {
+            passTo(view.time() + 1000);
+            review();
+        }
+    }
+
+    private void upgrade() {
+        view.apply(new Change.EditionBegun(Edition.FOURTH, view.time()));
+        view.apply(new Change.EditionBegun(Edition.FIFTH, view.time()));
     }
 
     /** Its fork stays late throughout. Returns when it was dropped. */
@@ -166,7 +271,7 @@ class PlacementControllerTest {
         long droppedAt = view.time() + 5000;
         view.apply(new Change.QueryDropped(0, FOUNDING, droppedAt));
         passTo(droppedAt + 600_000);
-        view.apply(new Change.EditionBegun(Edition.FOURTH, view.time()));
+        upgrade();
         passTo(view.time() + forMs);
         NodeReport.Usage usage = new NodeReport.Usage(FLOOR, 0, ROOM, 0, List.of(), List.of());
         reports.clear();
@@ -189,11 +294,13 @@ class PlacementControllerTest {
         }
     }
 
-    private void review() {
-        Evidence evidence = new Evidence() {
+    private Evidence evidence() {
+        return new Evidence() {
             @Override
             public NodeReport.ShardProgress progressOf(Member member, ShardId shard) {
-                return view.replicas(shard.partition()).indexOf(member.id()) < 3 ? reports.get(shard) : null;
+                int rank = view.replicas(shard.partition()).indexOf(member.id());
+                NodeReport.ShardProgress own = rank == 0 ? firstReplicasReports.get(shard) : null;
+                return own != null ? own : rank < 3 ? reports.get(shard) : null;
             }
 
             @Override
@@ -206,6 +313,9 @@ class PlacementControllerTest {
                 return 4;
             }
         };
+    }
+
+    private void review() {
         Orders orders = new Orders() {
             @Override
             public void make(Change change) {
@@ -235,7 +345,7 @@ class PlacementControllerTest {
                         .ifPresent(given -> stop(new QueryStop(queryId, given + 1, message)));
             }
         };
-        new PlacementController(view, evidence, member -> false, WORK).review(orders, true);
+        controller.review(orders, true);
     }
 
     private void report(ShardId shard, long calmMs, List<Bytes> bounds, FoldCost... folds) {

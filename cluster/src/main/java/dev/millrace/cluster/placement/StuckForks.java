@@ -1,0 +1,103 @@
+package dev.millrace.cluster.placement;
+
+import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Fork;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.ShardMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Finds the forks in which no replica gets any further, as when no heap has room for the checkpoint. Such a fork holds the log's cut even
+ * once its queries have left, since it owes windows that may have been given. Larger nodes could still make those, so only an operator
+ * may give them up.
+ */
+final class StuckForks {
+    private static final long STUCK_AFTER_MS = 60_000;
+    /** The operator may have accepted another loss, which was all that the fork waited for. */
+    private static final long LAST_CHANCE_MS = 20_000;
+    /** A longer wait between two reviews was a stall, or another leader's term. */
+    private static final long LONGEST_GAP_MS = 1000;
+
+    /** The time since a fork last got further. */
+    private static final class Standstill {
+        final long through;
+        final long floor;
+        long lastedMs;
+        /** Since when it has been stuck with no live query, which the status has told. */
+        long toldAt = Long.MAX_VALUE;
+
+        Standstill(long through, long floor) {
+            this.through = through;
+            this.floor = floor;
+        }
+    }
+
+    private final ClusterView view;
+    private final ShardMap map;
+    private final Evidence evidence;
+    private Map<ShardId, Standstill> standstills = Map.of();
+    private long reviewedAt;
+
+    StuckForks(ClusterView view, Evidence evidence) {
+        this.view = view;
+        this.evidence = evidence;
+        map = view.shardMap();
+    }
+
+    void review() {
+        long gapMs = Math.min(LONGEST_GAP_MS, view.time() - reviewedAt);
+        reviewedAt = view.time();
+        Map<ShardId, Standstill> ongoing = new LinkedHashMap<>();
+        for (Fork fork : map.forks()) {
+            if (!map.isFinished(fork.shard()) && !map.hasNewbornChild(fork.shard()) && isHeardInFull(fork.shard())) {
+                ongoing.put(fork.shard(), standstillOf(fork, gapMs));
+            }
+        }
+        standstills = ongoing;
+    }
+
+    List<ShardId> all() {
+        return standstills.keySet().stream().filter(this::includes).toList();
+    }
+
+    boolean includes(ShardId fork) {
+        Standstill standstill = standstills.get(fork);
+        return standstill != null && standstill.lastedMs >= STUCK_AFTER_MS;
+    }
+
+    /** Whether an operator has accepted a loss since the status named the fork, and that has not got it moving. */
+    boolean isGivenUp(ShardId fork) {
+        Standstill standstill = standstills.get(fork);
+        long acceptedAt = view.losses().acceptedAt();
+        return standstill != null && standstill.toldAt < acceptedAt && acceptedAt <= view.time() - LAST_CHANCE_MS;
+    }
+
+    /** A replica that is silent may have the windows, or the room to make them. */
+    private boolean isHeardInFull(ShardId fork) {
+        return view.replicaMembers(fork.partition()).stream()
+                .allMatch(member ->
+                        view.isWrittenOff(member) || (member.up() && evidence.progressOf(member, fork) != null));
+    }
+
+    /** Work that is done again, and time that passes after the last query has left, do not count as getting further. */
+    private Standstill standstillOf(Fork fork, long gapMs) {
+        long lastPlace = map.lastPlaceIn(fork);
+        long floor = Math.min(lastPlace, map.floorOf(fork.shard()));
+        long through = evidence.standings(fork.shard(), view).stream()
+                .map(NodeReport.ShardProgress::usage)
+                .mapToLong(usage -> Math.min(lastPlace, usage.through()))
+                .reduce(0, Math::max);
+        Standstill standstill = standstills.get(fork.shard());
+        if (standstill == null || through > standstill.through || floor > standstill.floor) {
+            return new Standstill(through, floor);
+        }
+        standstill.lastedMs += gapMs;
+        if (standstill.lastedMs >= STUCK_AFTER_MS && lastPlace <= view.time()) {
+            standstill.toldAt = Math.min(standstill.toldAt, view.time());
+        }
+        return standstill;
+    }
+}
