@@ -4,9 +4,13 @@
 |---|---|---|
 | A node with an empty disk trusted a revoked first token until it had a leader | It had only its own files to go by | It asks the nodes within reach first. With none in reach it has nothing to give away |
 | `DROP QUERY mine CASCADE; CREATE QUERY theirs ...` put one user's text under another's name | A name that was dropped and created in one request kept its owner. That was meant for an administrator's replacement | From the third edition, only then |
-| A `declare-lost` or `accept-loss` that ended in 503 could take effect with no entry | Raft is told first, and the request was given up after 4 s | The node sends an entry, marked `_unconfirmed`, until a leader takes it. It is lost if that node stops before there is a leader |
+| A `declare-lost` or `accept-loss` that ended in 503 could take effect with no entry | Raft is told first, and the request was given up after 4 s | The node sends an entry, marked `_unconfirmed`, until a leader takes it. It is on that node's disk before Raft is told, and is sent again after a restart |
 
 **Tests.** `aWordThatReachedOnlyRaftIsAuditedToo`, `AccessTest.aRevokedFirstTokenStaysRevokedOnAnEmptyNode` and `aQueryThatTakesTheNameOfAnothersReaderIsItsAuthors`.
+
+At first that entry was only in memory, and was lost if the node stopped before there was a leader. A reading of the fix found that.
+`AccessTest.soIsOneWhoseNodeLostPowerBeforeThereWasALeader` fails without the file, `audit-owed`. It costs each of these orders one sync. A node whose disk has no room at all still keeps the entry in memory
+alone, since refusing could block the only way to recover.
 
 ## A user's own entries
 

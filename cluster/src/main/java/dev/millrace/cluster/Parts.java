@@ -126,6 +126,6 @@ final class Parts {
         status = new StatusService(environment.loop(), messenger, ticks, sequencer, control, consensus::problem);
         overview = new OverviewService(
                 messenger, environment.clock(), ticks, sequencer, control.reports(), status, shards::takeTallies);
-        standings = new StandingChanges(environment.loop(), messenger, ticks, consensus);
+        standings = new StandingChanges(environment, messenger, ticks, consensus);
     }
 }

@@ -7,6 +7,7 @@ import dev.millrace.cluster.access.Gate;
 import dev.millrace.cluster.access.Session;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.sequencer.AuditEntry;
 import dev.millrace.cluster.sequencer.AuditLog;
 import dev.millrace.cluster.status.DelayMeter;
 import dev.millrace.cluster.view.Caller;
@@ -357,6 +358,35 @@ class AccessTest {
                 .anyMatch(entry -> entry.action().equals("declare_node_lost_unconfirmed"));
     }
 
+    @Test
+    void soIsOneWhoseNodeLostPowerBeforeThereWasALeader() {
+        Session root = user("root", Role.ADMIN);
+        List<Host> gone = scene.fleet.hosts().subList(0, 2);
+        gone.forEach(host -> {
+            host.hold();
+            host.machine().kill();
+        });
+        List<CompletableFuture<Void>> words =
+                List.of(root.setStanding(gone.get(0).address(), Member.Standing.LOST), root.acceptLoss());
+        scene.world.runFor(2000);
+        assertThat(words).noneMatch(CompletableFuture::isDone);
+        scene.machine(2).cutPower();
+        gone.forEach(Host::release);
+        scene.world.runFor(20_000);
+        scene.machine(2).cutPower();
+        scene.world.runFor(20_000);
+        assertThat(actionsOf("root"))
+                .containsExactlyInAnyOrder("declare_node_lost_unconfirmed", "accept_loss_unconfirmed");
+    }
+
+    @Test
+    void aWordThatWasAnsweredIsAuditedOnce() {
+        scene.await(user("root", Role.ADMIN).acceptLoss());
+        scene.machine(2).cutPower();
+        scene.world.runFor(20_000);
+        assertThat(actionsOf("root")).containsExactly("accept_loss");
+    }
+
     @KnownBug("S4")
     @Test
     void aUserCannotPushItsOwnDeedsOutOfTheAuditRecord() {
@@ -454,6 +484,16 @@ class AccessTest {
     private Session user(String name, Role role) {
         scene.await(admit(0, FIRST).createToken(token(name, name, role)));
         return admit(2, name);
+    }
+
+    /** By a new gate, since the node may have started again. */
+    private List<String> actionsOf(String token) {
+        gates.set(2, gate(2));
+        scene.world.runFor(5000);
+        return scene.await(admit(2, FIRST).audit(0)).stream()
+                .filter(entry -> entry.token().equals(token))
+                .map(AuditEntry::action)
+                .toList();
     }
 
     private Session admit(int node, String secret) {

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.status;
 
 import dev.millrace.cluster.consensus.Consensus;
+import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.Ticks;
@@ -12,6 +13,7 @@ import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Carries out an operator's word to drain a node, declare it lost or take it back, or to accept a loss. */
 public final class StandingChanges {
@@ -23,9 +25,11 @@ public final class StandingChanges {
     private final Messenger messenger;
     private final Ticks ticks;
     private final Consensus consensus;
+    private final OwedEntries owed;
 
-    public StandingChanges(Loop loop, Messenger messenger, Ticks ticks, Consensus consensus) {
-        this.loop = loop;
+    public StandingChanges(Environment environment, Messenger messenger, Ticks ticks, Consensus consensus) {
+        loop = environment.loop();
+        owed = new OwedEntries(environment, ticks);
         this.messenger = messenger;
         this.ticks = ticks;
         this.consensus = consensus;
@@ -33,9 +37,9 @@ public final class StandingChanges {
 
     public void set(Caller caller, String address, Member.Standing standing, CompletableFuture<Void> reply) {
         if (standing == Member.Standing.DRAINING) {
-            submit(new Submission.Drain(caller, address), reply, () -> reply.complete(null));
+            submit(new Submission.Drain(caller, address), reply);
         } else if (standing != Member.Standing.LOST) {
-            submit(new Submission.SetStanding(caller, address, standing), reply, () -> reply.complete(null));
+            submit(new Submission.SetStanding(caller, address, standing), reply);
         } else if (isKnown(address)) {
             messenger.probe(
                     address,
@@ -49,8 +53,11 @@ public final class StandingChanges {
 
     /** Lets voters that have lost their logs elect a leader, and windows go on without batches that are gone. */
     public void acceptLoss(Caller caller, CompletableFuture<Void> reply) {
-        consensus.acceptLoss();
-        submit(new Submission.AcceptLoss(caller), reply, () -> reply.complete(null));
+        tellRaftAndSubmit(
+                consensus::acceptLoss,
+                new Submission.AcceptLoss(caller),
+                new Submission.Unconfirmed(caller, "accept_loss_unconfirmed", "cluster"),
+                outcome -> answer(outcome, reply, () -> reply.complete(null)));
     }
 
     /** The address comes from a request, so nothing is sent there unless it is one of the cluster's. */
@@ -59,47 +66,45 @@ public final class StandingChanges {
     }
 
     private void declareLost(Caller caller, String address, CompletableFuture<Void> reply) {
-        // Raft is told directly, because there may be no leader until it knows.
-        consensus.declareLost(address);
-        submit(
+        tellRaftAndSubmit(
+                () -> consensus.declareLost(address),
                 new Submission.SetStanding(caller, address, Member.Standing.LOST),
-                reply,
-                () -> replyWhenUnseated(address, REPLACE_VOTER_WITHIN_MS, reply));
+                new Submission.Unconfirmed(caller, "declare_node_lost_unconfirmed", address),
+                outcome -> answer(outcome, reply, () -> replyWhenUnseated(address, REPLACE_VOTER_WITHIN_MS, reply)));
     }
 
-    private void submit(Submission submission, CompletableFuture<Void> reply, Runnable onDone) {
-        ticks.submit(submission, outcome -> {
-            if (outcome instanceof Outcome.Unknown
-                    || (outcome instanceof Outcome.Refused no && no.code() == ErrorCode.UNAUTHENTICATED)) {
-                auditIfRaftWasTold(submission);
-            }
-            if (outcome instanceof Outcome.Refused refused) {
-                reply.completeExceptionally(refused.toException());
-            } else if (outcome instanceof Outcome.Done) {
-                onDone.run();
-            } else {
-                reply.completeExceptionally(unavailable(Objects.requireNonNullElse(
-                        consensus.problem(), "the leader did not answer in time; most voters must be running")));
-            }
+    private void submit(Submission submission, CompletableFuture<Void> reply) {
+        ticks.submit(submission, outcome -> answer(outcome, reply, () -> reply.complete(null)));
+    }
+
+    /**
+     * Raft is told directly, because there may be no leader until it knows. If the log does not take the word, only its audit entry is
+     * sent again. The request itself could land long after its sender was told that it had failed.
+     */
+    private void tellRaftAndSubmit(
+            Runnable tellRaft, Submission word, Submission.Unconfirmed entry, Consumer<Outcome> then) {
+        owed.owe(entry, () -> {
+            tellRaft.run();
+            ticks.submit(word, outcome -> {
+                if (outcome instanceof Outcome.Unknown
+                        || (outcome instanceof Outcome.Refused no && no.code() == ErrorCode.UNAUTHENTICATED)) {
+                    owed.send(entry);
+                    then.accept(outcome);
+                } else {
+                    owed.settle(entry, () -> then.accept(outcome));
+                }
+            });
         });
     }
 
-    /** Only the entry is sent again. The request itself could land long after its sender was told that it had failed. */
-    private void auditIfRaftWasTold(Submission submission) {
-        if (submission instanceof Submission.AcceptLoss accept) {
-            audit(new Submission.Unconfirmed(accept.caller(), "accept_loss_unconfirmed", "cluster"));
-        } else if (submission instanceof Submission.SetStanding set && set.standing() == Member.Standing.LOST) {
-            audit(new Submission.Unconfirmed(set.caller(), "declare_node_lost_unconfirmed", set.address()));
-        }
-    }
-
-    private void audit(Submission.Unconfirmed word) {
-        if (word.caller().isNamed()) {
-            ticks.submit(word, outcome -> {
-                if (outcome instanceof Outcome.Unknown) {
-                    audit(word);
-                }
-            });
+    private void answer(Outcome outcome, CompletableFuture<Void> reply, Runnable onDone) {
+        if (outcome instanceof Outcome.Refused refused) {
+            reply.completeExceptionally(refused.toException());
+        } else if (outcome instanceof Outcome.Done) {
+            onDone.run();
+        } else {
+            reply.completeExceptionally(unavailable(Objects.requireNonNullElse(
+                    consensus.problem(), "the leader did not answer in time; most voters must be running")));
         }
     }
 
