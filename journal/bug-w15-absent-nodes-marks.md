@@ -4,7 +4,7 @@ An independent tester of operations found both.
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| A node was drained and stopped, as the manual says. One finished `ingest` had used it. That stream's windows had `gap` for ever, and its alarm on low load never raised | Its producers were waited for until they showed up elsewhere, which a finished one never does | A node forgets its producers at the order to drain. If it does not even refuse connections, requests may be in its sockets, and that marks for 5 minutes as before |
+| A node was drained and stopped, as the manual says. One finished `ingest` had used it. That stream's windows had `gap` for ever, and its alarm on low load never raised | Its producers were waited for until they showed up elsewhere, which a finished one never does | A drained node forgets its producers when it is stopped. If it does not even refuse connections, requests may be in its sockets, and that marks for 5 minutes as before |
 | One of four nodes was down for 5.5 minutes, and a gateway that knew no other kept its rows. From minute 5 its windows were short and unmarked | The leader's own giving up counted as an operator's declaration | Only a declaration ends the marks |
 
 The test found a third: a node did not note a producer whose request came before the stream had reached its view.
@@ -16,12 +16,21 @@ each member has served. A leader that has never heard from the node marks those,
 
 `status` now names the node that results are marked for, and the remedy.
 
-**Still open.** A third tester killed a draining node before its gateway's next request, and got 29 short windows with no mark. The node had forgotten its producers at the order. Forgetting them only at an orderly stop
-of a drained node has not been tried. `AbsentNodesTest.soIsOneWhoseNodeCrashes...` shows it.
+## Producers that were forgotten too soon
 
-**Open.** A node that crashes between the order to drain and a producer's next request has forgotten that producer, and marks nothing for it. Forgetting them only once it is drained,
-or at a graceful stop, has not been tried.
+| How it showed | Found by | Cause | Fix |
+|---|---|---|---|
+| A draining node was killed before its gateway's next request. 29 windows were short, with no mark | A third tester | The node forgot its producers at the order | It forgets them only when it is stopped in order, and the leader says that it is drained. Its last report says so |
+| A node came back and died again before its gateway had retried. Nothing was marked from then on | Reading the code, then a test | The new start's empty report replaced the old one's, in the view too | A start inherits the view's streams for 5 minutes. The leader first takes out those whose producers it has seen elsewhere |
+| A gateway that sent every 10 minutes was not waited for | The same | Producers were kept for 5 minutes | One is expected for twice its pause between requests, if that is longer |
 
-**Test.** `AbsentNodesTest`.
+Forgetting at the moment that a node is drained was rejected. A small cluster drains within a second, so the same crash would hide the same rows.
 
-**Cost.** After a node has died for good, a stream that it served for a producer with no id stays marked until an operator declares the node lost. That used to end by itself after 5 minutes.
+A producer's first request shows no period. If it sends no second within 5 minutes it is taken to have finished, since nothing tells it from one that has.
+
+## Test and cost
+
+`AbsentNodesTest`. Its tests of a drained node used to kill it. They now stop it in order, and another demands marks after a kill.
+
+After a node has died for good, a stream that it served for a producer with no id stays marked until an operator declares the node lost. That holds for a drained node that is killed, too.
+A node that dies within 5 minutes of a restart is waited for 23 s, where 7 s might have done.

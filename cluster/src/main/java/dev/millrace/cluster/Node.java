@@ -67,9 +67,27 @@ public final class Node implements Backend {
         self.requireForReadiness(condition);
     }
 
-    /** Completes when this node can be stopped with no election to follow. Safe from any thread. */
+    /** Completes when this node can be stopped with no election to follow, and no needless mark. Safe from any thread. */
     public CompletableFuture<Void> prepareToStop() {
-        return onLoop(ready -> LeadershipTransfer.begin(environment, parts.consensus, () -> ready.complete(null)));
+        return onLoop(ready -> LeadershipTransfer.begin(
+                environment, parts.consensus, () -> releaseProducersIfDrained(() -> ready.complete(null))));
+    }
+
+    private void releaseProducersIfDrained(Runnable then) {
+        Member member = parts.ticks.self();
+        if (member == null || member.standing() != Member.Standing.DRAINING) {
+            then.run();
+            return;
+        }
+        CompletableFuture<ClusterStatus> status = new CompletableFuture<>();
+        parts.status.status(status);
+        var unused = status.whenComplete((known, failure) -> {
+            if (known != null && known.nodes().get(member.id()).state().equals("drained")) {
+                parts.timedProducers.onStopWhenDrained();
+                parts.ticks.reportNow();
+            }
+            parts.ticks.afterFreshTick(then, unreachable -> then.run());
+        });
     }
 
     /** For a warm-up, which would end before the first snapshot was due. Call it on the loop. */

@@ -84,18 +84,21 @@ final class SilenceWatch {
 
     void onReport(NodeReport report) {
         Member member = view.member(report.address());
-        List<Integer> streamIds = report.senders().stream()
-                .map(Sender::streamId)
-                .distinct()
-                .sorted()
-                .toList();
-        if (member != null && member.startId() == report.startId() && !streamIds.equals(view.streamsServedBy(member))) {
-            unrecorded.put(member.id(), new Change.StreamsServed(member.id(), streamIds));
+        if (member != null && member.startId() == report.startId() && report.admitted()) {
+            noteServed(member, report.senders());
         }
         if (report.untoldMs() > 0) {
             untoldMs.put(report.address(), report.untoldMs());
         } else {
             untoldMs.remove(report.address());
+        }
+    }
+
+    private void noteServed(Member member, List<Sender> senders) {
+        List<Integer> streamIds =
+                senders.stream().map(Sender::streamId).distinct().sorted().toList();
+        if (!streamIds.equals(view.streamsServedBy(member))) {
+            unrecorded.put(member.id(), new Change.StreamsServed(member.id(), streamIds));
         }
     }
 
@@ -121,6 +124,11 @@ final class SilenceWatch {
                 Absence before = view.absence(member);
                 Absence now = member.isReserve() ? null : absenceOf(member, before);
                 boolean counts = member.standing() != Member.Standing.LOST;
+                NodeReport last = before == null && isSilent(member) ? lastWordsOf(member) : null;
+                if (last != null) {
+                    // Its next start, and the next leader, need not wait for those that know another node.
+                    noteServed(member, unseenElsewhere(last.senders()));
+                }
                 if (now != null) {
                     absences.add(now);
                     pastBound |= before == null && !now.ended() && counts;
@@ -216,15 +224,14 @@ final class SilenceWatch {
 
     /** Who they were is lost with the last leader, so none can be seen to have gone elsewhere. */
     private List<Sender> unnamedSendersOf(Member absent) {
-        return view.streamsServedBy(absent).stream()
-                .map(streamId -> new Sender(streamId, Sender.UNNAMED))
-                .toList();
+        return view.streamsServedBy(absent).stream().map(Sender::anyOf).toList();
     }
 
+    /** A start that has yet to see itself admitted knows nothing of the last one's producers. */
     private @Nullable NodeReport lastWordsOf(Member silent) {
-        return reports.ageMs(silent) > reports.silenceMs(silent.address()) + LAST_REPORT_WITHIN_MS
-                ? null
-                : reports.lastOf(silent);
+        NodeReport last = reports.lastOf(silent);
+        boolean isOld = reports.ageMs(silent) > reports.silenceMs(silent.address()) + LAST_REPORT_WITHIN_MS;
+        return last == null || isOld || !last.admitted() ? null : last;
     }
 
     private List<Sender> unseenElsewhere(List<Sender> senders) {

@@ -3,33 +3,56 @@ package dev.millrace.cluster.log;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Stranded.Sender;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.ProducerNumber;
-import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The producers that have lately sent this node rows. If it dies, any of them may know no other node, and wait for this one to restart. */
+/** The producers that are expected to send this node rows. If it dies, any of them may know no other node, and wait for this one to restart. */
 public final class TimedProducers {
     private static final long REMEMBERED_MS = 5 * 60_000;
+
+    /** Requests that are further apart are no habit. It allows for a day of 25 hours. */
+    private static final long LONGEST_PERIOD_MS = 26 * 3_600_000;
+
     private static final int MOST_NAMED = 1024;
     private static final int MOST_UNRESOLVED = 64;
 
     private record Unresolved(String streamName, int producer) {}
 
+    /** @param dueByMs after this it has missed its turn, having paused for twice as long as it did before */
+    private record Habit(long heardAtMs, long dueByMs) {
+        Habit andAt(long nowMs) {
+            long pauseMs = nowMs - heardAtMs;
+            return new Habit(nowMs, Math.max(dueByMs, nowMs + (pauseMs > LONGEST_PERIOD_MS ? 0 : 2 * pauseMs)));
+        }
+
+        boolean isExpectedAt(long nowMs) {
+            return nowMs <= Math.max(dueByMs, heardAtMs + REMEMBERED_MS);
+        }
+    }
+
     private final Clock clock;
     private final ClusterView view;
 
-    /** The least recent first. */
-    private final Object2LongLinkedOpenHashMap<Sender> heardAtMs = new Object2LongLinkedOpenHashMap<>();
+    /** The least recent first. One that is no longer expected stays while there is room, so that a long period can be learnt. */
+    private final Object2ObjectLinkedOpenHashMap<Sender, Habit> habits = new Object2ObjectLinkedOpenHashMap<>();
 
     /** Those whose streams may be newer than the view. */
     private final Map<Unresolved, Long> unresolvedAtMs = new LinkedHashMap<>();
 
-    private boolean wasDraining;
+    /** For the producers of this node's last start, which may have yet to find it back. Null until it is admitted. */
+    private @Nullable List<Sender> inherited;
+
+    private long admittedAtMs;
+    private OptionalLong drainsSinceMs = OptionalLong.empty();
 
     public TimedProducers(Clock clock, ClusterView view) {
         this.clock = clock;
@@ -47,27 +70,65 @@ public final class TimedProducers {
     private boolean noteIfKnown(String streamName, int producer) {
         StreamInfo stream = view.catalog().findStream(streamName);
         if (stream != null) {
-            Sender sender = new Sender(stream.id(), producer);
-            boolean fits = heardAtMs.size() < MOST_NAMED || heardAtMs.containsKey(sender);
-            heardAtMs.putAndMoveToLast(fits ? sender : new Sender(stream.id(), Sender.UNNAMED), clock.steadyMs());
+            long nowMs = clock.steadyMs();
+            Sender named = new Sender(stream.id(), producer);
+            Sender sender =
+                    habits.containsKey(named) || makeRoom(nowMs) ? named : new Sender(stream.id(), Sender.UNNAMED);
+            Habit habit = habits.get(sender);
+            habits.putAndMoveToLast(sender, habit == null ? new Habit(nowMs, nowMs) : habit.andAt(nowMs));
         }
         return stream != null;
     }
 
-    /** Those that have sent nothing since the order to drain are taken to have been moved, or to have finished. */
-    public List<Sender> recent(boolean isDraining) {
-        if (isDraining && !wasDraining) {
-            heardAtMs.clear();
+    private boolean makeRoom(long nowMs) {
+        while (habits.size() >= MOST_NAMED && !habits.values().iterator().next().isExpectedAt(nowMs)) {
+            habits.removeFirst();
         }
-        wasDraining = isDraining;
+        return habits.size() < MOST_NAMED;
+    }
+
+    /** For a report. The member is this node, once it is admitted. */
+    public List<Sender> expected(@Nullable Member self) {
+        long nowMs = clock.steadyMs();
+        if (self != null) {
+            follow(self, nowMs);
+        }
         unresolvedAtMs
                 .entrySet()
                 .removeIf(each -> noteIfKnown(each.getKey().streamName, each.getKey().producer)
-                        || clock.steadyMs() - each.getValue() > Ticks.SUBMIT_WITHIN_MS);
-        long forgottenMs = clock.steadyMs() - REMEMBERED_MS;
-        while (!heardAtMs.isEmpty() && heardAtMs.getLong(heardAtMs.firstKey()) < forgottenMs) {
-            heardAtMs.removeFirstLong();
+                        || nowMs - each.getValue() > Ticks.SUBMIT_WITHIN_MS);
+        return Stream.concat(
+                        inherited == null ? Stream.empty() : inherited.stream(),
+                        habits.entrySet().stream()
+                                .filter(each -> each.getValue().isExpectedAt(nowMs))
+                                .map(Map.Entry::getKey))
+                .distinct()
+                .toList();
+    }
+
+    private void follow(Member self, long nowMs) {
+        if (inherited == null) {
+            inherited = view.streamsServedBy(self).stream().map(Sender::anyOf).toList();
+            admittedAtMs = nowMs;
+        } else if (nowMs - admittedAtMs > REMEMBERED_MS) {
+            inherited = List.of();
         }
-        return List.copyOf(heardAtMs.keySet());
+        drainsSinceMs = self.standing() == Member.Standing.DRAINING
+                ? OptionalLong.of(drainsSinceMs.orElse(nowMs))
+                : OptionalLong.empty();
+    }
+
+    /**
+     * To stop a drained node is an operator's word that its producers have moved or finished. That is believed of each that has sent nothing
+     * since the order, unless it has a name and has yet to miss its turn. Such a one shows up elsewhere if it has moved.
+     */
+    public void onStopWhenDrained() {
+        long nowMs = clock.steadyMs();
+        drainsSinceMs.ifPresent(sinceMs -> {
+            inherited = List.of();
+            habits.entrySet()
+                    .removeIf(each -> each.getValue().heardAtMs <= sinceMs
+                            && (each.getKey().producer() == Sender.UNNAMED || each.getValue().dueByMs < nowMs));
+        });
     }
 }

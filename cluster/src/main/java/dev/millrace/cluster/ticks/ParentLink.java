@@ -87,6 +87,10 @@ final class ParentLink {
         }
     }
 
+    void reportNow() {
+        heartbeat(false);
+    }
+
     /** The parent has skipped ticks, and must go back for them. */
     void rewind() {
         if (nowMs() - rewoundAtMs > LEAST_REWIND_GAP_MS) {

@@ -155,6 +155,11 @@ public final class TickLink implements Ticks {
         parent.hurry();
     }
 
+    /** The report goes ahead of any later submission. */
+    public void reportNow() {
+        parent.reportNow();
+    }
+
     /** Call it when Raft has another leader or term, so that submissions find their way at once. */
     public void check() {
         if (environment.address().equals(root.leader())) {

@@ -13,6 +13,10 @@ public record Stranded(int memberId, long anyStreamUntil, List<Sender> senders) 
     public record Sender(int streamId, int producer) {
         /** Stands for any number of producers that cannot be told apart. */
         public static final int UNNAMED = 0;
+
+        public static Sender anyOf(int streamId) {
+            return new Sender(streamId, UNNAMED);
+        }
     }
 
     public boolean isOverAt(long time) {

@@ -4,13 +4,20 @@ import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.ON_CLOCK;
 import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.countPer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.Node;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Spells;
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Shape;
-import dev.millrace.testkit.KnownBug;
+import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The last of four nodes has had rows from a producer that no other has seen, and goes away. */
 final class AbsentNodesTest {
@@ -27,7 +34,7 @@ final class AbsentNodesTest {
     @Test
     void aDrainedNodeThatIsStoppedLeavesNoMark() {
         drain();
-        leaving.machine().kill();
+        stop();
         desk.world.runFor(45_000);
 
         assertThat(spells().markedBefore()).isZero();
@@ -37,6 +44,7 @@ final class AbsentNodesTest {
     @Test
     void aDrainedNodeThatDoesNotAnswerMarksOnlyWhileRequestsMayWaitInIt() {
         drain();
+        prepareToStop();
         leaving.machine().cutPower();
         desk.world.runFor(60_000);
         assertThat(isMarkedNow()).isTrue();
@@ -50,24 +58,86 @@ final class AbsentNodesTest {
         drain();
         desk.sendThrough(leaving);
         desk.world.runFor(1_000);
+        stop();
+        desk.world.runFor(45_000);
+
+        assertThat(isMarkedNow()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soIsOneWhoseNodeEndsWhileDrainingAndBeforeItsNextRequest(boolean isOrderly) {
+        // A slow disk keeps the others from being ready to do without it.
+        desk.fleet.hosts().get(0).machine().disk().setLatencyMicros(2_000_000, 100_000);
+        setStanding(Member.Standing.DRAINING);
+        desk.world.runFor(2_000);
+        assertThat(desk.status().nodes()).anyMatch(node -> node.state().equals("draining"));
+        if (isOrderly) {
+            prepareToStop();
+        }
         leaving.machine().kill();
         desk.world.runFor(45_000);
 
         assertThat(isMarkedNow()).isTrue();
     }
 
-    @KnownBug("W15")
     @Test
-    void soIsOneWhoseNodeCrashesBeforeItsNextRequest() {
-        // A slow disk keeps the others from being ready to do without it.
-        desk.fleet.hosts().get(0).machine().disk().setLatencyMicros(2_000_000, 100_000);
-        setStanding(Member.Standing.DRAINING);
-        desk.world.runFor(2_000);
-        assertThat(desk.status().nodes()).anyMatch(node -> node.state().equals("draining"));
+    void soIsOneWhoseNodeCrashesOnceItIsDrained() {
+        drain();
         leaving.machine().kill();
         desk.world.runFor(45_000);
 
         assertThat(isMarkedNow()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"60000, true", "5000, false"})
+    void aDrainedNodeIsStoppedBeforeOrAfterAProducerHasMissedItsTurn(long periodMs, boolean isWaitedFor) {
+        sendAsGateway(leaving, 0);
+        desk.world.runFor(periodMs);
+        sendAsGateway(leaving, 1);
+        drain();
+        stop();
+        desk.world.runFor(45_000);
+
+        assertThat(isMarkedNow()).isEqualTo(isWaitedFor);
+    }
+
+    @Test
+    void aProducerThatSendsEveryTenMinutesIsWaitedFor() {
+        sendAsGateway(leaving, 0);
+        desk.world.runFor(600_000);
+        sendAsGateway(leaving, 1);
+        desk.world.runFor(330_000);
+        leaving.machine().kill();
+        desk.world.runFor(45_000);
+
+        assertThat(isMarkedNow()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {200, 1_000, 10_000})
+    void aNodeThatDiesAgainBeforeItsProducerIsBackIsStillWaitedFor(long livesMs) {
+        restartAfter(30_000);
+        desk.world.runFor(livesMs);
+        leaving.machine().kill();
+        desk.world.runFor(360_000);
+
+        assertThat(isMarkedNow()).isTrue();
+    }
+
+    @Test
+    void aNodeInheritsNoProducerThatHasGoneElsewhere() {
+        desk.world.runFor(301_000);
+        sendAsGateway(leaving, 0);
+        sendAsGateway(desk.fleet.hosts().get(0), 1);
+        desk.world.runFor(1_000);
+        restartAfter(2_000);
+        desk.world.runFor(10_000);
+        leaving.machine().kill();
+        desk.world.runFor(45_000);
+
+        assertThat(spells().markedBefore()).isZero();
     }
 
     @Test
@@ -99,6 +169,31 @@ final class AbsentNodesTest {
         setStanding(Member.Standing.DRAINING);
         desk.world.runFor(20_000);
         assertThat(desk.status().nodes()).anyMatch(node -> node.state().equals("drained"));
+    }
+
+    private void stop() {
+        prepareToStop();
+        leaving.machine().kill();
+    }
+
+    private void prepareToStop() {
+        desk.world.runUntil(((Node) leaving.node()).prepareToStop()::isDone, 1_000);
+    }
+
+    private void restartAfter(long downMs) {
+        int incarnation = desk.view(0).member(leaving.address()).incarnation();
+        leaving.machine().kill();
+        desk.world.runFor(downMs);
+        leaving.release();
+        assertThat(desk.world.runUntil(
+                        () -> desk.view(0).member(leaving.address()).incarnation() != incarnation, 30_000))
+                .isTrue();
+        leaving.hold();
+    }
+
+    private void sendAsGateway(Host entry, long sequence) {
+        Bytes row = Bytes.of("{}".getBytes(StandardCharsets.UTF_8));
+        desk.await(entry.node().ingest("s", RecordFormat.NDJSON, row, new ProducerNumber("gateway", sequence)));
     }
 
     private void setStanding(Member.Standing standing) {
