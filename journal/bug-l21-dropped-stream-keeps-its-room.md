@@ -9,7 +9,15 @@ that nobody could read. One of the core saw `status` call a forgotten stream's r
 
 **Test.** `DiskRoomTest.aDroppedStreamsRecordsGo...` fails without it. It also empties a node afterwards, which must become ready with no problem.
 
-**Still open.** Streams with about the same retention share segments, so that one sync serves them all. While an older one of them lives, the dropped stream's records stay until their retention ends
-(`DiskRoomTest.soDoThoseThatShareFiles...`). Freeing them means writing segments again, on a disk that may be full, and a record there does not name its stream. Nothing is lost or wrong meanwhile.
+**Shared segments.** Streams with about the same retention share segments, so that one sync serves them all, and the first fix freed nothing while an older one of them lived. A record's label now names its stream.
+`Compactor` copies the live records of a segment to a new one, and deletes the old, if that frees an eighth. It takes the room as a checkpoint does, so it works on a disk that refuses records.
+A search that meets a move begins again, or it could say that a copy is gone. `DiskRoomTest.soDoThoseThatShareFiles...` and the test after it fail without it, and `LabelledLogTest` has the move.
 
-**Cost.** One pass over the streams in each round of chores.
+| Way not taken | Why |
+|---|---|
+| A shelf for each stream | A sync for each stream |
+| Append the live records to the active segment | They would expire with it, up to a whole retention late |
+| Rename a new file over the old | A reader's cached position could then name another batch |
+
+**Cost.** A copy carries its stream's id, and its label some 4 bytes more. A node's syncs wait while it writes a segment again, which is up to 56 MiB once a second until all are done. A crash in the middle
+can leave one segment's live records twice. Records that an earlier format stored name no stream, and go by the first rule alone.

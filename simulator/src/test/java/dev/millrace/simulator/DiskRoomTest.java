@@ -4,18 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.NodeOptions;
 import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.world.FakeDisk;
-import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Records are refused only while too few disks have room, and a dropped stream gives its room back. */
 final class DiskRoomTest {
@@ -73,7 +75,6 @@ final class DiskRoomTest {
                 .isEqualTo(1);
     }
 
-    @KnownBug("L21")
     @Test
     void soDoThoseThatShareFilesWithAnotherStreams() {
         create("r", YEAR);
@@ -85,6 +86,41 @@ final class DiskRoomTest {
         scene.world.runFor(120_000);
 
         assertThat(batchBytes()).isLessThan(before / 10);
+    }
+
+    /** The power fails at several moments while the files are written again. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 3, 6})
+    void theOtherStreamKeepsEveryRecordOnEveryDisk(int writesBeforePowerCut) {
+        create("other", YEAR);
+        create("r", YEAR);
+        for (int round = 0; round < 3; round++) {
+            ingest(0, "other", MEGABYTE, null);
+            ingest(0, "r", MEGABYTE, null);
+        }
+        scene.world.runFor(30_000);
+        long before = batchBytes();
+
+        scene.sql(0, "DROP STREAM r");
+        for (int write = 0; write < writesBeforePowerCut; write++) {
+            long bytes = batchBytes();
+            assertThat(scene.world.runUntil(() -> batchBytes() != bytes, 10_000) || write > 0)
+                    .isTrue();
+        }
+        scene.fleet.hosts().forEach(host -> host.machine().cutPower());
+        scene.world.runFor(30_000);
+        assertThat(batchBytes()).isBetween(before * 45 / 100, before * 55 / 100);
+
+        scene.machine(0).kill();
+        scene.machine(0).disk().wipe();
+        scene.world.runFor(30_000);
+        assertThat(status().problems()).isEmpty();
+        StreamInfo other = scene.await(scene.node(0).stream("other"));
+        long offset = 0;
+        for (int page = 0; page < 10; page++) {
+            offset = scene.await(scene.node(0).read(other, offset)).nextOffset();
+        }
+        assertThat(offset).isEqualTo(3 * (MEGABYTE.lines().count() - 1));
     }
 
     private void create(String stream, String retention) {

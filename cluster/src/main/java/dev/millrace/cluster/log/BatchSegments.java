@@ -1,6 +1,7 @@
 package dev.millrace.cluster.log;
 
 import dev.millrace.cluster.runtime.Disk;
+import dev.millrace.cluster.runtime.DiskAccount;
 import dev.millrace.cluster.storage.SealedFile;
 import dev.millrace.cluster.view.BatchId;
 import dev.millrace.cluster.view.StreamInfo;
@@ -8,6 +9,7 @@ import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -44,6 +46,9 @@ final class BatchSegments {
     private final Disk disk;
     private final SealedFile markFile;
     private final ConcurrentNavigableMap<Long, LabelledLog> byRetention = new ConcurrentSkipListMap<>();
+    /** The writer's own, by retention. Never iterated. */
+    private final Map<Long, Compactor> compactors = new HashMap<>();
+
     private final AuditMark markAtStart;
 
     /** Whether copies have been lost since {@link #takeDamage} last said so. */
@@ -69,7 +74,9 @@ final class BatchSegments {
         Set<LabelledLog> written = new LinkedHashSet<>();
         for (Copy copy : copies) {
             LabelledLog shelf = shelfFor(copy.retentionMs());
-            shelf.append(new Label(List.of(spanOf(copy.id())), copy.latestTime()), copy.rows());
+            shelf.append(
+                    new Label(List.of(spanOf(copy.id()), Compactor.spanOf(copy.streamId())), copy.latestTime()),
+                    copy.rows());
             written.add(shelf);
         }
         written.forEach(LabelledLog::commit);
@@ -105,6 +112,17 @@ final class BatchSegments {
                     label -> horizon.hasPassed(label.latestTime(), keptMs.applyAsLong(label) / SEGMENTS_IN_RETENTION));
             shelf.deleteSegments(label -> horizon.hasPassed(label.latestTime(), keptMs.applyAsLong(label)));
         });
+    }
+
+    /** One {@link Compactor#step}, on the first shelf that has use for it. */
+    void compact(Horizon horizon, int[] liveIds, DiskAccount account) {
+        for (Map.Entry<Long, LabelledLog> shelf : byRetention.entrySet()) {
+            if (compactors
+                    .computeIfAbsent(shelf.getKey(), absent -> new Compactor(shelf.getValue()))
+                    .step(horizon, liveIds, account)) {
+                return;
+            }
+        }
     }
 
     @Nullable

@@ -8,6 +8,7 @@ import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.view.BatchId;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,7 +91,16 @@ final class BatchStore {
         if (writer.size() <= 1) {
             Horizon horizon = Horizon.of(view);
             Map<Long, Long> inUseSince = BatchSegments.inUseSince(view.catalog().liveStreams());
-            changeDisk(() -> segments.deleteExpired(horizon, inUseSince), () -> {});
+            int[] liveIds = view.catalog().liveStreams().stream()
+                    .mapToInt(StreamInfo::id)
+                    .sorted()
+                    .toArray();
+            changeDisk(
+                    () -> {
+                        segments.deleteExpired(horizon, inUseSince);
+                        segments.compact(horizon, liveIds, account);
+                    },
+                    () -> {});
         }
         scrubber.step();
     }

@@ -9,7 +9,7 @@ import dev.millrace.records.wire.Bytes;
  *
  * @param latestTime its tick's time or, if it has no tick yet, the deadline for getting one
  */
-record Copy(BatchId id, long retentionMs, long latestTime, Bytes rows) implements Bulk {
+record Copy(BatchId id, int streamId, long retentionMs, long latestTime, Bytes rows) implements Bulk {
     enum Verdict {
         SYNCED,
         BUSY,

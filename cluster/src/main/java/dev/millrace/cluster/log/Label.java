@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a record of an {@link LabelledLog} holds, or roughly what a whole segment does.
@@ -34,19 +35,25 @@ record Label(List<Span> spans, long latestTime) {
     }
 
     boolean overlaps(int key, long first, long last) {
+        Span span = span(key);
+        return span != null && span.first <= last && first <= span.last;
+    }
+
+    @Nullable
+    Span span(int key) {
         for (Span span : spans) {
             if (span.key == key) {
-                return span.first <= last && first <= span.last;
+                return span;
             }
         }
-        return false;
+        return null;
     }
 
     boolean overlaps(Label other) {
         return other.spans.stream().anyMatch(span -> overlaps(span.key, span.first, span.last));
     }
 
-    /** The span with the lowest key. */
+    /** For a label from {@link #around}, the span with the lowest key. */
     Span firstSpan() {
         return spans.get(0);
     }

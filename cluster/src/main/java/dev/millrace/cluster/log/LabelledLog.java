@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -49,6 +51,9 @@ final class LabelledLog {
 
     record Summaries(List<Summary> segments) {}
 
+    /** What a segment's records take: those whose labels match some test, and the rest. */
+    record Share(long matchingBytes, long otherBytes) {}
+
     private final RecordLog log;
     private final SealedFile summaryFile;
     private final Runnable onDamage;
@@ -60,6 +65,8 @@ final class LabelledLog {
     // Changed by the writer, with this object locked.
     private List<Summary> sealed = List.of();
     private final List<Entry> active = new ArrayList<>();
+    /** Rises once records have a new place, and before they leave the old one. */
+    private volatile int rewrites;
 
     // The reader's own.
     private final Int2ObjectLinkedOpenHashMap<List<Entry>> loaded = new Int2ObjectLinkedOpenHashMap<>();
@@ -75,13 +82,12 @@ final class LabelledLog {
         if (!scan(log.activeSegment(), active) || !sealedAreThere) {
             onDamage.run();
         }
-        activeSpans =
-                active.stream().mapToInt(entry -> entry.label().spans().size()).sum();
+        activeSpans = active.stream().mapToInt(entry -> spansOf(entry.label())).sum();
     }
 
     /** The record is neither durable nor visible until {@link #commit}. */
     void append(Label label, Bytes content) {
-        activeSpans += label.spans().size();
+        activeSpans += spansOf(label);
         unsynced.add(new Entry(label, log.appendAtSync(LABELS.encode(label), content)));
     }
 
@@ -116,25 +122,84 @@ final class LabelledLog {
     }
 
     void deleteSegments(Predicate<Label> isExpired) {
-        Map<Boolean, List<Summary>> byExpiry =
-                sealed.stream().collect(Collectors.partitioningBy(summary -> isExpired.test(summary.label())));
-        List<Summary> expired = byExpiry.getOrDefault(true, List.of());
-        if (!expired.isEmpty()) {
+        delete(sealed.stream()
+                .filter(summary -> isExpired.test(summary.label()))
+                .toList());
+    }
+
+    void delete(List<Summary> segments) {
+        if (!segments.isEmpty()) {
+            Set<Integer> gone = segments.stream().map(Summary::segment).collect(Collectors.toSet());
             synchronized (this) {
-                sealed = byExpiry.getOrDefault(false, List.of());
+                sealed = sealed.stream()
+                        .filter(summary -> !gone.contains(summary.segment()))
+                        .toList();
             }
             saveSummaries();
-            expired.forEach(summary -> log.delete(summary.segment()));
+            segments.forEach(summary -> log.delete(summary.segment()));
         }
     }
 
+    /** For the writer, as are the next three. */
+    List<Summary> sealedSegments() {
+        return sealed;
+    }
+
+    Share shareOfActive(Predicate<Label> matches) {
+        return shareOf(active, endPosition(), matches);
+    }
+
+    Share shareOf(Summary summary, Predicate<Label> matches) {
+        List<Entry> indexed = storedIndex(summary);
+        if (indexed != null) {
+            return shareOf(indexed, summary.indexPosition(), matches);
+        }
+        long[] bytes = new long[2];
+        if (!scan(
+                summary.segment(),
+                (entry, content) -> bytes[matches.test(entry.label()) ? 0 : 1] += content.length())) {
+            onDamage.run();
+        }
+        return new Share(bytes[0], bytes[1]);
+    }
+
     /**
-     * Visits the records whose labels match, oldest first, until the visitor returns false.
+     * Replaces a sealed segment with a new one that lacks some of its records. The rest stay apart from newer ones, so they expire when they
+     * would have. A crash may leave them twice.
+     */
+    void rewriteWithout(Summary summary, Predicate<Label> isUnwanted) {
+        sealIfFirst(label -> true);
+        boolean intact = scan(summary.segment(), (entry, content) -> {
+            if (!isUnwanted.test(entry.label())) {
+                unsynced.add(new Entry(entry.label(), log.append(LABELS.encode(entry.label()), content)));
+            }
+        });
+        commit();
+        sealIfFirst(label -> true);
+        synchronized (this) {
+            rewrites++;
+        }
+        if (!intact) {
+            onDamage.run();
+        }
+        delete(List.of(summary));
+    }
+
+    /**
+     * Visits the records whose labels match, in the order of writing, until the visitor returns false. If some are {@linkplain
+     * #rewriteWithout written again} meanwhile, it begins again.
      *
      * @param matches must also hold for any label that takes in one that matches
      */
     void search(Predicate<Label> matches, Predicate<Entry> visitor) {
-        visit(summary -> matches.test(summary.label()), entry -> !matches.test(entry.label()) || visitor.test(entry));
+        int known;
+        boolean wentThrough;
+        do {
+            known = rewrites;
+            wentThrough = visit(
+                    summary -> matches.test(summary.label()),
+                    entry -> !matches.test(entry.label()) || visitor.test(entry));
+        } while (wentThrough && known != rewrites);
     }
 
     /** Null if the record is damaged, and then no later search finds it. */
@@ -165,7 +230,7 @@ final class LabelledLog {
         return bytesLeft[0] > 0;
     }
 
-    private void visit(Predicate<Summary> isRelevant, Predicate<Entry> visitor) {
+    private boolean visit(Predicate<Summary> isRelevant, Predicate<Entry> visitor) {
         List<Summary> sealedNow;
         List<Entry> activeNow;
         synchronized (this) {
@@ -174,10 +239,10 @@ final class LabelledLog {
         }
         for (Summary summary : sealedNow) {
             if (isRelevant.test(summary) && !visitEach(indexOf(summary), visitor)) {
-                return;
+                return false;
             }
         }
-        visitEach(activeNow, visitor);
+        return visitEach(activeNow, visitor);
     }
 
     private boolean visitEach(List<Entry> entries, Predicate<Entry> visitor) {
@@ -202,15 +267,30 @@ final class LabelledLog {
     }
 
     private List<Entry> readIndex(Summary summary) {
-        Bytes index = summary.indexPosition() == NO_INDEX ? null : contentAt(summary.indexPosition());
-        if (index != null) {
-            return Codec.of(Index.class).decode(index).entries();
+        List<Entry> indexed = storedIndex(summary);
+        if (indexed != null) {
+            return indexed;
         }
         List<Entry> entries = new ArrayList<>();
         if (!scan(summary.segment(), entries)) {
             noteDamage(RecordLog.position(summary.segment(), Integer.MAX_VALUE));
         }
         return entries;
+    }
+
+    private @Nullable List<Entry> storedIndex(Summary summary) {
+        Bytes index = summary.indexPosition() == NO_INDEX ? null : contentAt(summary.indexPosition());
+        return index == null ? null : Codec.of(Index.class).decode(index).entries();
+    }
+
+    private static Share shareOf(List<Entry> entries, long endPosition, Predicate<Label> matches) {
+        long[] bytes = new long[2];
+        for (int at = 0; at < entries.size(); at++) {
+            long end = at + 1 < entries.size() ? entries.get(at + 1).position() : endPosition;
+            bytes[matches.test(entries.get(at).label()) ? 0 : 1] +=
+                    end - entries.get(at).position();
+        }
+        return new Share(bytes[0], bytes[1]);
     }
 
     private @Nullable Bytes contentAt(long position) {
@@ -231,13 +311,23 @@ final class LabelledLog {
     }
 
     private boolean scan(int segment, List<Entry> into) {
+        return scan(segment, (entry, content) -> into.add(entry));
+    }
+
+    private boolean scan(int segment, BiConsumer<Entry, Bytes> visitor) {
         return log.scan(segment, (position, record) -> {
-            Label label = LABELS.read(new ByteReader(record));
+            ByteReader in = new ByteReader(record);
+            Label label = LABELS.read(in);
             if (!label.equals(Label.NOTHING)) {
-                into.add(new Entry(label, position));
+                visitor.accept(new Entry(label, position), in.getRaw(in.remaining()));
             }
             return true;
         });
+    }
+
+    /** One with a negative key only describes a record that the others name. */
+    private static int spansOf(Label label) {
+        return (int) label.spans().stream().filter(span -> span.key() >= 0).count();
     }
 
     private void seal() {

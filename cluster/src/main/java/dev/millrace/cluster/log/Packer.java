@@ -151,7 +151,7 @@ final class Packer {
         long deadline = ticks.view().time() + DEADLINE_MS;
         copier.copy(
                 ticks.view().member(self.id()),
-                new Copy(id, batch.stream.retentionMs(), deadline, batch.joinRows()),
+                new Copy(id, batch.stream.id(), batch.stream.retentionMs(), deadline, batch.joinRows()),
                 durable -> ticks.submit(
                         new Submission.SyncedBatch(
                                 new Submission.DurableBatch(

@@ -158,7 +158,12 @@ final class Repairs {
         } else if (fetched instanceof BatchSource.Fetched.Found found) {
             bytesPerRow = 1L + found.rows().length() / Math.max(1, duty.batch().rowCount());
             store.write(
-                    new Copy(duty.batch().id(), duty.retentionMs(), duty.tickTime(), found.rows()),
+                    new Copy(
+                            duty.batch().id(),
+                            duty.batch().streamId(),
+                            duty.retentionMs(),
+                            duty.tickTime(),
+                            found.rows()),
                     verdict -> settle(duty, verdict == Copy.Verdict.SYNCED));
         } else if (fetched instanceof BatchSource.Fetched.Gone) {
             noteLoss(duty);

@@ -76,6 +76,41 @@ class LabelledLogTest {
         assertThat(damageReports).isZero();
     }
 
+    @Test
+    void recordsThatAreWrittenAgainExpireWhenTheyWouldHave() {
+        archive.rewriteWithout(archive.sealedSegments().get(0), label -> label.latestTime() % 2 == 0);
+        archive = open();
+        assertThat(readable()).startsWith(1, 3, 5, 7, 8).hasSize(RECORDS - 4);
+
+        archive.deleteSegments(label -> label.latestTime() < 8);
+        assertThat(readable()).startsWith(8).hasSize(RECORDS - 8);
+        assertThat(damageReports).isZero();
+    }
+
+    @Test
+    void aSearchFindsARecordThatMovesMeanwhile() {
+        LabelledLog.Summary second = archive.sealedSegments().get(1);
+        List<Bytes> found = new ArrayList<>();
+        archive.search(label -> label.overlaps(0, 9, 9), entry -> {
+            if (archive.sealedSegments().contains(second)) {
+                archive.rewriteWithout(second, label -> label.latestTime() == 8);
+            }
+            Bytes content = archive.read(entry);
+            return content == null || !found.add(content);
+        });
+
+        assertThat(found).containsExactly(contentOf(9));
+        assertThat(damageReports).isZero();
+    }
+
+    @Test
+    void damageThatIsMetInWritingAgainIsReported() {
+        machine.disk().corrupt("archive/0000000002");
+        archive.rewriteWithout(archive.sealedSegments().get(1), label -> false);
+
+        assertThat(damageReports).isOne();
+    }
+
     private LabelledLog open() {
         return new LabelledLog(disk, "archive", () -> damageReports++);
     }
