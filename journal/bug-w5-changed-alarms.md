@@ -19,10 +19,13 @@ An independent review found that the next window could then swallow a raise: it 
 `PER id WHERE kw > m.rating`, whose deleted row no condition on the key alone could see. Only keys with a part that one row decides were followed.
 
 `JoinDemands` now derives what a record's row must hold for it to reach a key, and `KeyCondition` and `JoinedKey` test that as before. A plan that needs it has a third `REASON`, so a stored plan
-keeps its meaning. A mixed key such as `m.name || phase` cannot be inverted, so it is refused. `UnreachableKeysTest` has 21 forms, each on records, windows and silence, across a restart.
+keeps its meaning. A mixed key such as `m.name || phase` cannot be inverted, so it is refused. `UnreachableKeysTest` has 27 forms, each on records, windows and silence, across a restart.
 
-A filter such as `m.in_service OR feeder_id = 5` is taken to be passable, as it is for some record. So is a `LEFT JOIN` whose filter lets a record with no row through, even where the rest of the filter
-allows only meters that have one, as in `k = 3 AND COALESCE(feeder, 0) <> 1`. Such a key changes only by a reading. Seed 75 showed it, when the serial alarm first looked further.
+A filter such as `m.in_service OR feeder_id = 5` is taken to be passable, as it is for some record.
+
+So was a `LEFT JOIN` whose filter lets a record with no row through, even where the rest of the filter allows only meters that have one, as in `k = 3 AND COALESCE(feeder, 0) <> 1`. Seed 75 showed it, and the serial alarm was
+at first made to agree. `PinnedProbes` now puts each allowed value in the probe's place, and the key stays while any of them passes. Such a plan has a fourth `REASON`, and the serial alarm is strict again. It costs a lookup for each
+value and key at each change, so over 100 values count as any. The test is `UnreachableKeysTest.aKeyLeavesWhenEachRowThatItsFilterAllowsShutsItOut`.
 
 ## Considered and dropped
 

@@ -205,13 +205,11 @@ final class SerialAlarm {
         change(state, at);
     }
 
-    /** A key that says nothing of the joined row is out once no row could let a record pass, unless a record with no row passes. */
+    /** A key that says nothing of the joined row is out once no record at all could pass. */
     private boolean isShutOut(long rank, long time) {
         LongStream reaching = spec.key() == QuerySpec.Grouping.BY_K
                 ? LongStream.of(rank)
-                : life.spec().join() == JoinSpec.OTHER_OR_NO_FEEDER
-                        ? LongStream.of(Row.KEYS)
-                        : LongStream.range(0, Row.KEYS).filter(this::couldPassFilter);
+                : LongStream.range(0, Row.KEYS + 1).filter(this::couldPassFilter);
         return followsJoin && reaching.noneMatch(k -> life.spec().join().keeps(k, time, history.tableWrites));
     }
 

@@ -49,6 +49,12 @@ INSERT INTO feeders VALUES (17, TRUE), (18, FALSE), (19, FALSE);""";
             new Case("LEFT " + JOIN + "PER kw", NEVER),
             new Case("LEFT " + JOIN + "PER s.site WHERE COALESCE(in_service, TRUE)", NEVER),
             new Case("LEFT " + JOIN + "PER kw WHERE in_service", 3),
+            new Case("LEFT " + JOIN + "WHERE s.site = 1 AND id = 1 AND COALESCE(feeder, 0) <> 0", 0),
+            new Case("LEFT " + JOIN + "PER kw WHERE s.site = 1 AND id IN (1, 2) AND COALESCE(in_service, FALSE)", 1),
+            new Case("LEFT " + JOIN + "PER s.site WHERE (id = 1 OR id = 3) AND COALESCE(in_service, FALSE)", 0),
+            new Case("LEFT " + JOIN + "PER kw WHERE s.site = 1 AND id > 0 AND id < 2 AND COALESCE(feeder, 0) > 0", 0),
+            new Case("LEFT " + JOIN + "PER m.feeder WHERE s.site = 1 AND id = 1", 0),
+            new Case("LEFT " + JOIN + "PER kw WHERE s.site = 1 AND id = 1 AND COALESCE(in_service, TRUE)", NEVER),
             new Case("LEFT " + JOIN + "PER (kw > rating) AS high", 2),
             new Case("LEFT " + JOIN + "PER s.site, id, (kw > rating) AS high", 0),
             new Case("LEFT " + JOIN + "AND kw > rating PER m.feeder", 1),
@@ -96,6 +102,18 @@ INSERT INTO feeders VALUES (17, TRUE), (18, FALSE), (19, FALSE);""";
         CHANGES.forEach(desk::sql);
 
         assertRaisedAfter(CHANGES.size() - 1, List.of(new Case(form, NEVER)), desk);
+    }
+
+    @Test
+    void aKeyLeavesWhenEachRowThatItsFilterAllowsShutsItOut() {
+        Desk desk = new Desk(TABLES + "CREATE ALARM a0 ON s LEFT " + JOIN
+                + "WHERE s.site = 2 AND id = 4 AND COALESCE(in_service, TRUE) RAISE WHEN kw > 0");
+        desk.send(null, "{\"site\":2,\"id\":4,\"kw\":9}");
+        List<Case> cases = List.of(new Case("the only meter leaves service", 3));
+
+        assertRaisedAfter(-1, cases, desk);
+        desk.sql(CHANGES.get(3));
+        assertRaisedAfter(3, cases, desk);
     }
 
     @Test

@@ -83,7 +83,25 @@ public final class JoinDemands {
                 .mapToObj(keys::get)
                 .forEach(key -> demandsUnlessNull(key)
                         .forEach(demand -> all.add(test(Operator.OR, test(Operator.IS_NULL, key), demand))));
-        return isFollowed() ? KeyCondition.of(keys, all) : null;
+        KeyCondition general = isFollowed() ? KeyCondition.of(keys, all) : null;
+        KeyCondition pinned = alarm.followsPinnedProbes() ? ofPinnedProbes() : null;
+        if (general == null || pinned == null) {
+            return general == null ? pinned : general;
+        }
+        return KeyCondition.over(test(Operator.AND, general.condition(), pinned.condition()));
+    }
+
+    public boolean haveProbesPinned() {
+        return ofPinnedProbes() != null;
+    }
+
+    /** A join that every record needs a row of is followed by its rows. */
+    private @Nullable KeyCondition ofPinnedProbes() {
+        List<Expr> probed = joins.stream()
+                .filter(join -> !join.isDecidedBy(keys) && !isNeeded(join, conjuncts))
+                .flatMap(join -> join.probe().stream())
+                .toList();
+        return isFollowed() ? PinnedProbes.conditionOf(probed, keys, conjuncts) : null;
     }
 
     List<JoinedKey> joinedKeys() {

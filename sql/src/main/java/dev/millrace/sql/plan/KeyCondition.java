@@ -43,8 +43,11 @@ public record KeyCondition(Expr condition, List<TableLookup> lookups) {
         if (demands.isEmpty()) {
             return null;
         }
-        Expr all = allOf(demands);
-        return new KeyCondition(all, lookupsIn(all, new ArrayList<>()));
+        return over(allOf(demands));
+    }
+
+    static KeyCondition over(Expr condition) {
+        return new KeyCondition(condition, lookupsIn(condition, new ArrayList<>()));
     }
 
     /** The keys of the names of the tables whose changes can add or remove a key of this plan. */

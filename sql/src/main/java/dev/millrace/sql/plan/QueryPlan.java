@@ -99,6 +99,11 @@ public sealed interface QueryPlan
             return reasonCount() > 2;
         }
 
+        /** And one that follows {@link PinnedProbes} too, with a fourth. */
+        boolean followsPinnedProbes() {
+            return reasonCount() > 3;
+        }
+
         /** A NULL that the rule reads is never an output, so only the planner's marks are counted. */
         private int reasonCount() {
             return Collections.frequency(

@@ -97,7 +97,9 @@ final class AlarmPlanner {
                     "this key mixes a joined row with other values, so it could stay raised after the row has gone;"
                             + " give PER each of them as a key of its own");
         });
-        if (demands.addAnything()) {
+        if (demands.haveProbesPinned()) {
+            return 4;
+        } else if (demands.addAnything()) {
             return 3;
         }
         return !JoinedKey.of(plan).isEmpty() ? 2 : KeyCondition.of(plan) != null ? 1 : 0;
