@@ -10,7 +10,7 @@ An independent tester of the clients found the first three, and one of the core 
 | A record with the same `accepted_at` as a change joined the new row, and on a cluster the old | A cluster's change holds from the next millisecond | So does one here, if the records have `accepted_at` |
 | By reading: in a long run of records with no time, those past a 4 MiB part's end arrived with a later record, or at the start | Parts are sorted side by side, and knew nothing of the one above | A part that begins with no time is sorted again once that is known |
 
-The first fix of the tie asked whether any stream had `accepted_at`. An independent tester changed a result by adding an unrelated log, so only those that join the table count now. A change has one time for all of them, so
-a file with no `accepted_at` follows the log's rule if both join that table.
+The first fix of the tie asked whether any stream had `accepted_at`. An independent tester changed a result by adding an unrelated log, so only those that join the table count now. A change still had one time for all of them, so
+a file with no `accepted_at` followed the log's rule if both joined that table. Each kind now has its own `RunTables` (`twoStreamsThatJoinOneTableEachKeepTheirOwnRuleForATie`).
 
-**Cost.** Records with `accepted_at` beside a dated table go one instant at a time, which can be ten times slower. A part that begins with no time is sorted twice. Each stream keeps one entry for each instant at which a table changed.
+**Cost.** Records with `accepted_at` beside a dated table go one instant at a time, which can be ten times slower. A table that both kinds join is held twice. A part that begins with no time is sorted twice. Each stream keeps one entry for each instant at which a table changed.

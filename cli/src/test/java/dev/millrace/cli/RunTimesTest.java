@@ -56,6 +56,20 @@ class RunTimesTest {
     }
 
     @Test
+    void twoStreamsThatJoinOneTableEachKeepTheirOwnRuleForATie() throws IOException {
+        String sql = SOURCES.formatted("") + """
+                CREATE STREAM other (k INT);
+                CREATE QUERY by_stamp AS SELECT price FROM r JOIN prices USING (k);
+                CREATE QUERY logged AS SELECT price FROM other JOIN prices USING (k)""";
+        String log = "other=" + Files.writeString(dir.resolve("log.csv"), "accepted_at,k\n2026-03-01T02:00:00Z,1\n");
+
+        assertThat(run(sql, "ts,k\n2026-03-01T02:00:00Z,1\n", "1,5,\n1,70,2026-03-01T02:00:00Z\n", log)
+                        .replaceAll("\\s+", " "))
+                .containsPattern("by_stamp[^5]*70")
+                .containsPattern("logged[^7]*5");
+    }
+
+    @Test
     void aChangeAfterTheLastRecordDoesNotRunTheClockOn() throws IOException {
         String sql = HOURLY_BILL + "CREATE ALARM quiet ON r PER k RAISE WHEN SILENT FOR 2 HOURS";
 

@@ -8,17 +8,13 @@ import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.WindowNote;
-import dev.millrace.engine.table.Table;
 import dev.millrace.engine.table.TableChange;
-import dev.millrace.engine.table.Tables;
 import dev.millrace.records.Limits;
-import dev.millrace.records.Name;
 import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.Codec;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.Derivation;
-import dev.millrace.sql.plan.KeyCondition;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.Timing;
 import java.util.ArrayList;
@@ -48,10 +44,10 @@ final class Replay {
     private final Map<Lane, LaneRun> lanes = new EnumMap<>(Lane.class);
     private final List<RegisteredQuery> registered = new ArrayList<>();
     private final List<ResultShape> shapes;
-    private final Map<String, Table> tables = new HashMap<>();
+    private final RunTables byStamps = new RunTables(0, this::follow);
 
-    /** The alarms whose keys depend on each table. */
-    private final Map<String, List<Long>> followers = new HashMap<>();
+    /** For the queries over records that have an {@code accepted_at}. */
+    private final RunTables asLogged = new RunTables(1, this::follow);
 
     /** By the key of the stream's name, each after those under it. */
     private final Map<String, DerivedRun> derived = new LinkedHashMap<>();
@@ -87,27 +83,26 @@ final class Replay {
         queries.forEach(query -> register(query, startsAt));
         for (Script.Source source : script.sources()) {
             if (source.schema().isTable()) {
-                use(source.name(), Table.empty(source.schema()));
+                List.of(byStamps, asLogged).forEach(tables -> tables.create(source.name(), source.schema()));
             }
         }
         for (Statement.WriteRows write : script.writes()) {
-            change(write.name(), new TableChange(0, write.rows(), new int[0], write.kept()));
+            TableChange change = new TableChange(0, write.rows(), new int[0], write.kept());
+            List.of(byStamps, asLogged).forEach(tables -> tables.change(write.name(), change));
         }
     }
 
     /** Ticks come in order of time. */
     void take(Timeline.Tick tick, long acceptedAt) {
         if (tick.source().schema().isTable()) {
-            change(
-                    tick.source().name(),
-                    TableChange.of(Math.max(0, tick.last()), tick.rows().bytes()));
+            List.of(byStamps, asLogged).forEach(tables -> tables.change(tick.source().name(), tick.last(), tick.rows().bytes()));
             streams.forEach(stream -> stream.onTableChange(Math.max(0, tick.last())));
             return;
         }
         List<MegaGraph.Fold> folds = new ArrayList<>(lanes.size());
         lanes.values().forEach(lane -> folds.add(lane.foldFor(acceptedAt)));
         StreamClock stream = streams.get(tick.source().id());
-        graph.fold(stream.accept(tick, acceptedAt), new Tables(tables), folds);
+        graph.fold(stream.accept(tick, acceptedAt), (stream.isLog ? asLogged : byStamps).now(), folds);
         if (stream.tick(acceptedAt)) {
             announce(stream, acceptedAt + 1);
         }
@@ -139,19 +134,19 @@ final class Replay {
     }
 
     /** As of when a window of these queries is joined to tables, which is when the last of them closed it. */
-    private long joinTimeOf(List<RegisteredQuery> inputs, long end) {
-        return inputs.stream().mapToLong(input -> joinTimeOf(input, end)).max().orElseThrow();
+    private long joinTimeOf(List<RegisteredQuery> inputs, long end, RunTables tables) {
+        return inputs.stream().mapToLong(input -> joinTimeOf(input, end, tables)).max().orElseThrow();
     }
 
-    private long joinTimeOf(RegisteredQuery query, long end) {
+    private long joinTimeOf(RegisteredQuery query, long end, RunTables tables) {
         Statement.CreateQuery create = queries.get((int) query.id());
         if (create.derived() != null) {
-            return joinTimeOf(Objects.requireNonNull(derived.get(create.stream().key())).inputs, end);
+            return joinTimeOf(Objects.requireNonNull(derived.get(create.stream().key())).inputs, end, tables);
         }
         Watermark rule = Timing.of(create.plan()).watermark();
         return rule == null
                 ? end
-                : rule.followsData() ? streams.get(query.streamId()).tablesTimeAt(end) : end + rule.delayMs();
+                : rule.followsData() ? streams.get(query.streamId()).tablesTimeAt(end) + tables.delayMs : end + rule.delayMs();
     }
 
     /** Queries give their open windows. Alarms stop where the files do, or else every key would fall silent there. */
@@ -226,9 +221,17 @@ final class Replay {
             graph.add(query);
             laneOf(query.lane()).shard.add(query);
         }
-        for (String name : KeyCondition.tablesFollowedBy(plan)) {
-            followers.computeIfAbsent(name, table -> new ArrayList<>()).add(query.id());
-        }
+        tablesOf(create).add(query.id(), plan);
+    }
+
+    private RunTables tablesOf(Statement.CreateQuery query) {
+        return readsALog(query, script, streams) ? asLogged : byStamps;
+    }
+
+    /** Whether any records under it have an {@code accepted_at} of their own. */
+    static boolean readsALog(Statement.CreateQuery query, Script script, List<StreamClock> streams) {
+        return script.withInputs(List.of(query)).stream()
+                .anyMatch(each -> each.derived() == null && streams.get(script.source(each.stream()).id()).isLog);
     }
 
     private DerivedRun derivedRunOf(Statement.CreateQuery reader, Derivation plan) {
@@ -238,13 +241,14 @@ final class Replay {
                     .map(input -> Objects.requireNonNull(
                             registeredByKey.get(input.query().key())))
                     .toList();
+            RunTables tables = tablesOf(reader);
             run = new DerivedRun(
                     streams.size() + derived.size(),
                     reader.schema(),
                     plan,
                     inputs,
-                    () -> new Tables(tables),
-                    end -> joinTimeOf(inputs, end),
+                    tables::now,
+                    end -> joinTimeOf(inputs, end, tables),
                     this::give);
             derived.put(reader.stream().key(), run);
             for (RegisteredQuery input : inputs) {
@@ -274,16 +278,8 @@ final class Replay {
         return lanes.computeIfAbsent(lane, unused -> new LaneRun(lane, graph, this::give));
     }
 
-    private void change(Name table, TableChange change) {
-        use(table, Objects.requireNonNull(tables.get(table.key())).with(change));
-    }
-
-    private void use(Name name, Table table) {
-        tables.put(name.key(), table);
-        if (followers.containsKey(name.key())) {
-            FollowedTable followed = new FollowedTable(name.key(), table, followers.get(name.key()));
-            allLanes().forEach(lane -> lane.shard.useTable(followed));
-        }
+    private void follow(FollowedTable table) {
+        allLanes().forEach(lane -> lane.shard.useTable(table));
     }
 
     private void moveWatermarks(long time, long watermark) {

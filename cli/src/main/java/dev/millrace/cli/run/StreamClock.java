@@ -15,6 +15,10 @@ final class StreamClock {
     private static final int[] NONE_SKIPPED = {};
 
     final Script.Source source;
+
+    /** Whether its records have an {@code accepted_at} of their own. */
+    final boolean isLog;
+
     private final @Nullable Watermark rule;
 
     /** Null unless the watermark follows stamps that can be out of order, since the rows arrive by another time. */
@@ -31,7 +35,8 @@ final class StreamClock {
     private long completeUntil = Long.MAX_VALUE;
 
     /** @param inStampOrder whether the rows arrive at the times in the watermark's column */
-    StreamClock(Script.Source source, boolean inStampOrder) {
+    StreamClock(Script.Source source, boolean isLog, boolean inStampOrder) {
+        this.isLog = isLog;
         this.source = source;
         this.inStampOrder = inStampOrder;
         rule = source.schema().watermark();

@@ -33,9 +33,6 @@ final class Trial {
     private final long rowCount;
     private final long startsAt;
 
-    /** The dated tables that records with an {@code accepted_at} join. On a cluster, those that are accepted with a change do not see it. */
-    private final Set<Script.Source> joinedAsLogged;
-
     private long endsAt;
     private long grainMs;
     private long resultRows;
@@ -54,15 +51,14 @@ final class Trial {
             Timeline.Span span = timeline.spans().getOrDefault(stream.source, new Timeline.Span());
             Watermark rule = stream.source.schema().watermark();
             boolean inStampOrder = rule == null || (rule.column() == stream.timeColumn && !span.byLog);
-            streams.add(new StreamClock(stream.source, inStampOrder));
+            streams.add(new StreamClock(stream.source, span.byLog, inStampOrder));
             grainMs = inStampOrder ? grainMs : 1;
             if (!stream.source.schema().isTable()) {
                 checkTimes(stream, span);
                 spans.add(span);
             }
         }
-        joinedAsLogged = findJoinedAsLogged();
-        grainMs = joinedAsLogged.isEmpty() ? grainMs : 1;
+        grainMs = joinsADatedTableToALog() ? 1 : grainMs;
         rowCount =
                 timeline.spans().values().stream().mapToLong(span -> span.rows).sum();
         startsAt = spans.stream()
@@ -110,7 +106,7 @@ final class Trial {
                 tick = timeline.next(grainMs, TICK_BYTES)) {
             // Only a table's changes can go on past the last record.
             if (tick.last() < endsAt) {
-                replay.take(asInForce(tick), timeless ? ticks : Math.max(startsAt, tick.last()));
+                replay.take(tick, timeless ? ticks : Math.max(startsAt, tick.last()));
             }
             rows += tick.rows().rowCount();
             if (++ticks % TICKS_BETWEEN_CHECKS == 0) {
@@ -128,29 +124,16 @@ final class Trial {
         return stops;
     }
 
-    private Set<Script.Source> findJoinedAsLogged() {
+    private boolean joinsADatedTableToALog() {
         Set<String> joined = shapes.stream()
                 .map(ResultShape::query)
                 .filter(query -> !Joins.tablesOf(query.plan()).isEmpty())
-                .filter(query -> script.withInputs(List.of(query)).stream().anyMatch(this::readsALog))
+                .filter(query -> Replay.readsALog(query, script, streams))
                 .flatMap(query -> Joins.tablesOf(query.plan()).stream())
                 .collect(Collectors.toSet());
         return timeline.spans().entrySet().stream()
-                .filter(read -> read.getValue().hasTimes()
-                        && joined.contains(read.getKey().name().key()))
-                .map(Map.Entry::getKey)
-                .collect(Collectors.toSet());
-    }
-
-    private boolean readsALog(Statement.CreateQuery query) {
-        return query.derived() == null
-                && timeline.spans().getOrDefault(script.source(query.stream()), new Timeline.Span()).byLog;
-    }
-
-    private Timeline.Tick asInForce(Timeline.Tick tick) {
-        return joinedAsLogged.contains(tick.source()) && tick.last() != Arrivals.NO_TIME
-                ? new Timeline.Tick(tick.source(), tick.first() + 1, tick.last() + 1, tick.rows())
-                : tick;
+                .anyMatch(read -> read.getValue().hasTimes()
+                        && joined.contains(read.getKey().name().key()));
     }
 
     private void noteLateRows(Consumer<String> notes) {
