@@ -15,10 +15,18 @@ since a right clock would by then have got there. That also ends a wait that had
 The fix for creeping stamps measured the pace from the start of the watch. A third tester gave a partition a day's backlog and then a stopped clock, which would have held the topic for 12 hours. The watch now
 begins again after a stretch that was faster than a clock (`aBacklogBeforeAClockStops...`). That in turn took a replay for a slow clock if it paused for 4 s in 5, and made 56 of 110 rows late. So after such a
 stretch the watch lasts a minute (`aReplayThatStumbles...`). A fourth tester paused just after the replay had passed another partition's round, which wiped that memory. It is now kept (`norIsOneThatStumbles...`).
-A replay whose first 5 s go at under twice real speed still looks like a slow clock.
+
+A replay whose first 5 s went at under twice real speed still looked like a slow clock. The only reason to pass such a partition is that live results wait behind it. So if the message that waits is history too, by
+Kafka's own timestamp, the watch lasts an hour, and otherwise 30 s (`aReplayThatStartsSlowlyIsWaitedFor`). Waiting an hour in every case was dropped: one gateway with no summer time would then keep the whole topic an hour behind.
+
+## Still open
+A replay that is slow for longer than that gives what a slow clock gives, and a partition that pauses for 5 s gives what an unused one gives. Both are passed, and their next rows may be late. The connector logs how many, and they are in
+`<stream>_late`, but their windows have no mark. Marking every window beside a passed partition would mark all results of a topic that has an unused one. The tests are `aReplayThatIsSlowForLongBesideLiveMessagesIsWaitedFor`
+and `aPartitionThatPausesIsWaitedFor`.
 
 ## Tests
 `MergeTest`: `roundsOfReadingsAreWaitedFor`, `stampsThatCreepWithinARoundAreNoSlowClock`, `aClockThatHasStoppedIsPassedInTheEnd` and `aSlowClockThatShowsOnlyMinutesIsPassed`.
 
 ## Cost
 A clock that has stopped, and whose rows are not late yet, holds up the topic once for up to an hour, where it could be 5 s. Until its stamp moves, nothing tells it from a long round.
+A slow clock that is there from the first start holds it up once for 30 s, where it was 5 s, or for an hour beside history.

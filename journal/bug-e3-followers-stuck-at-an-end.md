@@ -41,3 +41,8 @@ For the same reason it now expects that name in `cursors()` until its end is tol
 ## Cost
 
 A program that waits for a subscription to complete now waits on if the name was created again. `tail` may take 100 ms longer to exit.
+
+## A replacement was reported as a drop
+
+`kafka out` and `tail` said "was dropped" of a stopped query that had been replaced, since the cluster drops it to start its successor. The client now tells such an end to `onQueryReplaced`, which by default goes to
+`onQueryEnded` as before. The test is `SubscriptionTest.aStoppedQueryThatIsReplacedIsNotSaidToBeDropped`.

@@ -604,6 +604,29 @@ class KafkaTest {
     }
 
     @Test
+    void aQueryStaysInItsPartitionWhenOthersAreAdded() throws Exception {
+        client.sql("CREATE STREAM spread (id BIGINT); CREATE QUERY all_spread AS SELECT id FROM spread");
+        createTopics(1, "spread");
+        client.producer("spread").append(1L).join();
+        connector("out", "all_spread", "--topic=spread", "--from-start");
+        firstMessageOf("spread");
+        stopConnectors();
+        addPartitions("spread", 5);
+        client.producer("spread").append(2L).join();
+        client.sql("DROP QUERY all_spread");
+
+        assertThat(run("out", "all_spread", "--topic=spread").code()).isZero();
+        try (KafkaConsumer<String, String> consumer = broker.consumer("spread")) {
+            List<Integer> partitions = new ArrayList<>();
+            await(() -> {
+                consumer.poll(Duration.ofMillis(100)).forEach(row -> partitions.add(row.partition()));
+                return partitions.size() >= 2;
+            });
+            assertThat(partitions).containsExactly(0, 0);
+        }
+    }
+
+    @Test
     void uncountedRowsWithAHoleAmongThemStopTheExport() throws Exception {
         List<String> rows = beginExportOfSixRows("holey");
         send("holey", 0, "holey", rows.get(0), rows.get(2), rows.get(3));

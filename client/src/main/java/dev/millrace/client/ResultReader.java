@@ -16,6 +16,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /** Reads a subscription's lines, keeps its positions, and calls its listener. */
@@ -32,6 +33,9 @@ final class ResultReader implements LineFeed.Reader {
 
     /** Those that the present reply has named in frames. */
     private final List<Named> named = new ArrayList<>();
+
+    /** The queries whose last news was a stop. */
+    private final BitSet stopped = new BitSet();
 
     private volatile boolean stale;
     private boolean refused;
@@ -170,7 +174,11 @@ final class ResultReader implements LineFeed.Reader {
         goingOn.stream().filter(other -> other != index).forEach(positions::renew);
         MillraceException stop = line.error == null ? null : line.error.error();
         boolean isNews = positions.end(index, stop == null ? Long.toString(line.endsAt) : stop.toString(), goesOn);
-        if (isNews && stop == null) {
+        boolean isReplaced = stop == null && goesOn && stopped.get(index);
+        stopped.set(index, stop != null);
+        if (isNews && isReplaced) {
+            listener.onQueryReplaced(query, line.endsAt);
+        } else if (isNews && stop == null) {
             listener.onQueryEnded(query, line.endsAt);
         } else if (isNews && stop != null && goesOn) {
             listener.onQueryRestarted(query, stop);

@@ -37,6 +37,11 @@ public interface SubscriptionListener {
     /** The query was dropped, and all its windows have been given. Those of a later query of that name follow. */
     default void onQueryEnded(String query, long endsAt) {}
 
+    /** A query that had stopped has given way to another of its name. Unless this is overridden, it is told to {@link #onQueryEnded}. */
+    default void onQueryReplaced(String query, long endsAt) {
+        onQueryEnded(query, endsAt);
+    }
+
     /** The query has stopped. Unless this is overridden, so does the subscription, so that it cannot go unnoticed. */
     default void onQueryError(String query, MillraceException error) {
         throw ResultLine.stopped(query, error);

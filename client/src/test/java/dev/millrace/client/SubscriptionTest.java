@@ -38,6 +38,11 @@ class SubscriptionTest {
         }
 
         @Override
+        public void onQueryReplaced(String query, long endsAt) {
+            events.add(query + " replaced " + endsAt);
+        }
+
+        @Override
         public void onQueryError(String query, MillraceException error) {
             events.add(query + " stopped " + error.code());
         }
@@ -224,6 +229,24 @@ class SubscriptionTest {
             assertThat(events)
                     .filteredOn(event -> event.contains(" ended "))
                     .containsExactly("a ended 15", "b ended 25", "a ended 35");
+        }
+    }
+
+    @Test
+    void aStoppedQueryThatIsReplacedIsNotSaidToBeDropped() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(1)) {
+            Subscription subscription = cluster.client.subscribe(List.of(Cursor.fromStart("a")), recorder);
+            cluster.next().write("""
+                    {'query':'a','error':{'code':'limit_exceeded'},'going_on':['a']}
+                    {'query':'a','ends_at':15,'going_on':['a']}
+                    {'query':'a','ends_at':25,'going_on':['a']}
+                    {'query':'a','ends_at':35}
+                    """);
+            subscription.await();
+
+            assertThat(events)
+                    .filteredOn(event -> event.contains(" "))
+                    .containsExactly("a stopped LIMIT_EXCEEDED", "a replaced 15", "a ended 25", "a ended 35");
         }
     }
 

@@ -3,6 +3,7 @@ package dev.millrace.kafka;
 import dev.millrace.records.Name;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -26,6 +27,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * key                 value
  * "query:" name       the end of the last window that was written, in decimal. None if it has been forgotten
+ * "partition:" name   the partition that its rows go to, in decimal
  * "results"           the id of the topic of results. It is written first, so without it cursors have been lost
  * "ends"              the {@link ResultEnds}
  * "alive"             empty. It shows a copy that stands by that the writer is running
@@ -43,6 +46,7 @@ import org.jspecify.annotations.Nullable;
 final class CursorTopic {
     private static final String SUFFIX = ".millrace-cursors";
     private static final String QUERY = "query:";
+    private static final String HOME = "partition:";
     private static final String RESULTS = "results";
     private static final String ENDS = "ends";
 
@@ -66,6 +70,11 @@ final class CursorTopic {
     private final Uuid id;
     private ResultEnds ends = new ResultEnds();
     private Map<TopicPartition, Long> settled = Map.of();
+
+    /** By the keys of their entries. */
+    private final Map<String, Integer> homes = new HashMap<>();
+
+    private final List<ProducerRecord<byte[], byte[]>> newHomes = new ArrayList<>();
 
     /** Creates either topic that is missing. */
     CursorTopic(Admin admin, String resultsTopic) {
@@ -155,6 +164,8 @@ final class CursorTopic {
                 String key = new String(entry.key(), StandardCharsets.UTF_8);
                 if (key.startsWith(QUERY)) {
                     cursors.compute(key, (name, old) -> entry.value() == null ? null : cursorIn(entry));
+                } else if (key.startsWith(HOME) && entry.value() != null) {
+                    homes.put(key, (int) cursorIn(entry));
                 } else if (key.equals(ENDS) && entry.value() != null) {
                     ends = ResultEnds.parse(new String(entry.value(), StandardCharsets.UTF_8));
                 } else if (key.equals(RESULTS) && entry.value() != null) {
@@ -215,6 +226,28 @@ final class CursorTopic {
     /** A null cursor forgets the query. */
     ProducerRecord<byte[], byte[]> entry(String query, @Nullable Long cursor) {
         return record(keyOf(query), cursor == null ? null : cursor.toString());
+    }
+
+    /**
+     * The partition for a query's rows, which have this key. It stays the same when partitions are added, so that they stay in order.
+     * Commit {@link #takeNewHomes} with them.
+     */
+    int homeOf(String query, byte[] key) {
+        String entry = HOME + Name.unquoted(query).key();
+        Integer home = homes.get(entry);
+        // A topic that was created again may have fewer.
+        if (home == null || home >= settled.size()) {
+            home = Utils.toPositive(Utils.murmur2(key)) % settled.size();
+            homes.put(entry, home);
+            newHomes.add(record(entry, home.toString()));
+        }
+        return home;
+    }
+
+    List<ProducerRecord<byte[], byte[]>> takeNewHomes() {
+        List<ProducerRecord<byte[], byte[]>> taken = List.copyOf(newHomes);
+        newHomes.clear();
+        return taken;
     }
 
     /** Says that the cursors are whole, and which topic they are for. */

@@ -5,7 +5,8 @@ import java.util.concurrent.TimeUnit;
 /** Watches a partition that holds up others, to tell a wrong clock from stamps that are worth waiting for. */
 final class Lag {
     private static final long TOLERATED_MS = TimeUnit.MINUTES.toMillis(1);
-    private static final long MOST_STILL_MS = TimeUnit.HOURS.toMillis(1);
+    private static final long WARM_UP_MS = TimeUnit.SECONDS.toMillis(30);
+    private static final long MOST_WAIT_MS = TimeUnit.HOURS.toMillis(1);
     private static final long LONGEST_INTERVAL_MS = TimeUnit.DAYS.toMillis(366);
 
     /** The watch begins again once the partition has reached the stamp that waited for it. */
@@ -20,8 +21,9 @@ final class Lag {
      *
      * @param reached its highest stamp, or {@link MessageStamps#NONE}
      * @param waiting the furthest stamp that waits in any partition
+     * @param writtenAt Kafka's time of the message that has it
      */
-    boolean showsWrongClock(long reached, long waiting, long nowNanos) {
+    boolean showsWrongClock(long reached, long waiting, long writtenAt, long nowNanos) {
         if (reached == MessageStamps.NONE || reached >= waiting) {
             goal = MessageStamps.NONE;
             return false;
@@ -41,7 +43,7 @@ final class Lag {
             // An interval's readings may all have nearly one stamp, but a right clock does not give it for longer than
             // an interval.
             return behindMs > LONGEST_INTERVAL_MS
-                    || watchedMs >= Math.min(MOST_STILL_MS, Math.max(TOLERATED_MS, behindMs));
+                    || watchedMs >= Math.min(MOST_WAIT_MS, Math.max(TOLERATED_MS, behindMs));
         }
         if (hasOutrunAClock(reached, nowNanos)) {
             // A replay advances faster than a clock, and says nothing of the clock that follows it.
@@ -49,8 +51,10 @@ final class Lag {
             beginWatch(reached, nowNanos);
             return false;
         }
-        // A replay may stumble for a while.
-        return behindMs > TOLERATED_MS && (!hasReplayed || watchedMs >= TOLERATED_MS);
+        // A replay may start slowly, or stumble. If what waits is history too, nobody is waiting for a live result.
+        boolean holdsHistory = writtenAt - waiting > MOST_WAIT_MS && behindMs <= LONGEST_INTERVAL_MS;
+        return behindMs > TOLERATED_MS
+                && watchedMs >= (holdsHistory ? MOST_WAIT_MS : hasReplayed ? TOLERATED_MS : WARM_UP_MS);
     }
 
     private boolean hasOutrunAClock(long reached, long nowNanos) {

@@ -64,10 +64,9 @@ final class Merge {
             busySinceNanos = nowNanos;
         }
         lastBusyNanos = nowNanos;
-        long furthest = feeds.stream()
+        PartitionFeed furthest = feeds.stream()
                 .filter(PartitionFeed::isWaiting)
-                .mapToLong(PartitionFeed::stamp)
-                .max()
+                .max(Comparator.comparingLong(PartitionFeed::stamp))
                 .orElseThrow();
         List<PartitionFeed> silent = feeds.stream()
                 .filter(feed -> feed.isWrongClockTo(furthest, nowNanos)

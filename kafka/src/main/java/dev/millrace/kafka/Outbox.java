@@ -40,6 +40,11 @@ final class Outbox implements SubscriptionListener, AutoCloseable {
     }
 
     @Override
+    public void onQueryReplaced(String query, long endsAt) {
+        log.accept(query + " was replaced");
+    }
+
+    @Override
     public void onQueryRestarted(String query, MillraceException error) {
         log.accept(query + " had stopped (" + error.getMessage() + "), and gave nothing until it was replaced");
     }

@@ -79,9 +79,9 @@ final class PartitionFeed {
         }
     }
 
-    /** Whether waiting for it to reach the stamp would never end. Call it whenever some message waits. */
-    boolean isWrongClockTo(long stamp, long nowNanos) {
-        return lag.showsWrongClock(highestPassed, stamp, nowNanos);
+    /** Whether waiting for it to reach the other's waiting message would never end. Call it whenever some message waits. */
+    boolean isWrongClockTo(PartitionFeed other, long nowNanos) {
+        return lag.showsWrongClock(highestPassed, other.stamp(), other.head().timestamp(), nowNanos);
     }
 
     long fetchedAtNanos() {

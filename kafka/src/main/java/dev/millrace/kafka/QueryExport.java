@@ -258,14 +258,16 @@ public final class QueryExport {
         windows.forEach(window -> reached.put(window.query(), window.end()));
         Transaction transaction = new Transaction(producer);
         ProducerRecord<byte[], byte[]> ends = cursors.endsAfter(transaction.write(
-                windows.stream().flatMap(window -> recordsOf(window, window.isLoss() ? losses : topic))));
+                windows.stream().flatMap(window -> recordsOf(window, window.isLoss() ? losses : topic, cursors))));
         transaction.commitWith(Stream.concat(
-                reached.entrySet().stream().map(end -> cursors.entry(end.getKey(), end.getValue())), Stream.of(ends)));
+                reached.entrySet().stream().map(end -> cursors.entry(end.getKey(), end.getValue())),
+                Stream.concat(cursors.takeNewHomes().stream(), Stream.of(ends))));
     }
 
-    /** The key keeps a query's rows in one partition, and so in order. */
-    private static Stream<ProducerRecord<byte[], byte[]>> recordsOf(WindowMessages window, String topic) {
+    private static Stream<ProducerRecord<byte[], byte[]>> recordsOf(
+            WindowMessages window, String topic, CursorTopic cursors) {
         byte[] key = window.query().getBytes(StandardCharsets.UTF_8);
-        return window.values().stream().map(value -> new ProducerRecord<>(topic, key, value));
+        Integer partition = window.isLoss() ? null : cursors.homeOf(window.query(), key);
+        return window.values().stream().map(value -> new ProducerRecord<>(topic, partition, key, value));
     }
 }

@@ -7,15 +7,19 @@ import dev.millrace.records.ColumnType;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.records.Watermark;
+import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,12 +32,16 @@ class MergeTest {
     private static final int NOW = 1000 * DAY;
     private static final int NO_STAMP = Integer.MIN_VALUE;
 
+    /** As the time at which a waiting message was written, it makes that no history. */
+    private static final long LIVE = START_MS;
+
     private final List<PartitionFeed> feeds = IntStream.range(0, 2)
             .mapToObj(partition -> new PartitionFeed(new TopicPartition("t", partition), 0))
             .toList();
     private final Map<TopicPartition, Long> ends = new HashMap<>();
     private final Merge merge = new Merge(feeds, asked -> ends, 0);
     private boolean followsData = true;
+    private long writtenAt = LIVE;
     private long watermark;
     private long nowNanos;
 
@@ -176,11 +184,62 @@ class MergeTest {
     void aSlowClockIsPassedFromTheFirstStartButAReplayIsWaitedFor(int secondsInASecond, boolean isPassed) {
         fetch(0, 3600);
         List<Integer> passed = new ArrayList<>();
-        for (int second = 0; second < 15; second++) {
+        for (int second = 0; second < 35; second++) {
             fetch(1, second * secondsInASecond);
             passed.addAll(dueAfter(1));
         }
         assertThat(passed.contains(3600)).isEqualTo(isPassed);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 8, 1", "false, 28, 1.5", "true, 8, 1", "true, 600, 0.5", "true, 3000, 1.9"})
+    void aReplayThatStartsSlowlyIsWaitedFor(boolean isAllHistory, int slowSeconds, double pace) {
+        writtenAt = isAllHistory ? START_MS + 1000L * NOW : LIVE;
+        assertThat(passedBesideAReplay(slowSeconds, pace)).isSorted().contains(DAY / 2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"43200, 3600", "40000000, 30"})
+    void aSlowClockBesideHistoryIsPassedInTheEnd(int secondsAhead, int secondsWaited) {
+        writtenAt = START_MS + 1000L * NOW;
+        fetch(0, secondsAhead, secondsAhead);
+        int second = 0;
+        do {
+            fetch(1, second);
+        } while (!dueAfter(1).contains(secondsAhead) && ++second < DAY);
+        assertThat(second).isBetween(secondsWaited - 1, secondsWaited + 1);
+    }
+
+    /** So far it has given what a slow clock gives, and that must not hold up live results. */
+    @Test
+    @KnownBug("E12")
+    void aReplayThatIsSlowForLongBesideLiveMessagesIsWaitedFor() {
+        assertThat(passedBesideAReplay(40, 1)).isSorted();
+    }
+
+    /** So far it has given what an unused partition gives. */
+    @Test
+    @KnownBug("E12")
+    void aPartitionThatPausesIsWaitedFor() {
+        fetch(0, 600);
+        fetch(1, 1);
+        List<Integer> passed = dueAfter(6);
+        fetch(1, 2);
+        passed.addAll(due());
+        assertThat(passed).isSorted();
+    }
+
+    /** One partition is at noon, and the other starts at midnight. */
+    private List<Integer> passedBesideAReplay(int slowSeconds, double pace) {
+        fetch(0, DAY / 2);
+        List<Integer> passed = new ArrayList<>();
+        double stamp = 0;
+        for (int second = 0; stamp < DAY; second++) {
+            fetch(1, (int) stamp);
+            passed.addAll(dueAfter(1));
+            stamp += second < slowSeconds ? pace : 600;
+        }
+        return passed;
     }
 
     /** Each round of readings has one stamp, or stamps that run for as long as it takes to arrive. */
@@ -227,7 +286,7 @@ class MergeTest {
         Lag lag = new Lag();
         assertThat(IntStream.range(0, 1000)
                         .filter(second -> lag.showsWrongClock(
-                                START_MS + 5L * second, START_MS + 900_000, TimeUnit.SECONDS.toNanos(second)))
+                                START_MS + 5L * second, START_MS + 900_000, LIVE, TimeUnit.SECONDS.toNanos(second)))
                         .findFirst())
                 .hasValue(896);
     }
@@ -240,6 +299,7 @@ class MergeTest {
                         .filter(second -> lag.showsWrongClock(
                                 second == 0 ? START_MS : stoppedAt,
                                 stoppedAt + 70_000,
+                                LIVE,
                                 TimeUnit.SECONDS.toNanos(second)))
                         .findFirst())
                 .hasValue(75);
@@ -251,13 +311,13 @@ class MergeTest {
         long reached = START_MS;
         for (int second = 0; second < 100; second++) {
             reached += second < 10 || second >= 35 || second % 5 == 4 ? 5000 : 0;
-            assertThat(lag.showsWrongClock(reached, START_MS + 3_600_000, TimeUnit.SECONDS.toNanos(second)))
+            assertThat(lag.showsWrongClock(reached, START_MS + 3_600_000, LIVE, TimeUnit.SECONDS.toNanos(second)))
                     .isFalse();
         }
         long replayed = reached;
         assertThat(IntStream.range(0, 70))
                 .anyMatch(second -> lag.showsWrongClock(
-                        replayed + 1000L * second, START_MS + 3_600_000, TimeUnit.SECONDS.toNanos(100 + second)));
+                        replayed + 1000L * second, START_MS + 3_600_000, LIVE, TimeUnit.SECONDS.toNanos(100 + second)));
     }
 
     @ParameterizedTest
@@ -267,7 +327,7 @@ class MergeTest {
         long reached = START_MS;
         for (int second = 0; second < 30; second++) {
             long waiting = second < 12 ? reached + roundMs - (reached - START_MS) % roundMs : START_MS + 3_600_000;
-            assertThat(lag.showsWrongClock(reached, waiting, TimeUnit.SECONDS.toNanos(second)))
+            assertThat(lag.showsWrongClock(reached, waiting, LIVE, TimeUnit.SECONDS.toNanos(second)))
                     .isFalse();
             reached += second < 12 || second == 15 || second > 19 ? 5000 : 0;
         }
@@ -290,7 +350,18 @@ class MergeTest {
         List<ConsumerRecord<byte[], byte[]>> messages = new ArrayList<>();
         for (int second : seconds) {
             String value = second == NO_STAMP ? "{" : "{\"ts\": " + (START_MS + 1000L * second) + "}";
-            messages.add(new ConsumerRecord<>("t", partition, offset++, utf8("" + second), utf8(value)));
+            messages.add(new ConsumerRecord<>(
+                    "t",
+                    partition,
+                    offset++,
+                    writtenAt,
+                    TimestampType.CREATE_TIME,
+                    0,
+                    0,
+                    utf8("" + second),
+                    utf8(value),
+                    new RecordHeaders(),
+                    Optional.empty()));
         }
         Watermark rule = new Watermark(0, followsData, 0, 60_000, 1000L * DAY);
         Schema schema =

@@ -116,6 +116,11 @@ final class TailPrinter implements SubscriptionListener {
     }
 
     @Override
+    public void onQueryReplaced(String query, long endsAt) {
+        note(query + " was replaced at " + Terminal.time(endsAt));
+    }
+
+    @Override
     public void onQueryError(String query, MillraceException error) {
         anyStopped = true;
         note(query + " has stopped: " + error.getMessage());

@@ -95,7 +95,9 @@ final class Replay {
     /** Ticks come in order of time. */
     void take(Timeline.Tick tick, long acceptedAt) {
         if (tick.source().schema().isTable()) {
-            List.of(byStamps, asLogged).forEach(tables -> tables.change(tick.source().name(), tick.last(), tick.rows().bytes()));
+            List.of(byStamps, asLogged)
+                    .forEach(tables -> tables.change(
+                            tick.source().name(), tick.last(), tick.rows().bytes()));
             streams.forEach(stream -> stream.onTableChange(Math.max(0, tick.last())));
             return;
         }
@@ -135,7 +137,10 @@ final class Replay {
 
     /** As of when a window of these queries is joined to tables, which is when the last of them closed it. */
     private long joinTimeOf(List<RegisteredQuery> inputs, long end, RunTables tables) {
-        return inputs.stream().mapToLong(input -> joinTimeOf(input, end, tables)).max().orElseThrow();
+        return inputs.stream()
+                .mapToLong(input -> joinTimeOf(input, end, tables))
+                .max()
+                .orElseThrow();
     }
 
     private long joinTimeOf(RegisteredQuery query, long end, RunTables tables) {
@@ -146,7 +151,9 @@ final class Replay {
         Watermark rule = Timing.of(create.plan()).watermark();
         return rule == null
                 ? end
-                : rule.followsData() ? streams.get(query.streamId()).tablesTimeAt(end) + tables.delayMs : end + rule.delayMs();
+                : rule.followsData()
+                        ? streams.get(query.streamId()).tablesTimeAt(end) + tables.delayMs
+                        : end + rule.delayMs();
     }
 
     /** Queries give their open windows. Alarms stop where the files do, or else every key would fall silent there. */
@@ -231,7 +238,8 @@ final class Replay {
     /** Whether any records under it have an {@code accepted_at} of their own. */
     static boolean readsALog(Statement.CreateQuery query, Script script, List<StreamClock> streams) {
         return script.withInputs(List.of(query)).stream()
-                .anyMatch(each -> each.derived() == null && streams.get(script.source(each.stream()).id()).isLog);
+                .anyMatch(each -> each.derived() == null
+                        && streams.get(script.source(each.stream()).id()).isLog);
     }
 
     private DerivedRun derivedRunOf(Statement.CreateQuery reader, Derivation plan) {

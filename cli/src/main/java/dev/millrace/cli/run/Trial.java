@@ -5,7 +5,6 @@ import dev.millrace.cli.input.Progress;
 import dev.millrace.cli.output.Terminal;
 import dev.millrace.engine.table.Joins;
 import dev.millrace.records.Watermark;
-import dev.millrace.sql.Statement;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

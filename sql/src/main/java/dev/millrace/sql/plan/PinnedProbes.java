@@ -29,9 +29,14 @@ final class PinnedProbes {
      */
     static @Nullable KeyCondition conditionOf(List<Expr> probed, List<Expr> keys, List<Expr> conjuncts) {
         List<Map<Expr, Expr>> combinations = List.of(Map.of());
-        for (Expr part : probed.stream().flatMap(probe -> partsOf(probe, keys)).distinct().toList()) {
+        for (Expr part : probed.stream()
+                .flatMap(probe -> partsOf(probe, keys))
+                .distinct()
+                .toList()) {
             List<Expr> values = valuesOf(part, conjuncts);
-            if (values != null && !values.isEmpty() && (long) values.size() * combinations.size() <= MOST_COMBINATIONS) {
+            if (values != null
+                    && !values.isEmpty()
+                    && (long) values.size() * combinations.size() <= MOST_COMBINATIONS) {
                 combinations = combinations.stream()
                         .flatMap(known -> values.stream().map(value -> with(known, part, value)))
                         .toList();
@@ -83,7 +88,8 @@ final class PinnedProbes {
                 most = call.operator().holdsFor(1) ? most : Math.min(most, bound.value());
             }
         }
-        boolean isNarrow = part.type().heldAsLong() && most - least >= 0 && most - least < MOST_COMBINATIONS && least <= most;
+        boolean isNarrow =
+                part.type().heldAsLong() && most - least >= 0 && most - least < MOST_COMBINATIONS && least <= most;
         return fewest != null || !isNarrow
                 ? fewest
                 : LongStream.rangeClosed(least, most)
