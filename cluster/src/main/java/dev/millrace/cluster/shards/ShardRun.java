@@ -26,6 +26,7 @@ import dev.millrace.cluster.view.Topology;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.time.Gap;
+import dev.millrace.records.Invariants;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -89,6 +90,10 @@ final class ShardRun {
     private long sealedThrough;
 
     private long advancedTo;
+
+    /** The end of the last epoch that the windows have any records of. */
+    private long mergedThrough;
+
     private long queryVersion = -1;
     private long mapChangedAt;
     private long emptyFrom = Long.MAX_VALUE;
@@ -465,26 +470,33 @@ final class ShardRun {
         boolean covered = end <= sealedThrough && epoch.settle().isEmpty();
         // Alerts have no windows that could end between two ticks, which spares them a second advance for each.
         boolean mergesEarly = shard.lane().hasWindows() || (!covered && inbox.isBulky());
-        if (mergesEarly && advanceIfLater(emptyUntil)) {
-            return true;
+        if (mergesEarly && advancedTo < emptyUntil) {
+            return advanceIfLater(emptyUntil);
         }
         if (epoch.heldBytes() > 0 && waitsForRoom(Windows.STATE_PER_PARTIAL_BYTE * epoch.heldBytes())) {
             return false;
         }
-        if (covered || mergesEarly) {
-            inbox.drain(
-                    end,
-                    nextTickIndex,
-                    partial -> windows.merge(end, partial, limiter.limitsAfter(advancedTo, retainedBytes())));
+        if (mergesEarly) {
+            merge(end);
         }
-        if (covered) {
-            epoch.lost().forEach(windows::markLoss);
-            Gap missingLog = epoch.missingLog();
-            if (missingLog != null) {
-                ticks.view().catalog().streams().forEach(stream -> windows.markLoss(stream.id(), missingLog));
-            }
+        return covered && advanceIfLater(end, () -> complete(end, epoch));
+    }
+
+    /** Only when no step can end before this epoch does, or that step's checkpoint would have records which a replay adds again. */
+    private void merge(long end) {
+        inbox.drain(end, nextTickIndex, partial -> {
+            mergedThrough = end;
+            windows.merge(end, partial, limiter.limitsAfter(advancedTo, retainedBytes()));
+        });
+    }
+
+    private void complete(long end, Epoch epoch) {
+        merge(end);
+        epoch.lost().forEach(windows::markLoss);
+        Gap missingLog = epoch.missingLog();
+        if (missingLog != null) {
+            ticks.view().catalog().streams().forEach(stream -> windows.markLoss(stream.id(), missingLog));
         }
-        return covered && advanceIfLater(end);
     }
 
     /** Whether a long stretch is quiet is known only when the queue has caught up, so no second step is queued behind the first. */
@@ -533,6 +545,11 @@ final class ShardRun {
     }
 
     private boolean advanceIfLater(long time) {
+        return advanceIfLater(time, () -> {});
+    }
+
+    /** A step may have to wait for a turn to save. {@code first} runs once it is sure to be taken. */
+    private boolean advanceIfLater(long time, Runnable first) {
         if (time <= advancedTo) {
             return false;
         }
@@ -544,6 +561,7 @@ final class ShardRun {
         if (mustSave && !host.admitCheckpoint(windows.retainedBytes())) {
             return false;
         }
+        first.run();
         while (!openTickTimes.isEmpty() && openTickTimes.element() <= time) {
             openTickTimes.remove();
         }
@@ -553,6 +571,7 @@ final class ShardRun {
                 || (checkpoints.isDue(time, cutTime)
                         && map.mayRaiseFloor(shard, time)
                         && host.admitCheckpoint(windows.retainedBytes()))) {
+            Invariants.check(mergedThrough <= time, "a checkpoint has no record that is later than itself");
             checkpoints.onTaken(time);
             checkpointTickIndex = nextTickIndex - openTickTimes.size();
         }
