@@ -15,5 +15,16 @@ It was on the first list of known bugs.
 
 **Cost.** The queries of one long list get different `ends_at`. `CREATE` and orders to alarms wait while it is under way.
 
-**Still open.** A list that mixes `DROP QUERY` with other statements goes in one tick, and holds up results for 2.8 s with 100,000 (`BulkWorkTest.soDoesOneThatEndsInAnotherStatement`). Results are late, and right.
-In instalments, a name that the list drops and creates again would have no query in between, and would miss records.
+## Lists that mix drops with other statements
+
+Such a list went in one tick, and held up results for 2.8 s with 100,000. Cut up in its own order, a name that it drops and creates again would have had no query in between.
+
+From the fifth edition `MixedList` reorders it. Whatever a later tick could refuse goes in the tick of the check, and each plain name's statements go together. The reply keeps the request's order.
+If the reordered list would be refused, the request goes whole as before, so its refusal is the same. The tests are in `BulkWorkTest` and `SequencerStateTest`.
+
+On one real node with four cores and 100,000 queries, another stream's worst ack fell from 1.7 to 0.15 s when all were dropped and one created. With all created again it fell from 4.1 to 1.0 s. Each is one run.
+
+**Cost.** Such a request takes twice as long. Every other definition but rows waits meanwhile, drops too. A query that is replaced under another name overlaps with its successor.
+
+**Still open.** A list that drops a stream and its queries and creates them all again goes in one tick (`BulkWorkTest.aListThatMakesAStream...`). The old stream must outlast its last query, and
+the new one must precede its first, so instalments would need two live streams of one name. A list of `CREATE OR REPLACE` is not cut up either. Results are late, and right.

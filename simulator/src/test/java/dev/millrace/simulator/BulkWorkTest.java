@@ -21,6 +21,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Single requests that drop thousands of things, or close thousands of windows. */
 final class BulkWorkTest {
@@ -44,7 +46,6 @@ final class BulkWorkTest {
         assertThat(catalog.liveQueryCount()).isEqualTo(1);
     }
 
-    @KnownBug("C9")
     @Test
     void soDoesOneThatEndsInAnotherStatement() {
         scene.sql(0, repeat("CREATE QUERY p%d AS SELECT id FROM s WHERE id = 1", QUERIES));
@@ -53,6 +54,72 @@ final class BulkWorkTest {
                 .sql(repeat("DROP QUERY p%d", QUERIES) + "; CREATE QUERY later AS SELECT id FROM s", null));
 
         assertInInstalments(results);
+    }
+
+    @Test
+    void namesThatAreDroppedAndCreatedAgainHaveNoGapAndTheReplyKeepsItsOrder() {
+        String creates = repeat("CREATE QUERY p%d AS SELECT id FROM s WHERE id = 1", QUERIES);
+        scene.sql(0, creates);
+        Catalog catalog = ((Node) scene.node(0)).view().catalog();
+
+        CompletableFuture<List<StatementResult>> reply = scene.node(0)
+                .sql(
+                        repeat("DROP QUERY IF EXISTS p%d", QUERIES) + "; CREATE STREAM t (id BIGINT);"
+                                + creates.replace("FROM s", "FROM t") + "; CREATE QUERY top AS SELECT id FROM p7",
+                        null);
+        scene.world.runUntil(() -> catalog.findLives("p0").size() > 1, 5000);
+        scene.machine(1).kill();
+        List<StatementResult> results = scene.await(reply);
+
+        assertThat(results).hasSize(2 * QUERIES + 2);
+        assertInInstalments(results);
+        for (int n = 0; n < QUERIES; n++) {
+            StatementResult created = results.get(QUERIES + 1 + n);
+            assertThat(List.of(results.get(n).name(), created.name())).containsOnly("p" + n);
+            assertThat(created.startsAt()).isEqualTo(results.get(n).endsAt());
+        }
+    }
+
+    @Test
+    void aStreamGoesAfterTheListOfItsQueriesAndOthersWaitToReadIt() {
+        scene.sql(0, "CREATE STREAM t (id BIGINT);" + repeat("CREATE QUERY p%d AS SELECT id FROM t", QUERIES));
+        Catalog catalog = ((Node) scene.node(0)).view().catalog();
+
+        CompletableFuture<List<StatementResult>> reply =
+                scene.node(0).sql(repeat("DROP QUERY p%d", QUERIES) + "; DROP STREAM t", null);
+        scene.world.runUntil(() -> catalog.liveQueryCount() <= QUERIES, 5000);
+        CompletableFuture<?> late = scene.node(0).sql("CREATE QUERY late AS SELECT id FROM t", null);
+
+        assertInInstalments(scene.await(reply));
+        assertThatThrownBy(() -> scene.await(late)).hasMessageContaining("no such stream");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            CREATE QUERY q AS SELECT id FROM s WHERE id = 2 => already exists
+            CREATE STREAM t (k INT); DROP QUERY absent      => no such query
+            DROP STREAM s                                   => is read by
+            """)
+    void aMixedListThatIsRefusedAtItsEndAppliesNothing(String end, String refusal) {
+        scene.sql(0, repeat("CREATE QUERY p%d AS SELECT id FROM s WHERE id = 1", QUERIES));
+
+        assertThatThrownBy(() -> scene.sql(0, repeat("DROP QUERY p%d", QUERIES) + ";" + end))
+                .hasMessageContaining(refusal);
+
+        Catalog catalog = ((Node) scene.node(0)).view().catalog();
+        assertThat(catalog.liveQueryCount()).isEqualTo(QUERIES + 1);
+        assertThat(catalog.liveStreams()).hasSize(1);
+    }
+
+    /** The old stream must outlast its last query, and each name's next query must begin as its last one ends. */
+    @KnownBug("C9")
+    @Test
+    void aListThatMakesAStreamAndItsQueriesAnewGoesInInstalments() {
+        String creates = "CREATE STREAM t (id BIGINT);" + repeat("CREATE QUERY p%d AS SELECT id FROM t", QUERIES);
+        scene.sql(0, creates);
+
+        assertInInstalments(
+                scene.await(scene.node(0).sql(repeat("DROP QUERY p%d", QUERIES) + "; DROP STREAM t;" + creates, null)));
     }
 
     @Test

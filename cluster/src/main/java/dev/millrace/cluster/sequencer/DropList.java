@@ -14,7 +14,7 @@ import java.util.function.Predicate;
 
 /** A request that only drops and purges queries, and names too many for one tick. It goes in {@link Instalments}. */
 final class DropList {
-    private static final int LEAST_STATEMENTS = 4 * Cascade.QUERIES;
+    static final int LEAST_STATEMENTS = 4 * Cascade.QUERIES;
 
     private DropList() {}
 
@@ -42,7 +42,7 @@ final class DropList {
         for (int from = 0, to; from < statements.size(); from = to) {
             to = endOf(from, statements);
             boolean isAlone = to - from == (statements.get(from) instanceof Definition.OfGuard ? 2 : 1);
-            if (!isAlone || !isSure(statements.get(to - 1), view, isAllowed)) {
+            if (!isAlone || !isSure(nameIn(statements.get(to - 1)), view, isAllowed)) {
                 doubtful.addAll(statements.subList(from, to));
             }
         }
@@ -62,13 +62,17 @@ final class DropList {
         return from + (statements.get(from) instanceof Definition.OfGuard guard ? 1 + guard.definitions() : 1);
     }
 
-    /** It names a query that neither reads another nor is read. */
-    private static boolean isSure(Definition statement, ClusterView view, Predicate<Name> isAllowed) {
-        Name name = statement instanceof Definition.OfDrop drop
+    /** Of a drop or a purge. */
+    static Name nameIn(Definition statement) {
+        return statement instanceof Definition.OfDrop drop
                 ? drop.statement().name()
                 : statement instanceof Definition.OfPurge purge
                         ? purge.statement().name()
                         : ((Definition.OfDropWithReaders) statement).statement().name();
+    }
+
+    /** It is a query that neither reads another nor is read. */
+    static boolean isSure(Name name, ClusterView view, Predicate<Name> isAllowed) {
         List<QueryInfo> lives = view.catalog().lives(name);
         QueryInfo newest = lives.isEmpty() ? null : lives.get(lives.size() - 1);
         return newest != null

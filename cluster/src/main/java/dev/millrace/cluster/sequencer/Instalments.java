@@ -22,12 +22,12 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A request that creates too many queries for one tick, or drops as many by a {@link Cascade} or a {@link DropList}, since every stage would stand still while it learnt them. It is checked whole,
+ * A request that creates too many queries for one tick, or drops as many by a {@link Cascade}, a {@link DropList} or a {@link MixedList}, since every stage would stand still while it learnt them. It is checked whole,
  * and then applied an instalment at a time. Whatever could make the rest fail waits meanwhile, so it is still applied all or none.
  */
 public final class Instalments {
     /** As {@link Charges.ofPlan} counts: some 500 short queries. */
-    private static final long INSTALMENT_BYTES = 1_500_000;
+    static final long INSTALMENT_BYTES = 1_500_000;
 
     /** Learning them at full pace takes several cores. So they are smaller, if the request still needs no more than so many. */
     private static final long SMALLEST_BYTES = INSTALMENT_BYTES / 5;
@@ -37,12 +37,12 @@ public final class Instalments {
 
     /**
      * @param streamKeys of the streams and tables that it names
-     * @param readers the queries that a cascade drops ahead
+     * @param plan the queries that a cascade drops ahead, or a {@link MixedList#plan}
      */
     record Saved(
             Envelope envelope,
             List<String> streamKeys,
-            long[] readers,
+            long[] plan,
             int applied,
             long appliedAt,
             List<StatementResult> results) {}
@@ -59,10 +59,11 @@ public final class Instalments {
     private boolean guardsQueries;
     private final List<StatementResult> results = new ArrayList<>();
     private @Nullable Envelope envelope;
-    private long[] readers = {};
+    private long[] plan = {};
     private int applied;
     private long appliedAt;
     private boolean areDrops;
+    private boolean isMixed;
 
     /** The statements as they are to be submitted. A request that drops, replaces or writes anything is not cut up here. */
     public static List<Definition> of(List<Definition> statements) {
@@ -106,8 +107,9 @@ public final class Instalments {
         return envelope != null;
     }
 
+    /** Whether the rest names queries to drop, which must not expire meanwhile. */
     boolean areDrops() {
-        return areDrops;
+        return areDrops || isMixed;
     }
 
     /** Rows can be written at any time, and queries and streams be dropped that the request does not name. */
@@ -120,6 +122,9 @@ public final class Instalments {
                 && ((request.number() != null && request.number().equals(underWay.number()))
                         || request.statements().stream().anyMatch(statement -> couldUpset(statement, underWay)))) {
             return true;
+        }
+        if (isMixed) {
+            return !request.statements().stream().allMatch(Definition.OfRows.class::isInstance);
         }
         return !request.statements().stream()
                 .allMatch(statement -> statement instanceof Definition.OfDrop
@@ -161,11 +166,17 @@ public final class Instalments {
         envelope = request;
         areDrops = DropList.isLong(request.submission());
         if (!areIn(request.submission()) && !areDrops) {
-            readers = Cascade.readersOf((Submission.Definitions) request.submission(), catalog)
+            plan = Cascade.readersOf((Submission.Definitions) request.submission(), catalog)
                     .toArray();
         }
         statements.forEach(statement -> streamKeys.add(streamKeyOf(statement)));
         noteQueries(statements);
+    }
+
+    void beginMixed(Envelope request, long[] checkedPlan) {
+        envelope = request;
+        isMixed = true;
+        plan = checkedPlan;
     }
 
     /** Applies the next one if it is due, and after the last gives the request's outcome. */
@@ -180,7 +191,9 @@ public final class Instalments {
         appliedAt = time;
         Submission.Definitions request = (Submission.Definitions) envelope.submission();
         Function<List<Definition>, Outcome> define = statements -> apply.apply(request, statements);
-        Outcome outcome = areDrops || areIn(request) ? applySome(request, define) : dropSome(request, catalog, define);
+        Outcome outcome = isMixed
+                ? applyPlanned(request, define)
+                : areDrops || areIn(request) ? applySome(request, define) : dropSome(request, catalog, define);
         if (outcome != null) {
             done.accept(envelope, outcome);
             restore(List.of());
@@ -200,17 +213,28 @@ public final class Instalments {
         return applied < request.statements().size() ? null : new Outcome.Defined(List.copyOf(results));
     }
 
+    private @Nullable Outcome applyPlanned(Submission.Definitions request, Function<List<Definition>, Outcome> define) {
+        List<Definition> statements = new ArrayList<>();
+        applied = MixedList.takeInstalment(plan, applied, request.statements(), statements);
+        Outcome outcome = define.apply(statements);
+        if (!(outcome instanceof Outcome.Defined defined)) {
+            return outcome;
+        }
+        results.addAll(defined.results());
+        return applied < plan.length ? null : new Outcome.Defined(MixedList.asRequested(results, plan));
+    }
+
     private @Nullable Outcome dropSome(
             Submission.Definitions request, Catalog catalog, Function<List<Definition>, Outcome> define) {
-        if (applied == readers.length) {
+        if (applied == plan.length) {
             Outcome outcome = define.apply(request.statements());
             return outcome instanceof Outcome.Defined defined
                     ? new Outcome.Defined(Cascade.completed(defined.results(), results))
                     : outcome;
         }
         int from = applied;
-        applied = Math.min(readers.length, from + Cascade.QUERIES);
-        for (Cascade ahead : Cascade.of(Arrays.stream(readers, from, applied), catalog)) {
+        applied = Math.min(plan.length, from + Cascade.QUERIES);
+        for (Cascade ahead : Cascade.of(Arrays.stream(plan, from, applied), catalog)) {
             // Whatever this leaves, the request itself drops.
             if (define.apply(ahead.drops()) instanceof Outcome.Defined defined) {
                 results.add(ahead.summaryOf(defined.results()));
@@ -223,14 +247,14 @@ public final class Instalments {
     List<Saved> snapshot() {
         return envelope == null
                 ? List.of()
-                : List.of(new Saved(
-                        envelope, List.copyOf(streamKeys), readers, applied, appliedAt, List.copyOf(results)));
+                : List.of(new Saved(envelope, List.copyOf(streamKeys), plan, applied, appliedAt, List.copyOf(results)));
     }
 
     void restore(List<Saved> saved) {
         envelope = null;
         areDrops = false;
-        readers = new long[0];
+        isMixed = false;
+        plan = new long[0];
         applied = 0;
         appliedAt = 0;
         streamKeys.clear();
@@ -240,7 +264,8 @@ public final class Instalments {
         for (Saved underWay : saved) {
             envelope = underWay.envelope();
             areDrops = DropList.isLong(envelope.submission());
-            readers = underWay.readers();
+            isMixed = MixedList.isLong(envelope.submission());
+            plan = underWay.plan();
             applied = underWay.applied();
             appliedAt = underWay.appliedAt();
             streamKeys.addAll(underWay.streamKeys());
@@ -251,7 +276,7 @@ public final class Instalments {
         }
     }
 
-    private static long bytesOf(Definition statement) {
+    static long bytesOf(Definition statement) {
         return statement instanceof Definition.OfQuery query ? Charges.ofPlan(query.encodedPlan()) : 0;
     }
 

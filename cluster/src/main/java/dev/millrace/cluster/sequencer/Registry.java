@@ -103,16 +103,26 @@ final class Registry {
 
     /** Null if {@link #define} would apply a {@link DropList} for its caller. */
     Outcome.@Nullable Refused checkDrops(Submission.Definitions request, long time) {
+        List<Definition> doubtful = DropList.doubtful(request, view, name -> owners.allow(request.caller(), name));
+        return checkFor(request.caller(), doubtful, time, CatalogRoom.UNLIMITED);
+    }
+
+    /** The {@link MixedList#plan}, or null if the request must be applied, or refused, in one tick. */
+    long @Nullable [] planOf(Submission.Definitions request, long time, long roomBytes) {
+        MixedList list = MixedList.of(request, view, name -> owners.allow(request.caller(), name));
+        return list == null || checkFor(request.caller(), list.doubtful(), time, roomBytes) != null
+                ? null
+                : list.plan();
+    }
+
+    private Outcome.@Nullable Refused checkFor(Caller caller, List<Definition> statements, long time, long roomBytes) {
         try {
             Draft draft = new Draft(view, this, time);
-            DropList.doubtful(request, view, name -> owners.allow(request.caller(), name))
-                    .forEach(draft::add);
+            statements.forEach(draft::add);
+            CatalogRoom.require(draft.steps(), view.catalog(), this, roomBytes);
             Owners trial = new Owners();
             trial.restore(owners.snapshot());
-            trial.admit(
-                    request.caller(),
-                    draft.steps().stream().map(Draft.Step::change).toList(),
-                    view);
+            trial.admit(caller, draft.steps().stream().map(Draft.Step::change).toList(), view);
             return null;
         } catch (MillraceException refusal) {
             return new Outcome.Refused(refusal.code(), refusal.getMessage());

@@ -252,6 +252,7 @@ public final class SequencerState {
     /** A DROP in the log of release 0.1.0 must be replayed whole. */
     private boolean isLong(Submission submission) {
         return Instalments.areIn(submission)
+                || (view.follows(Edition.FIFTH) && MixedList.isLong(submission))
                 || (view.follows(Edition.THIRD) && DropList.isLong(submission))
                 || (view.follows(Edition.SECOND) && Cascade.isLong(submission, view.catalog()));
     }
@@ -372,6 +373,14 @@ public final class SequencerState {
         Outcome earlier = revoked != null ? revoked : earlierOutcomeOf(request);
         if (earlier != null) {
             return earlier;
+        }
+        if (MixedList.isLong(request)) {
+            long[] plan = registry.planOf(request, view.time(), roomBytes);
+            if (plan == null) {
+                return carryOut(request);
+            }
+            instalments.beginMixed(envelope, plan);
+            return null;
         }
         List<Definition> statements = Instalments.areIn(request) ? Instalments.allOf(request) : List.of();
         Outcome.Refused refused = DropList.isLong(request)

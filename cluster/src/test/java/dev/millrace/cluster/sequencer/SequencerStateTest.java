@@ -167,6 +167,29 @@ class SequencerStateTest {
         assertThat(state.view().catalog().liveQueryCount()).isEqualTo(1000);
     }
 
+    @Test
+    void aMixedListGoesOnAlikeFromEachSnapshotButOnlyFromTheFifthEdition() {
+        Definition[] redefinition = Stream.concat(
+                        IntStream.range(0, 1200).mapToObj(n -> drop("m" + n)),
+                        IntStream.range(0, 1200).mapToObj(n -> query("m" + n, "again")))
+                .toArray(Definition[]::new);
+        define(IntStream.range(0, 1200).mapToObj(n -> query("m" + n, "first")).toArray(Definition[]::new));
+        assertThat(define(redefinition)).isInstanceOf(Outcome.Defined.class);
+        decide(new Decision.BeginEdition(Edition.FIFTH));
+
+        Tick tick = state.apply(proposal(envelope(definitions(redefinition))));
+        assertThat(tick.receipts()).isEmpty();
+        while (tick.receipts().isEmpty()) {
+            Proposal next = proposal();
+            SequencerState restored = state.restoredCopy();
+            restored.apply(next);
+            tick = state.apply(next);
+            assertThat(restored.view().checksum()).isEqualTo(state.view().checksum());
+        }
+        assertThat(((Outcome.Defined) tick.receipts().get(0).outcome()).results())
+                .hasSize(2400);
+    }
+
     private Submission inInstalments(List<Definition> statements) {
         return new Submission.Definitions(
                 Caller.ANYONE, Instalments.of(statements), new ProducerNumber("p", envelopesMade), 9);
