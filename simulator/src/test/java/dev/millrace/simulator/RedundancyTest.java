@@ -52,6 +52,24 @@ class RedundancyTest {
         scene.await(drain(scene, 0, 3));
     }
 
+    /** Nodes 0, 3 and 6 are in one rack, and the drains leave one node in each of the others. */
+    @Test
+    void noRackOfThreeHasMostVotes() {
+        Shape usual = Shape.ofNodes(7);
+        Scene scene = new Scene(new Shape(7, 3, usual.mostCpus(), usual.memoryBytes(), usual.shardBudget()), SELECT);
+        scene.await(drain(scene, 0, 4));
+        scene.await(drain(scene, 0, 5));
+        scene.world.runFor(10_000);
+        assertThat(scene.await(scene.node(0).status()).ready()).isTrue();
+
+        for (int node : new int[] {0, 3, 6}) {
+            scene.fleet.hosts().get(node).hold();
+            scene.machine(node).kill();
+        }
+        scene.world.runFor(3000);
+        assertThat(scene.await(scene.ingest(1, 1, 10)).accepted()).isEqualTo(10);
+    }
+
     private static void switchOff(Scene scene, int node) {
         scene.fleet.hosts().get(node).hold();
         scene.machine(node).kill();

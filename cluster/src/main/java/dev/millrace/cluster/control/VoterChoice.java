@@ -40,7 +40,9 @@ final class VoterChoice {
             return voters;
         }
         int nodes = view.topology().active().size();
-        int count = nodes >= MOST_VOTERS ? MOST_VOTERS : Math.min(nodes, 3);
+        int count = nodes >= MOST_VOTERS && !view.topology().racks().areTooFewFor(MOST_VOTERS)
+                ? MOST_VOTERS
+                : Math.min(nodes, 3);
 
         List<Member> next = new ArrayList<>(members);
         while (next.size() > count) {

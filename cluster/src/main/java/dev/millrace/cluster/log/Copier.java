@@ -146,7 +146,10 @@ final class Copier {
         private void onSynced(Member holder) {
             refusals.remove(holder);
             synced.add(holder);
-            if (synced.size() >= choice.syncsNeeded()) {
+            if (choice.areEnough(synced)) {
+                // Any between the first and the last are in the first one's rack, and must not take the last one's
+                // place among the holders.
+                synced.retainAll(List.of(synced.get(0), holder));
                 finish();
                 onDurable.accept(new Durable(
                         holders(), synced.stream().mapToInt(Member::incarnation).toArray()));
@@ -155,8 +158,10 @@ final class Copier {
 
         private void onRefused(Member holder, Copy.Verdict verdict) {
             refusals.put(holder, verdict);
-            long willing = tried.stream().filter(Member::isActive).count() - refusals.size();
-            if (recruit(true) || willing >= choice.syncsNeeded()) {
+            List<Member> willing = tried.stream()
+                    .filter(each -> each.isActive() && !refusals.containsKey(each))
+                    .toList();
+            if (recruit(true) || choice.areEnough(willing)) {
                 return;
             }
             finish();

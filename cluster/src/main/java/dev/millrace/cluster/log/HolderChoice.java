@@ -45,8 +45,13 @@ final class HolderChoice {
         nearest = new LayoutCache<>(view, HashMap::new);
     }
 
+    /** Whether a batch that these have synced may be acknowledged. */
+    boolean areEnough(List<Member> holders) {
+        return holders.size() >= syncsNeeded() && !view.topology().racks().wouldLose(holders);
+    }
+
     /** While a cluster is being founded, its first member is not alone: the other voters have yet to be admitted. */
-    int syncsNeeded() {
+    private int syncsNeeded() {
         return view.topology().active().size() == 1
                         && view.members().size() >= view.voters().size()
                 ? 1
@@ -55,13 +60,16 @@ final class HolderChoice {
 
     /** The best neighbour that has not been tried, to hold a copy beside the given holders. It may be down. */
     @Nullable
-    Member pick(Member self, Collection<Member> holders, Collection<Member> tried) {
+    Member pick(Member self, List<Member> holders, Collection<Member> tried) {
         Member best = null;
         int bestRank = -1;
+        boolean needsNewRack = view.topology().racks().wouldLose(holders);
         for (Member member : nearest.get().computeIfAbsent(self.id(), id -> nearestTo(self))) {
-            int rank = (isPrompt(member) ? 4 : 0)
+            boolean isInNewRack = Placement.isInNewRack(member, holders);
+            int rank = (needsNewRack && isInNewRack && member.up() ? 8 : 0)
+                    + (isPrompt(member) ? 4 : 0)
                     + (member.up() ? 2 : 0)
-                    + (Placement.isInNewRack(member, holders) ? 1 : 0);
+                    + (isInNewRack ? 1 : 0);
             if (rank > bestRank && tried.stream().noneMatch(other -> other.id() == member.id())) {
                 best = member;
                 bestRank = rank;

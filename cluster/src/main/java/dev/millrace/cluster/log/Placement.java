@@ -2,6 +2,7 @@ package dev.millrace.cluster.log;
 
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.Racks;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.records.wire.ByteWriter;
 import java.util.ArrayList;
@@ -17,7 +18,7 @@ import java.util.function.Predicate;
 final class Placement {
     private Placement() {}
 
-    /** The named holders that are active, made up to strength by the next members on the ring, in new racks if any. */
+    /** The named holders that are active, made up to strength by the next members on the ring, in new racks if any. If they are all in one rack, another rack has one more. */
     static List<Member> holdersOf(TickBatch batch, ClusterView view) {
         List<Member> holders = new ArrayList<>(ClusterView.COPIES);
         for (int id : batch.holders()) {
@@ -25,8 +26,11 @@ final class Placement {
                 holders.add(view.member(id));
             }
         }
-        addStandIns(holders, batch, view, member -> isInNewRack(member, holders));
-        addStandIns(holders, batch, view, member -> !holders.contains(member));
+        int strength = view.topology().racks().areCrowded(holders)
+                ? Math.max(ClusterView.COPIES, holders.size() + 1)
+                : ClusterView.COPIES;
+        addStandIns(holders, strength, batch, view, member -> isInNewRack(member, holders));
+        addStandIns(holders, ClusterView.COPIES, batch, view, member -> !holders.contains(member));
         return holders;
     }
 
@@ -63,7 +67,7 @@ final class Placement {
     }
 
     /**
-     * Changes whenever a member may have gained duties for old batches. A newcomer leaves it alone in most cases: the
+     * Changes whenever a member may have gained duties for old batches. A newcomer that has a rack to itself leaves it alone in most cases: the
      * duties that move go to the newcomer, which audits everything anyway.
      */
     static int fingerprint(ClusterView view) {
@@ -71,13 +75,12 @@ final class Placement {
         view.members().stream()
                 .filter(member -> !member.isActive() && !member.isReserve())
                 .forEach(member -> out.putInt(member.id()));
-        long racks = view.members().stream()
-                .filter(Member::isActive)
-                .map(Member::rack)
-                .distinct()
-                .limit(ClusterView.COPIES)
-                .count();
-        out.putLong(racks);
+        List<Member> active = view.topology().active();
+        out.putLong(Math.min(ClusterView.COPIES, Racks.count(active)));
+        // A member may have started again in another rack, beside the other holders of some batch.
+        active.stream()
+                .filter(view.topology().racks()::isShared)
+                .forEach(member -> out.putInt(member.id()).putInt(member.rack().hashCode()));
         // Other ticks now have the indexes of a lost end, which may have been audited.
         long lostEnds = view.losses().lostEnds();
         return (lostEnds == 0 ? out : out.putLong(lostEnds)).view().checksum();
@@ -87,10 +90,9 @@ final class Placement {
         return others.stream().noneMatch(other -> other.rack().equals(member.rack()));
     }
 
-    private static void addStandIns(List<Member> holders, TickBatch batch, ClusterView view, Predicate<Member> suits) {
-        for (int step = 0;
-                holders.size() < ClusterView.COPIES && step < view.members().size();
-                step++) {
+    private static void addStandIns(
+            List<Member> holders, int strength, TickBatch batch, ClusterView view, Predicate<Member> suits) {
+        for (int step = 0; holders.size() < strength && step < view.members().size(); step++) {
             Member member =
                     view.member((batch.holders()[0] + step) % view.members().size());
             if (member.isActive() && suits.test(member)) {

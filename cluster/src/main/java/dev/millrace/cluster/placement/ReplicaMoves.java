@@ -141,7 +141,9 @@ final class ReplicaMoves {
             return replicas;
         }
         Member leaving = Candidates.worst(replicas, evidence, loads);
-        if (!forLoad && !Candidates.isUnfit(leaving, evidence)) {
+        if (!forLoad
+                && !Candidates.isUnfit(leaving, evidence)
+                && !view.topology().racks().wouldLose(replicas)) {
             return replicas;
         }
         List<Member> next = new ArrayList<>(replicas);

@@ -21,8 +21,18 @@ final class ForkCopies {
         int copies = Redundancy.copies(view);
         return view.shardMap().forks().stream()
                 .map(Fork::shard)
-                .filter(shard -> !view.shardMap().isNewborn(shard) && holdersOf(shard, view, reports) < copies)
+                .filter(shard -> !view.shardMap().isNewborn(shard))
+                .filter(shard -> holdersOf(shard, view, reports) < copies || isInOneRack(shard, view))
                 .toList();
+    }
+
+    /** A replica that is being added is last, and counts once another has left for it. */
+    private static boolean isInOneRack(ShardId shard, ClusterView view) {
+        return view.topology()
+                .racks()
+                .wouldLose(view.replicaMembers(shard.partition()).stream()
+                        .limit(ClusterView.COPIES)
+                        .toList());
     }
 
     private static long holdersOf(ShardId shard, ClusterView view, Reports reports) {

@@ -27,7 +27,7 @@ public final class Redundancy {
             return refusal + "that needs " + ClusterView.COPIES + " working nodes, and " + left.size()
                     + " would be left; add a node first";
         }
-        if (racksOf(left) < ClusterView.COPIES && racksOf(working(view, other -> true)) >= ClusterView.COPIES) {
+        if (Racks.count(left) < ClusterView.COPIES && Racks.count(working(view, other -> true)) >= ClusterView.COPIES) {
             return refusal + "it is the last working node of one of " + ClusterView.COPIES
                     + " racks; add a node to that rack or a new one first";
         }
@@ -77,9 +77,5 @@ public final class Redundancy {
                 .filter(Member::up)
                 .filter(counts)
                 .toList();
-    }
-
-    private static long racksOf(List<Member> members) {
-        return members.stream().map(Member::rack).distinct().count();
     }
 }

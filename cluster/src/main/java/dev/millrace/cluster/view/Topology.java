@@ -28,6 +28,7 @@ public final class Topology {
     private final ClusterView view;
     private final Tree tree;
     private final LayoutCache<List<Member>> active;
+    private final LayoutCache<Racks> racks;
     private final LayoutCache<Set<Integer>> owners;
     private final LayoutCache<Turns> turns;
 
@@ -36,6 +37,7 @@ public final class Topology {
         tree = new Tree(view);
         active = new LayoutCache<>(
                 view, () -> view.members().stream().filter(Member::isActive).toList());
+        racks = new LayoutCache<>(view, () -> new Racks(active()));
         owners = new LayoutCache<>(
                 view,
                 () -> view.shards().stream()
@@ -47,6 +49,10 @@ public final class Topology {
     /** In order of id. */
     public List<Member> active() {
         return active.get();
+    }
+
+    public Racks racks() {
+        return racks.get();
     }
 
     public Tree tree() {

@@ -236,6 +236,19 @@ class PlacementControllerTest {
         assertThat(map.isFinished(fork)).isFalse();
     }
 
+    /** Such a fork is not moved for the sake of load. */
+    @Test
+    void aFinishedForksResultsLeaveTheOneRackThatHasThemAll() {
+        ShardId fork = forkThatStandsStill();
+        view.apply(new Change.ForkStaged(fork, Fork.Stage.FINISHED));
+        IntStream.range(0, 3).forEach(id -> join(id, "a"));
+        join(3);
+        join(4);
+        review();
+        assertThat(view.replicaMembers(fork.partition()))
+                .anyMatch(member -> !member.rack().equals("a"));
+    }
+
     private ShardId forkThatStandsStill() {
         report(FOUNDING, 0, List.of(), work(0, 2500));
         review();
@@ -359,8 +372,12 @@ class PlacementControllerTest {
     }
 
     private void join(int id) {
-        view.apply(new Change.MemberChanged(
-                new Member(id, "n" + id, "n" + id, 1, id, Member.Standing.ACTIVE, true, false)));
+        join(id, "n" + id);
+    }
+
+    private void join(int id, String rack) {
+        view.apply(
+                new Change.MemberChanged(new Member(id, "n" + id, rack, 1, id, Member.Standing.ACTIVE, true, false)));
     }
 
     private void passTo(long time) {

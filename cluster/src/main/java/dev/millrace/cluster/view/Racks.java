@@ -1,0 +1,56 @@
+package dev.millrace.cluster.view;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** How the active members are spread over the places that can fail as a whole. */
+public final class Racks {
+    /** With fewer, one has at least half the votes, and the cluster cannot outlive it. */
+    private static final int ENOUGH = 3;
+
+    private final Map<String, Long> sizes;
+    private final long working;
+
+    Racks(List<Member> active) {
+        sizes = active.stream().collect(Collectors.groupingBy(Member::rack, Collectors.counting()));
+        working = count(active.stream().filter(Member::up).toList());
+    }
+
+    public static long count(Collection<Member> members) {
+        return members.stream().map(Member::rack).distinct().count();
+    }
+
+    /** Whether these members are all in one rack, though the cluster has another. */
+    public boolean areCrowded(List<Member> group) {
+        if (sizes.size() < 2 || group.isEmpty()) {
+            return false;
+        }
+        for (Member member : group) {
+            if (!member.rack().equals(group.get(0).rack())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Whether what only these members hold would go with a rack whose loss the cluster is to survive, while another rack could hold it. */
+    public boolean wouldLose(List<Member> holders) {
+        return sizes.size() >= ENOUGH && working > 1 && areCrowded(holders);
+    }
+
+    /** Whether so many voters would give one rack most of the votes, where three would not. */
+    public boolean areTooFewFor(int voters) {
+        return sizes.size() >= ENOUGH
+                && sizes.values().stream()
+                                .mapToLong(size -> Math.min(size, voters / 2))
+                                .sum()
+                        < voters;
+    }
+
+    /** Whether the member's rack has other active members. */
+    public boolean isShared(Member member) {
+        return sizes.getOrDefault(member.rack(), 0L) > 1;
+    }
+}
