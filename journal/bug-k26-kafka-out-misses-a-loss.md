@@ -24,3 +24,11 @@ Kafka forgets an id that has been unused for `transactional.id.expiration.ms`, a
 - A position in the cluster needs the role `ingest`, which this connector does not have.
 
 It costs one `--forget` to someone who deletes both topics and creates one of them again by hand within that week.
+
+## Results that Kafka lost
+
+An independent tester of the clients cut the end off the results' partition, as a broker's power cut does. The connector went on, and the topic lacked ten rows.
+
+The check above let a counted row pass if it lay beyond the partition's end, which was meant for a newer writer that had gone on. The end is now asked for again once the cursors are read. A running connector asks once a second, and
+also starts afresh if a new row lands at or before the last counted one. Only a fresh start decides, since the cursors may have lost their end too. The test is `KafkaTest.resultsThatKafkaHasLostStopTheExport`.
+It costs two more requests to the broker a second.

@@ -9,6 +9,7 @@ import dev.millrace.cli.local.LocalNode;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.records.Condition;
 import dev.millrace.records.EncodedRows;
+import dev.millrace.records.ErrorCode;
 import dev.millrace.records.text.RejectedRows;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.server.runtime.FreePorts;
@@ -577,6 +578,69 @@ class KafkaTest {
         assertFails(run(export), refusal);
         assertThat(run("out", name, "--topic=" + name, "--forget").code()).isZero();
         assertThat(run("out", name, "--topic=" + name).code()).isZero();
+    }
+
+    /** Sets up what is left when the results' partition has lost its end, and the cursors' has not. */
+    @Test
+    void resultsThatKafkaHasLostStopTheExport() throws Exception {
+        beginExportOfSixRows("cut");
+        send("cut.millrace-cursors", 0, "ends", "0@3");
+
+        assertFails(run("out", "cut", "--topic=cut"), "Kafka has lost the end of cut-0");
+    }
+
+    /** A transaction's marker stands in for what compaction deleted, since the connector cannot tell them apart. */
+    @ParameterizedTest
+    @CsvSource({"compacted_at_once, 0", "kept_long, 3600000"})
+    void aHoleThatCompactionMayHaveMadeStopsAStream(String name, String lagMs) throws Exception {
+        client.sql("CREATE STREAM " + name + " (id BIGINT)");
+        KafkaBroker.create(
+                admin,
+                new NewTopic(name, 1, (short) 1)
+                        .configs(Map.of("cleanup.policy", "compact", "min.compaction.lag.ms", lagMs)));
+        send(name, 0, "key", "{\"id\": 1}");
+        connector("in", name, "--topic=" + name);
+        await(() -> Logs.sizeOf(client, name) == 1);
+        stopConnectors();
+        try (KafkaProducer<String, String> producer = broker.producer(Map.of("transactional.id", name))) {
+            producer.initTransactions();
+            transact(producer, new TopicPartition(name, 0), false, "{\"id\": 2}");
+            transact(producer, new TopicPartition(name, 0), true, "{\"id\": 3}");
+        }
+
+        if (lagMs.equals("0")) {
+            connector("in", name, "--topic=" + name).assertExits(1, "compaction may have deleted rows of " + name);
+            stopConnectors();
+            connector("in", name, "--topic=" + name, "--skip-lost");
+        } else {
+            connector("in", name, "--topic=" + name);
+        }
+        await(() -> Logs.sizeOf(client, name) == 2);
+        assertThat(Logs.column(client, name, "id")).containsExactly(1L, 3L);
+    }
+
+    /** A fresh start would say again what it reads. */
+    @Test
+    void aReadThatTheClusterLeavesUnansweredCostsNoFreshStart() throws Exception {
+        client.sql("CREATE STREAM stalled (id BIGINT)");
+        createTopics(1, "stalled");
+        AtomicBoolean isStalled = new AtomicBoolean();
+        try (Relay proxy = new Relay(cluster.nodes().get(0).url().toString(), ErrorCode.UNAVAILABLE,
+                request -> isStalled.get() && request.method().equals("GET"))) {
+            ChildJvm in = new ChildJvm(
+                    dir.resolve("stalled.log"),
+                    Millrace.class.getName(),
+                    "kafka", "in", "stalled", "--topic=stalled", "--timeout=1", "--url=" + proxy.url(), "--brokers=" + broker.address);
+            connectors.add(in);
+            in.awaitOutput("Reading");
+            isStalled.set(true);
+            send("stalled", 0, null, "{\"id\": 1}");
+            in.awaitOutput("held back");
+            isStalled.set(false);
+
+            await(() -> Logs.sizeOf(client, "stalled") == 1);
+            assertThat(in.output()).containsOnlyOnce("Reading");
+        }
     }
 
     /** The rows are copied from another export. The third is in the middle of a window, and the fourth at its end. */

@@ -2,6 +2,7 @@ package dev.millrace.cli;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.millrace.records.ErrorCode;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -11,6 +12,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
@@ -19,9 +21,6 @@ import java.util.function.Predicate;
 final class Relay implements AutoCloseable {
     private static final Set<String> OF_THE_CONNECTION =
             Set.of("Host", "Connection", "Content-length", "Expect", "Upgrade");
-    private static final byte[] REFUSAL =
-            "{\"error\":{\"code\":\"forbidden\",\"message\":\"held back\",\"retryable\":false}}"
-                    .getBytes(StandardCharsets.UTF_8);
 
     private final HttpClient client =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -29,12 +28,19 @@ final class Relay implements AutoCloseable {
     private final HttpServer server;
 
     Relay(String node, Predicate<HttpRequest> holdsBack) throws IOException {
+        this(node, ErrorCode.FORBIDDEN, holdsBack);
+    }
+
+    Relay(String node, ErrorCode error, Predicate<HttpRequest> holdsBack) throws IOException {
+        byte[] refusal = "{\"error\":{\"code\":\"%s\",\"message\":\"held back\",\"retryable\":%b}}"
+                .formatted(error.name().toLowerCase(Locale.ROOT), error.retryable())
+                .getBytes(StandardCharsets.UTF_8);
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/", exchange -> {
             HttpRequest request = copyOf(exchange, node);
             if (holdsBack.test(request)) {
                 held.add(request);
-                reply(exchange, 403, REFUSAL);
+                reply(exchange, error.httpStatus(), refusal);
             } else {
                 HttpResponse<byte[]> response = send(request);
                 reply(exchange, response.statusCode(), response.body());

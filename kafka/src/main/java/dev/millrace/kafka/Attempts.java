@@ -50,12 +50,16 @@ final class Attempts {
                 if (!mayPass(failure.code())) {
                     throw failure;
                 }
-                log.accept("Trying again, after Millrace said: " + failure.getMessage());
+                log.accept(noteOn(failure));
             } catch (KafkaException failure) {
                 log.accept("Trying again, after Kafka said: " + passingCauseOf(failure));
             }
             sleep(PAUSE_MS);
         }
+    }
+
+    static String noteOn(MillraceException failure) {
+        return "Trying again, after Millrace said: " + failure.getMessage();
     }
 
     static void sleep(long millis) {
@@ -66,7 +70,7 @@ final class Attempts {
         }
     }
 
-    private static boolean mayPass(ErrorCode code) {
+    static boolean mayPass(ErrorCode code) {
         return code.retryable() || code == ErrorCode.OUTCOME_UNKNOWN || code == ErrorCode.POSITION_MOVED;
     }
 

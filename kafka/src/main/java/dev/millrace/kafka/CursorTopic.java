@@ -191,6 +191,9 @@ final class CursorTopic {
 
     /** The committed rows that lie after those cursors. Call it after {@link #read}, and store {@link #endsAfter} only with their own. */
     Collection<UncountedRows> readUncounted(KafkaConsumer<byte[], byte[]> consumer, Map<String, Long> cursors) {
+        cutPartition().ifPresent(cut -> {
+            throw lost("Kafka has lost the end of " + cut + ", with rows that the cursors count, so going on would skip them");
+        });
         Map<String, UncountedRows> byKey = new LinkedHashMap<>();
         ends.readOn(consumer, settled, row -> {
             String query = row.key() == null ? "" : new String(row.key(), StandardCharsets.UTF_8);
@@ -201,6 +204,24 @@ final class CursorTopic {
             }
         });
         return byKey.values();
+    }
+
+    /** The cursors may have lost their end too, so only a fresh start can tell whether rows are missing. */
+    void checkEnds() {
+        cutPartition().ifPresent(cut -> {
+            throw wentBack(cut.partition());
+        });
+    }
+
+    private Optional<TopicPartition> cutPartition() {
+        return Topics.endOffsets(admin, resultPartitions(), IsolationLevel.READ_UNCOMMITTED).entrySet().stream()
+                .filter(end -> ends.reaches(end.getKey().partition(), end.getValue()))
+                .map(Map.Entry::getKey)
+                .findFirst();
+    }
+
+    private KafkaException wentBack(int cut) {
+        return new KafkaException(new TopicPartition(resultsTopic, cut) + " has gone back to an earlier offset");
     }
 
     /** Whether neither topic has ever had a message. */
@@ -258,9 +279,14 @@ final class CursorTopic {
     /** Says where the results end, once these rows have been written. */
     ProducerRecord<byte[], byte[]> endsAfter(List<RecordMetadata> written) {
         ends.beginAt(settled);
-        written.stream()
-                .filter(row -> row.topic().equals(resultsTopic))
-                .forEach(row -> ends.note(row.partition(), row.offset()));
+        List<RecordMetadata> rows =
+                written.stream().filter(row -> row.topic().equals(resultsTopic)).toList();
+        for (RecordMetadata row : rows) {
+            if (row.hasOffset() && ends.reaches(row.partition(), row.offset())) {
+                throw wentBack(row.partition());
+            }
+        }
+        rows.forEach(row -> ends.note(row.partition(), row.offset()));
         return record(ENDS, ends.text());
     }
 

@@ -230,6 +230,7 @@ public final class QueryExport {
             do {
                 if (System.nanoTime() - checkedAtNanos > RECHECK_NANOS) {
                     cursors.check();
+                    cursors.checkEnds();
                     checkedAtNanos = System.nanoTime();
                 }
                 ended = subscription.done().isDone();

@@ -52,6 +52,12 @@ final class ResultEnds {
         offsets.forEach((partition, offset) -> ends.putIfAbsent(partition.partition(), new End(offset, false)));
     }
 
+    /** Whether the last row that it names in this partition is at this offset or later. */
+    boolean reaches(int partition, long offset) {
+        End end = ends.get(partition);
+        return end != null && end.isRow && end.offset >= offset;
+    }
+
     void note(int partition, long offset) {
         ends.merge(partition, new End(offset, true), (old, last) -> last.offset >= old.offset ? last : old);
     }

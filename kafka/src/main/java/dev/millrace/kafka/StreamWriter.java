@@ -60,7 +60,7 @@ final class StreamWriter {
         }
     }
 
-    /** For a {@link TombstoneWatch}. */
+    /** For a {@link CompactionWatch}. */
     Source readThrough() {
         return new Source(rows, source + ":read-through");
     }

@@ -42,6 +42,10 @@ final class TopicPositions {
     /** The last that was written. */
     private String round = "";
 
+    /** The topic's positions that this copy last wrote, and last tried to. */
+    private String written = "";
+
+    private String tried = "";
     private long writtenAtNanos;
 
     TopicPositions(Source.Destination stream, String name) {
@@ -53,11 +57,11 @@ final class TopicPositions {
         return marks.get(partition);
     }
 
-    /** Waits until no other copy has written for over a second. It calls back the first time that it sees one write. */
+    /** Waits until no other copy has written for over a second, unless the last write is its own. It calls back the first time that it sees one write. */
     void standBy(Runnable onRival) {
         Brokers.await(topic.load());
         boolean hasSeenRival = false;
-        for (int quiet = 0; quiet < QUIET_LOOKS && !topic.position().isEmpty(); ) {
+        for (int quiet = 0; quiet < QUIET_LOOKS && isAnothers(topic.position()); ) {
             String seen = topic.position();
             Attempts.sleep(LOOK_MS);
             Brokers.await(topic.load());
@@ -67,6 +71,10 @@ final class TopicPositions {
                 onRival.run();
             }
         }
+    }
+
+    private boolean isAnothers(String position) {
+        return !position.isEmpty() && !position.equals(written) && !position.equals(tried);
     }
 
     /** Writes an empty round, unless one was written lately. */
@@ -115,7 +123,9 @@ final class TopicPositions {
             }
         }
         Brokers.awaitAll(notes);
-        Ack ack = Brokers.await(topic.move(rows, partitions.size() + SEPARATOR + next));
+        tried = partitions.size() + SEPARATOR + next;
+        Ack ack = Brokers.await(topic.move(rows, tried));
+        written = tried;
         round = next;
         writtenAtNanos = System.nanoTime();
         targets.forEach(marks::set);

@@ -20,11 +20,13 @@ import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt of a {@link TopicImport}. It ends only by throwing. */
 final class TopicReader {
     private static final Duration POLL = Duration.ofMillis(250);
+    private static final long RETRY_MS = 200;
     private static final long RECHECK_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long REPORT_WAIT_NANOS = 6 * Merge.IDLE_NANOS;
 
@@ -39,8 +41,11 @@ final class TopicReader {
 
     private final Merge merge;
 
-    /** Null unless a compacted topic fills a table. */
-    private @Nullable TombstoneWatch tombstones;
+    /** Null unless the topic is compacted. */
+    private @Nullable CompactionWatch compaction;
+
+    /** Kafka will not say whether it is. Only a stream goes on so, as far as the first hole. */
+    private boolean mayBeCompacted;
 
     private long recheckedAtNanos = System.nanoTime();
     private long unhinderedAtNanos = System.nanoTime();
@@ -63,20 +68,25 @@ final class TopicReader {
                 System.nanoTime());
     }
 
+    /**
+     * A stalled cluster holds its watermarks for only about 3 s more. That is too short for new connections to Kafka, so these are kept
+     * through any failure of the cluster's that may pass.
+     */
     void run(boolean showsProgress) {
-        standBy();
         while (true) {
             try {
+                writer.stream(); // After a failure, it may have been replaced.
+                standBy();
                 takeOver();
                 announce();
                 followUntilPartitionsAreAdded(showsProgress);
             } catch (MillraceException failure) {
                 if (failure.code() != ErrorCode.POSITION_MOVED && failure.code() != ErrorCode.COLUMNS_CHANGED) {
-                    throw failure;
-                }
-                writer.stream(); // It was another copy or a new column, unless the stream has been replaced.
-                if (failure.code() == ErrorCode.POSITION_MOVED) {
-                    standBy();
+                    if (!Attempts.mayPass(failure.code())) {
+                        throw failure;
+                    }
+                    log.accept(Attempts.noteOn(failure));
+                    Attempts.sleep(RETRY_MS);
                 }
             }
         }
@@ -108,16 +118,35 @@ final class TopicReader {
                             + " was deleted and created again, and the old one may have had unread messages",
                     "the start of the new one");
         }
-        markNewPartitions();
+        boolean isFirstStart = writer.mark(0).equals(Mark.NONE);
+        watchCompaction(isFirstStart);
+        markNewPartitions(isFirstStart && !writer.topicWasReplaced());
         writer.adoptTopic();
-        boolean losesTombstones = writer.stream().schema().isTable()
-                && Topics.cleanupPolicy(topic.admin(), topic.name()).contains(TopicConfig.CLEANUP_POLICY_COMPACT);
-        tombstones = losesTombstones ? TombstoneWatch.load(topic, writer.readThrough()) : null;
         feeds.forEach(this::seek);
     }
 
+    private void watchCompaction(boolean isFirstStart) {
+        boolean isTable = writer.stream().schema().isTable();
+        compaction = null;
+        mayBeCompacted = false;
+        try {
+            if (Topics.cleanupPolicy(topic.admin(), topic.name()).contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
+                compaction = CompactionWatch.load(
+                        topic,
+                        writer.readThrough(),
+                        isTable ? TopicConfig.DELETE_RETENTION_MS_CONFIG : TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG,
+                        isTable || isFirstStart);
+            }
+        } catch (AuthorizationException denied) {
+            if (isTable) {
+                throw denied;
+            }
+            mayBeCompacted = true;
+        }
+    }
+
     /** Only the first start may begin past offset 0. After it, whatever Kafka has deleted unread shows as a loss. */
-    private void markNewPartitions() {
+    private void markNewPartitions(boolean isFirstStart) {
         List<TopicPartition> unmarked = feeds.stream()
                 .map(feed -> feed.partition)
                 .filter(partition -> writer.mark(partition.partition()).equals(Mark.NONE))
@@ -125,7 +154,6 @@ final class TopicReader {
         if (unmarked.isEmpty()) {
             return;
         }
-        boolean isFirstStart = writer.mark(0).equals(Mark.NONE) && !writer.topicWasReplaced();
         Map<TopicPartition, Long> starts = !isFirstStart
                 ? Map.of()
                 : job.fromNow() ? consumer.endOffsets(unmarked) : consumer.beginningOffsets(unmarked);
@@ -153,8 +181,8 @@ final class TopicReader {
             if (isDue) {
                 recheckedAtNanos = System.nanoTime();
                 report(showsProgress);
-                if (tombstones != null) {
-                    tombstones.follow(feeds.stream().map(feed -> feed.partition).toList(), writer::mark);
+                if (compaction != null) {
+                    compaction.follow(feeds.stream().map(feed -> feed.partition).toList(), writer::mark);
                 }
             }
         }
@@ -186,7 +214,7 @@ final class TopicReader {
         polled.nextOffsets().forEach((partition, next) -> {
             PartitionFeed feed = feeds.get(partition.partition());
             if (feed.hasHole(polled.records(partition).size(), Mark.of(next))) {
-                onHole(feed);
+                onHole(feed, schema.isTable());
             }
             feed.take(polled.records(partition), Mark.of(next), schema, watermark, nowMs, nowNanos);
         });
@@ -195,14 +223,28 @@ final class TopicReader {
         return writer.write(merge, feeds, schema);
     }
 
-    private void onHole(PartitionFeed feed) {
-        if (tombstones != null && tombstones.mayHaveMissedAny()) {
+    /** A transaction's marker leaves a hole too, and nothing tells the two apart. */
+    private void onHole(PartitionFeed feed, boolean isTable) {
+        if (mayBeCompacted) {
+            onLoss(
+                    feed.partition + " has a hole in its offsets, which is a loss if the topic is compacted."
+                            + " Let this connector describe the topic's settings",
+                    "what is there");
+            mayBeCompacted = false;
+        } else if (compaction != null && compaction.mayHaveMissedAny() && isTable) {
             onLoss(
                     "Kafka has compacted " + feed.partition
                             + " where it lay unread for longer than delete.retention.ms, so " + job.stream()
                             + " may keep rows that were deleted, until it is created again",
                     "what is left");
-            tombstones.startAfresh();
+            compaction.startAfresh();
+        } else if (compaction != null && compaction.mayHaveMissedAny()) {
+            onLoss(
+                    feed.partition + " has a hole where it lay unread for longer than min.compaction.lag.ms, so"
+                            + " compaction may have deleted rows of " + job.stream()
+                            + ". Raise that setting, or set cleanup.policy to delete",
+                    "what is left");
+            compaction = null;
         }
     }
 

@@ -5,14 +5,13 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.TopicConfig;
 
 /**
- * Tells when a hole in a compacted topic's offsets may have held a table's tombstone. Kafka keeps one for a set time after it was
- * written, so the table keeps the last time by which all that had been written was read.
+ * Tells when a hole in a compacted topic's offsets may have held what was needed: a table's tombstone, or any message of a stream's.
+ * Kafka keeps those for a set time after they were written, so a position has the last time by which all that had been written was read.
  */
-final class TombstoneWatch {
-    /** The time is noted this often in a tombstone's life. */
+final class CompactionWatch {
+    /** The time is noted this often in such a message's life. */
     private static final int NOTES_IN_RETENTION = 10;
 
     private final SourceTopic topic;
@@ -24,19 +23,22 @@ final class TombstoneWatch {
 
     private long askedAtMs;
 
-    private TombstoneWatch(SourceTopic topic, Source readThrough, long retentionMs) {
+    private CompactionWatch(SourceTopic topic, Source readThrough, long retentionMs) {
         this.topic = topic;
         this.readThrough = readThrough;
         this.retentionMs = retentionMs;
     }
 
-    /** At a first start, the table has no row that an earlier tombstone could delete. */
-    static TombstoneWatch load(SourceTopic topic, Source readThrough) {
-        String retention = Topics.setting(topic.admin(), topic.name(), TopicConfig.DELETE_RETENTION_MS_CONFIG);
-        TombstoneWatch watch = new TombstoneWatch(topic, readThrough, Long.parseLong(retention));
+    /**
+     * @param setting the topic's, which says for how long the messages are kept
+     * @param missedNone if no time has been noted, whether it is now
+     */
+    static CompactionWatch load(SourceTopic topic, Source readThrough, String setting, boolean missedNone) {
+        String retention = Topics.setting(topic.admin(), topic.name(), setting);
+        CompactionWatch watch = new CompactionWatch(topic, readThrough, Long.parseLong(retention));
         Brokers.await(readThrough.load());
         if (readThrough.position().isEmpty()) {
-            watch.startAfresh();
+            watch.note(missedNone ? System.currentTimeMillis() : 0);
         } else if (!readThrough.position().matches("\\d{1,18}")) {
             throw Mark.foreign(readThrough.position());
         }
@@ -44,7 +46,7 @@ final class TombstoneWatch {
     }
 
     boolean mayHaveMissedAny() {
-        return ageMs() > retentionMs;
+        return ageMs() >= retentionMs;
     }
 
     void startAfresh() {
@@ -53,7 +55,7 @@ final class TombstoneWatch {
 
     /** Call it every few seconds. */
     void follow(List<TopicPartition> partitions, IntFunction<Mark> marks) {
-        if (ends.isEmpty() && ageMs() > retentionMs / NOTES_IN_RETENTION) {
+        if (retentionMs > 0 && ends.isEmpty() && ageMs() > retentionMs / NOTES_IN_RETENTION) {
             askedAtMs = System.currentTimeMillis();
             ends = Topics.endOffsets(topic.admin(), partitions, IsolationLevel.READ_COMMITTED);
         }

@@ -1,4 +1,4 @@
-# E27: `kafka out` put a query out of order when partitions were added
+# E30: `kafka out` put a query out of order when partitions were added
 
 **How it showed.** The manual said so, and a review of the manual for unmarked wrong answers picked it out. After a partition was added, an alarm's `cleared` could be read before its `raised`.
 
