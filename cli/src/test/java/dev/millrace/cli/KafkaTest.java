@@ -625,12 +625,20 @@ class KafkaTest {
         client.sql("CREATE STREAM stalled (id BIGINT)");
         createTopics(1, "stalled");
         AtomicBoolean isStalled = new AtomicBoolean();
-        try (Relay proxy = new Relay(cluster.nodes().get(0).url().toString(), ErrorCode.UNAVAILABLE,
+        try (Relay proxy = new Relay(
+                cluster.nodes().get(0).url().toString(),
+                ErrorCode.UNAVAILABLE,
                 request -> isStalled.get() && request.method().equals("GET"))) {
             ChildJvm in = new ChildJvm(
                     dir.resolve("stalled.log"),
                     Millrace.class.getName(),
-                    "kafka", "in", "stalled", "--topic=stalled", "--timeout=1", "--url=" + proxy.url(), "--brokers=" + broker.address);
+                    "kafka",
+                    "in",
+                    "stalled",
+                    "--topic=stalled",
+                    "--timeout=1",
+                    "--url=" + proxy.url(),
+                    "--brokers=" + broker.address);
             connectors.add(in);
             in.awaitOutput("Reading");
             isStalled.set(true);

@@ -12,10 +12,14 @@ import java.sql.Connection;
 import java.sql.Date;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Timestamp;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
+import java.time.ZoneId;
+import java.util.Calendar;
 import java.util.List;
+import java.util.TimeZone;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -25,6 +29,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Statements to which a real node must give PostgreSQL's answer or a refusal, and statements that it must live through. */
 @Timeout(300)
@@ -98,6 +103,51 @@ class PostgresAnswersTest {
                 new BigDecimal("9007199254740993"),
                 Date.valueOf("2026-12-30"));
         assertThat(rows(jdbc, "SELECT id, wh, day > '2026-12-29' FROM p")).containsExactly("7|9007199254740993|true");
+    }
+
+    /** The driver appends its zone's offset, and leaves the type open. The rows are at 09:00 in Paris. */
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            ts AT TIME ZONE 'Europe/Paris' >= ?                                      | 2027-01-01 09:30:00 | 0
+            ts AT TIME ZONE 'Europe/Paris' BETWEEN ? AND '2027-01-01 09:01+01'       | 2027-01-01 09:00:00 | 2
+            ts >= ?::timestamp AT TIME ZONE 'Europe/Paris'                           | 2027-01-01 09:30:00 | 0
+            DATE_TRUNC('day', ts AT TIME ZONE 'Europe/Paris') = ?                    | 2027-01-01 00:00:00 | 2
+            ts < ? AND ts >= TIMESTAMP '2027-01-01 09:30+01' AT TIME ZONE 'Europe/Paris' | 2028-01-01 00:00:00 | 0
+            ts >= ?                                                                  | 2027-01-01 09:00:00 | 2
+            ts >= ?::timestamp                                                       | 2027-01-01 09:00:00 | 2
+            """)
+    void anOffsetCountsOnlyWhereAnInstantIsWanted(String condition, String inParis, String count) throws SQLException {
+        assertThat(askInParis("SELECT COUNT(*) FROM t WHERE " + condition, inParis))
+                .containsExactly(count);
+    }
+
+    @Test
+    void soItDoesNotBesideAColumnOfLocalTimesOrDates() throws IOException, SQLException {
+        execute(jdbc, """
+                CREATE STREAM walls (ts TIMESTAMP);
+                CREATE QUERY on_walls AS SELECT ts AT TIME ZONE 'Europe/Paris' AS wall, ts::date AS day FROM walls""");
+        cluster.ingest("walls", "ts\n2027-01-01T08:00:00Z\n");
+
+        assertThat(askInParis("SELECT COUNT(*) FROM on_walls WHERE wall = ?", "2027-01-01 09:00:00"))
+                .containsExactly("1");
+        assertThat(askInParis("SELECT COUNT(*) FROM on_walls WHERE day = ?", "2027-01-01 00:00:00"))
+                .containsExactly("1");
+        assertThatThrownBy(() -> askInParis(
+                        "SELECT (?::timestamp + INTERVAL '1 hour') AT TIME ZONE 'Europe/Paris'", "2027-01-01 09:00:00"))
+                .hasMessageContaining("leave the offset out");
+    }
+
+    private static List<String> askInParis(String text, String time) throws SQLException {
+        ZoneId paris = ZoneId.of("Europe/Paris");
+        try (PreparedStatement statement = jdbc.prepareStatement(text)) {
+            statement.setTimestamp(
+                    1,
+                    Timestamp.from(LocalDateTime.parse(time.replace(' ', 'T'))
+                            .atZone(paris)
+                            .toInstant()),
+                    Calendar.getInstance(TimeZone.getTimeZone(paris)));
+            return rows(statement.executeQuery());
+        }
     }
 
     @Test

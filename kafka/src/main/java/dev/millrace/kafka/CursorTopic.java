@@ -192,7 +192,8 @@ final class CursorTopic {
     /** The committed rows that lie after those cursors. Call it after {@link #read}, and store {@link #endsAfter} only with their own. */
     Collection<UncountedRows> readUncounted(KafkaConsumer<byte[], byte[]> consumer, Map<String, Long> cursors) {
         cutPartition().ifPresent(cut -> {
-            throw lost("Kafka has lost the end of " + cut + ", with rows that the cursors count, so going on would skip them");
+            throw lost("Kafka has lost the end of " + cut
+                    + ", with rows that the cursors count, so going on would skip them");
         });
         Map<String, UncountedRows> byKey = new LinkedHashMap<>();
         ends.readOn(consumer, settled, row -> {

@@ -19,6 +19,13 @@ public final class Timestamps {
                 : parseCalendar(new String(text, offset, length));
     }
 
+    /** The offset that a time is written with, or 0. Call it only for text that {@link #parse} takes. */
+    public static long offsetMsOf(String text) {
+        CalendarTime time = isWholeNumber(text.toCharArray(), 0, text.length()) ? null : CalendarTime.parse(text, null);
+        ZoneOffset offset = time == null ? null : time.offset();
+        return offset == null ? 0 : 1000L * offset.getTotalSeconds();
+    }
+
     /** As {@link #parse}, for a record. Its number may have been a float, and must not be plainly in another unit. */
     static long parseInRecord(char[] text, int offset, int length) {
         if (isWholeNumber(text, offset, length)) {

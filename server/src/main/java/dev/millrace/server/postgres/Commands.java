@@ -100,10 +100,19 @@ final class Commands {
         }
         Select select = new Select(planner, context);
         List<PgType> types = statement.types(() -> impliedTypes(select, planner));
-        List<Expr> values = binder.apply(types);
+        // A time whose type the client left open may stand where a local one is wanted.
+        List<PgType> readAs = IntStream.range(0, types.size())
+                .mapToObj(index -> types.get(index) == PgType.TIMESTAMPTZ && !statement.isDeclared(index)
+                        ? PgType.TIMESTAMP
+                        : types.get(index))
+                .toList();
+        List<Expr> values = binder.apply(readAs);
         ReadPlan plan = select.plan(
                 IntStream.range(0, values.size())
-                        .mapToObj(index -> planner.flavoured(types.get(index).flavour(), values.get(index)))
+                        .mapToObj(index -> readAs.get(index) == PgType.TIMESTAMP
+                                        && values.get(index) instanceof Expr.TextLiteral time
+                                ? planner.flavouredTime(types.get(index).flavour(), time.value())
+                                : planner.flavoured(types.get(index).flavour(), values.get(index)))
                         .toList(),
                 settings.facts());
         statement.checkColumns(plan.columns());

@@ -47,12 +47,16 @@ final class Prepared {
         if (types == null) {
             Map<Integer, PgType> implied = implying.get();
             types = IntStream.range(0, parameterCount())
-                    .mapToObj(index -> index < declared.size() && !OPEN_OIDS.contains(declared.get(index))
+                    .mapToObj(index -> isDeclared(index)
                             ? PgType.withOid(declared.get(index))
                             : implied.getOrDefault(index + 1, PgType.TEXT))
                     .toList();
         }
         return types;
+    }
+
+    boolean isDeclared(int index) {
+        return index < declared.size() && !OPEN_OIDS.contains(declared.get(index));
     }
 
     /** A client need not ask for the columns again, and would misread rows that had others. */

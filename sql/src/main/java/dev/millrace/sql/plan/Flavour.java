@@ -15,5 +15,7 @@ public enum Flavour {
     /** An integer that was asked for in 64 bits, however small it is. */
     WIDE,
     /** A TIMESTAMP that may be any of the three, from a query that was stored without its flavours. */
-    UNTOLD
+    UNTOLD,
+    /** An instant that PostgreSQL would take for a local time, without the offset that it was written with. */
+    SHIFTED
 }

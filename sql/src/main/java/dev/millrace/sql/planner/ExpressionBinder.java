@@ -177,11 +177,11 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
     @Override
     public Expr visitTimestampLiteral(SqlParser.TimestampLiteralContext literal) {
         String text = Tokens.unquote(literal.stop);
-        return literal.DATE() != null
-                ? flavours.as(Flavour.DATE, TimeLiterals.date(text, literal.stop))
-                : flavours.as(
-                        literal.TIMESTAMP() != null ? Flavour.LOCAL : Flavour.PLAIN,
-                        TimeLiterals.time(text, literal.stop));
+        if (literal.DATE() != null) {
+            return flavours.as(Flavour.DATE, TimeLiterals.date(text, literal.stop));
+        }
+        Expr instant = TimeLiterals.time(text, literal.stop);
+        return literal.TIMESTAMP() != null ? flavours.written(Flavour.LOCAL, text, instant) : instant;
     }
 
     @Override
@@ -203,7 +203,8 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
     private Expr cast(Expr value, SqlParser.TypeContext type) {
         Expr cast = TypeNames.cast(value, type);
         Expr shown = cast.type() == ColumnType.VARCHAR ? flavours.toShow(value, type.start) : value;
-        return flavours.as(TypeNames.flavourOf(type), shown.equals(value) ? cast : TypeNames.cast(shown, type));
+        return flavours.cast(
+                TypeNames.flavourOf(type), value, shown.equals(value) ? cast : TypeNames.cast(shown, type));
     }
 
     @Override

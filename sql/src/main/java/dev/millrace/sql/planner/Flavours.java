@@ -9,6 +9,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Flavour} of each of one statement's expressions, and the rules by which operators pass it on. It goes by an expression's
@@ -18,6 +19,9 @@ final class Flavours {
     private static final Expr DAY_MS = Scalars.integer(TimeUnit.DAYS.toMillis(1));
 
     private final IdentityHashMap<Expr, Flavour> byExpr = new IdentityHashMap<>(0);
+
+    /** The times that were written with an offset and no type that keeps it, and their texts. */
+    private final IdentityHashMap<Expr, String> withOffsets = new IdentityHashMap<>(0);
 
     Flavour of(Expr expr) {
         return byExpr.getOrDefault(expr, Flavour.PLAIN);
@@ -31,6 +35,29 @@ final class Flavours {
         Expr copy = copyOf(expr);
         byExpr.put(copy, flavour);
         return copy;
+    }
+
+    /**
+     * For a time whose type has no zone, or is open. With an offset it is that instant, but where a local time is wanted it is what its
+     * clock shows, as in PostgreSQL.
+     */
+    Expr written(Flavour flavour, String text, Expr instant) {
+        if (!TimeLiterals.hasOffset(text)) {
+            return as(flavour, instant);
+        }
+        Expr copy = copyOf(instant);
+        byExpr.put(copy, flavour == Flavour.LOCAL ? Flavour.SHIFTED : flavour);
+        withOffsets.put(copy, text);
+        return copy;
+    }
+
+    /** For a value that has been cast to a type of this flavour. */
+    Expr cast(Flavour flavour, Expr value, Expr cast) {
+        String text = textOf(value);
+        if (flavour == Flavour.LOCAL && text != null) {
+            return written(flavour, text, cast);
+        }
+        return as(flavour == Flavour.LOCAL && of(value) == Flavour.SHIFTED ? Flavour.SHIFTED : flavour, cast);
     }
 
     /** For a column, before anything has been made of it. */
@@ -55,6 +82,8 @@ final class Flavours {
         }
         if (all.isEmpty() || all.contains(Flavour.PLAIN)) {
             return Flavour.PLAIN;
+        } else if (all.contains(Flavour.SHIFTED)) {
+            return Flavour.SHIFTED;
         }
         return all.contains(Flavour.UNTOLD)
                 ? Flavour.UNTOLD
@@ -79,8 +108,8 @@ final class Flavours {
     /** A time with no zone is taken to be the zone's, and gives its instant. An instant gives what the zone's clocks show. */
     Expr atZone(Expr time, Expr zone, Token place) {
         requireTold(time, place);
-        return of(time) == Flavour.LOCAL
-                ? Calendar.fromLocal(time, zone, place)
+        return of(time) == Flavour.LOCAL || of(time) == Flavour.SHIFTED
+                ? Calendar.fromLocal(of(time) == Flavour.LOCAL ? time : onItsClock(time, place), zone, place)
                 : as(Flavour.LOCAL, Calendar.toLocal(time, zone, place));
     }
 
@@ -104,11 +133,28 @@ final class Flavours {
         return values.stream().map(value -> toShow(value, place)).toList();
     }
 
-    /** Text that is compared with a date is a date. */
+    /** Text that is compared with a date is a date, and with a local time, a local time. */
     Expr comparedWith(Expr value, Expr other, Token place) {
-        return other instanceof Expr.TextLiteral text && of(value) == Flavour.DATE
-                ? TimeLiterals.date(text.value(), place)
-                : other;
+        if (other instanceof Expr.TextLiteral text && of(value) == Flavour.DATE) {
+            return TimeLiterals.date(text.value(), place);
+        }
+        boolean hasNoZone = of(value) == Flavour.LOCAL || of(value) == Flavour.DATE;
+        return hasNoZone && (textOf(other) != null || of(other) == Flavour.SHIFTED) ? onItsClock(other, place) : other;
+    }
+
+    private Expr onItsClock(Expr time, Token place) {
+        String text = textOf(time);
+        if (text == null) {
+            throw SqlErrors.bad(
+                    place,
+                    "this is used as a local time, but is computed from a TIMESTAMP that has an offset; leave the offset out, or"
+                            + " make that a TIMESTAMPTZ");
+        }
+        return TimeLiterals.local(text, place);
+    }
+
+    private @Nullable String textOf(Expr value) {
+        return value instanceof Expr.TextLiteral text ? text.value() : withOffsets.get(value);
     }
 
     Expr arithmetic(Operator operator, Expr left, Expr right, Token symbol) {
@@ -135,7 +181,7 @@ final class Flavours {
     }
 
     private boolean mayBeLocal(Expr time) {
-        return of(time) == Flavour.LOCAL || of(time) == Flavour.UNTOLD;
+        return of(time) == Flavour.LOCAL || of(time) == Flavour.UNTOLD || of(time) == Flavour.SHIFTED;
     }
 
     private void requireTold(Expr value, Token place) {

@@ -25,6 +25,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -121,6 +122,11 @@ public final class ReadPlanner {
     /** The constant to give for a parameter that was sent with this flavour. */
     public Expr flavoured(Flavour flavour, Expr parameter) {
         return flavours.as(flavour, parameter);
+    }
+
+    /** The same for a time that was sent as text, whose type has no zone or was left open. */
+    public Expr flavouredTime(Flavour flavour, String text) {
+        return flavours.written(flavour, text, Objects.requireNonNull(TimeLiterals.parse(text)));
     }
 
     private <T> Map<Integer, T> ofParameters(Function<ParseTree, @Nullable T> implied) {

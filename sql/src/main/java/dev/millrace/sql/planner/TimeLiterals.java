@@ -3,6 +3,7 @@ package dev.millrace.sql.planner;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.EpochMillis;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.text.Timestamps;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.syntax.SqlErrors;
@@ -24,14 +25,33 @@ public final class TimeLiterals {
     /** Null if the text is no time. */
     public static @Nullable Expr parse(String text) {
         String bare = text.strip();
-        Matcher compact = COMPACT_DATE.matcher(bare);
-        Matcher withOffset = DATE_AND_OFFSET.matcher(bare);
-        String spelt = compact.matches()
-                ? compact.replaceFirst("$1-$2-$3")
-                : withOffset.matches() ? withOffset.replaceFirst("$1T00:00:00$2") : bare;
+        String spelt = asForIngest(bare);
         boolean isRefused =
                 SHORTER_DATE.matcher(bare).matches() || wrongUnitOf(Literals.parse(spelt, ColumnType.BIGINT)) != null;
         return isRefused ? null : Literals.parse(spelt, ColumnType.TIMESTAMP);
+    }
+
+    /** Whether the text is a time with an offset other than 0. */
+    public static boolean hasOffset(String text) {
+        return parse(text) != null && offsetMsOf(text) != 0;
+    }
+
+    /** What its clock shows, whatever offset follows. */
+    static Expr local(String text, Token place) {
+        long instant = ((Expr.LongLiteral) time(text, place)).value();
+        return new Expr.LongLiteral(instant + offsetMsOf(text), ColumnType.TIMESTAMP);
+    }
+
+    private static long offsetMsOf(String time) {
+        return Timestamps.offsetMsOf(asForIngest(time.strip()));
+    }
+
+    private static String asForIngest(String bare) {
+        Matcher compact = COMPACT_DATE.matcher(bare);
+        Matcher withOffset = DATE_AND_OFFSET.matcher(bare);
+        return compact.matches()
+                ? compact.replaceFirst("$1-$2-$3")
+                : withOffset.matches() ? withOffset.replaceFirst("$1T00:00:00$2") : bare;
     }
 
     /** The midnight of the day that is written, whatever time and offset follow it. Null if the text is no time. */

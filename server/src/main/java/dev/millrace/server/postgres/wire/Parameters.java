@@ -20,6 +20,7 @@ public final class Parameters {
 
     private Parameters() {}
 
+    /** A {@code timestamp} that has an offset stays text, since its place decides whether the offset counts. */
     public static Expr read(@Nullable ByteBuffer value, PgType type, boolean binary) {
         if (value == null) {
             return new Expr.NullLiteral(type.columnType());
@@ -56,7 +57,8 @@ public final class Parameters {
             case NUMERIC -> number(text);
             case INTERVAL -> Span.lengthOf(text);
             case DATE -> TimeLiterals.parseDate(text);
-            case TIMESTAMP, TIMESTAMPTZ -> TimeLiterals.parse(text);
+            case TIMESTAMP -> TimeLiterals.hasOffset(text) ? new Expr.TextLiteral(text) : TimeLiterals.parse(text);
+            case TIMESTAMPTZ -> TimeLiterals.parse(text);
             default -> Literals.parse(text, type.columnType());
         };
         if (value == null) {
