@@ -306,6 +306,7 @@ FORGERIES = [
     ("only_gaps_mark_windows", _all(_ON_BOTH_CLOCKS, _window("both", 1600, 1610, gap=True))),
     ("slow_requests_mark_their_windows", _set("attempt", 2, sent=10)),
     ("losses_have_a_cause", _adding("line", content={"query": "q", "lost": {"from": 1030, "to": 1040}})),
+    ("losses_have_a_cause", _adding("line", content={"query": "h", "lost": {"from": 1039, "to": 1040}})),
     ("large_windows_equal_the_serial_run", _adding("heavy", times=[1005], heard={"big": []}, split=[])),
     ("splits_change_no_result", _adding("heavy", times=[1005], heard={"big": [[1006, "0"]]}, split=["big"])),
     ("layers_equal_the_serial_run", _in_story("peak", lambda lines, line: line["rows"][0].update(n=2))),

@@ -71,7 +71,7 @@ def losses_have_a_cause(evidence):
         if "lost" in line:
             start, end = line["lost"]["from"], line["lost"]["to"]
             kept = evidence.is_measured(line) and evidence.holds.may_not_have_waited(start, end + DELAY_MS)
-            yield unless(kept, lambda: f"{line} has no cause")
+            yield unless(kept or _may_have_missed(evidence, line, end), lambda: f"{line} has no cause")
     for story in evidence.events["story"]:
         losses = [{_loss(line) for line in reading if "lost" in line} for reading in story.readings]
         for loss in set().union(*losses):
@@ -98,6 +98,15 @@ def _windows(evidence):
 
 def _has_timers(evidence, line):
     return isinstance(ALARMS.get(evidence.lives[line["query"]][0].template), (Held, Silent))
+
+
+def _may_have_missed(evidence, line, end):
+    """A `FOR` hold that is broken here may have begun, or stood still, while rows were held up."""
+    alarm = ALARMS.get(evidence.lives[line["query"]][0].template)
+    if not isinstance(alarm, Held):
+        return False
+    start = end - 1 - alarm.hold
+    return bool(overlapping(evidence.holds.spans, start, end)) or evidence.holds.may_not_have_waited(start, end)
 
 
 def _extent(evidence, line):
@@ -131,6 +140,7 @@ def only_gaps_mark_windows(evidence):
             elif _has_timers(evidence, line):
                 end = line["window_end"]
                 kept = evidence.holds.covers(end - 1) or evidence.holds.may_not_have_waited(end, end)
+                kept = kept or _may_have_missed(evidence, line, end)
             yield unless(kept, lambda: f"{line['query']} at {line['window_end']} is marked, with no gap in it")
 
 

@@ -3,6 +3,8 @@ package dev.millrace.engine;
 import static dev.millrace.engine.AlarmRig.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.window.WindowLimits;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -41,6 +43,35 @@ class AlarmTest {
     void aStreamThatNeverSpeaksIsSilent() {
         AlarmRig rig = new AlarmRig(COLUMNS, "ON s RAISE WHEN SILENT FOR 1 SECOND").restartAt(500);
         assertThat(rig.send(3000, row(1, 1.0)).changesBy(3500)).containsExactly("raised 1000 0", "cleared 3000 0");
+    }
+
+    @Test
+    void aHoldWhoseFirstReadingWasHeldUpIsToldAsALossIfItBreaks() {
+        AlarmRig rig = new AlarmRig(COLUMNS, "ON s PER k RAISE WHEN v < 207 FOR 5 SECONDS")
+                .send(0, row(1, 200.0))
+                .markSpell(500, 4000)
+                .send(3000, row(1, 230.0))
+                .send(3010, row(2, 200.0), row(2, 230.0))
+                .send(3020, row(3, 200.0))
+                .restartAt(5000)
+                .send(6000, row(3, 230.0))
+                .send(7000, row(3, 200.0))
+                .send(8000, row(3, 230.0));
+        assertThat(rig.changesBy(20_000)).isEmpty();
+        assertThat(rig.lost()).containsExactly(new Gap(3010, 3011), new Gap(6000, 6001));
+    }
+
+    @Test
+    void soIsOneThatWouldHaveBeenOverIfItsTimerHadNotStoodStill() {
+        for (long fifthFrom : new long[] {0, 20_000}) {
+            AlarmRig rig = new AlarmRig(COLUMNS, "ON s PER k RAISE WHEN v < 207 FOR 5 SECONDS")
+                    .begin(Edition.FIFTH, fifthFrom)
+                    .send(100, row(1, 200.0))
+                    .gap(500, 8000)
+                    .send(8000, row(1, 230.0));
+            assertThat(rig.changesBy(20_000)).isEmpty();
+            assertThat(rig.lost()).isEqualTo(fifthFrom == 0 ? List.of(new Gap(8000, 8001)) : List.of());
+        }
     }
 
     @Test

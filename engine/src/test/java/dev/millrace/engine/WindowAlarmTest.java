@@ -4,7 +4,10 @@ import static dev.millrace.engine.AlarmRig.START;
 import static dev.millrace.engine.AlarmRig.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.window.WindowLimits;
+import dev.millrace.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,6 +37,20 @@ class WindowAlarmTest {
             MAX(v) < 50                      => false => false
             MIN(v) > 10                      => false => false
             SUM(v) < 80 AND MAX(v) > 30      => false => false
+            SUM(v) < 80 OR SUM(v) > 130      => false => false
+            SUM(v) <= 80 OR SUM(v) >= 80.001 => false => false
+            SUM(v) NOT BETWEEN 10 AND 20     => true  => false
+            SUM(v) <> 100.1                  => false => false
+            COUNT(*) <> 5                    => false => false
+            COUNT(*) NOT IN (1, 700)         => false => false
+            ABS(SUM(v) / 7 - 100) > 0.01     => false => false
+            POWER(500 - SUM(v), 2) > 1       => false => false
+            ABS(SUM(v) - 500) NOT BETWEEN 10 AND 11 => false => false
+            MAX(v) NOT BETWEEN 50 AND 51     => false => false
+            MAX(v) NOT BETWEEN 10 AND 30     => true  => true
+            MIN(v) NOT BETWEEN -2 AND -1     => false => false
+            SUM(v) < 80 OR MAX(v) < 50       => false => false
+            AVG(v) NOT BETWEEN 50 AND 60     => true  => true
             """)
     void aWindowWithAGapIsJudgedUnlessTheGapCouldExplainTheVerdict(
             String condition, boolean within, boolean fromBefore) {
@@ -50,6 +67,63 @@ class WindowAlarmTest {
             assertThat(rig.shard().holdingBack()).hasSize(raises ? 0 : 1);
             assertThat(rig.advanceTo(30_000).shard().holdingBack()).isEmpty();
         }
+    }
+
+    @Test
+    void beforeTheFifthEditionABandIsRaisedByAGapAndADelayBreaksAHoldUntold() {
+        AlarmRig band = new AlarmRig(COLUMNS, TENS + "SUM(v) NOT BETWEEN 80 AND 130")
+                .begin(Edition.FIFTH, 20_000)
+                .gap(10_500, 12_000)
+                .send(15_000, row(1, 60.0));
+        assertThat(band.changesBy(20_000)).hasSize(1);
+
+        AlarmRig held = new AlarmRig(COLUMNS, SECONDS + "PER k RAISE WHEN AVG(v) > 5 FOR 2 SECONDS")
+                .begin(Edition.FIFTH, 20_000)
+                .send(0, row(1, 9.0))
+                .delay(1100, 6000)
+                .send(3000, row(1, 9.0))
+                .send(4000, row(1, 9.0));
+        assertThat(held.changesBy(20_000)).isEmpty();
+        assertThat(held.lost()).isEmpty();
+    }
+
+    /** Its second window is short, and its third empty. */
+    @ParameterizedTest
+    @CsvSource({"AVG(v) > 5, 4000", "SUM(v) > 10, 5000", "COUNT(*) >= 2, 5000"})
+    void aDelayThatCouldExplainAWindowBreaksNoHold(String condition, long raisedAt) {
+        AlarmRig rig = new AlarmRig(COLUMNS, SECONDS + "PER k RAISE WHEN " + condition + " FOR 2 SECONDS")
+                .send(0, row(1, 9.0), row(1, 9.0))
+                .send(1000, row(1, 9.0))
+                .delay(1100, 6000)
+                .restartAt(3000)
+                .send(3000, row(1, 9.0), row(1, 9.0))
+                .send(4000, row(1, 9.0), row(1, 9.0));
+        assertThat(rig.changesBy(5000)).singleElement().asString().startsWith("1 raised " + raisedAt + " 1000");
+        assertThat(rig.marked()).containsExactly(raisedAt);
+    }
+
+    @Test
+    void aHoldThatADelayMayHaveCutShortIsToldAsALoss() {
+        AlarmRig rig = new AlarmRig(COLUMNS, SECONDS + "PER k RAISE WHEN AVG(v) > 5 FOR 3 SECONDS")
+                .send(0, row(1, 9.0))
+                .delay(1100, 4000)
+                .send(3000, row(1, 9.0))
+                .restartAt(4000)
+                .send(4000, row(1, 1.0))
+                .send(6000, row(1, 9.0))
+                .send(7000, row(1, 1.0));
+        assertThat(rig.changesBy(20_000)).isEmpty();
+        assertThat(rig.lost()).containsExactly(new Gap(4000, 5000));
+    }
+
+    /** The three readings were sent a second apart. */
+    @KnownBug("W30")
+    @Test
+    void soIsAHighMeanThatIsLostAmongDelayedReadings() {
+        AlarmRig rig = new AlarmRig(COLUMNS, SECONDS + "PER k RAISE WHEN AVG(v) > 5")
+                .delay(100, 6000)
+                .send(3000, row(1, 1.0), row(1, 9.0), row(1, 1.0));
+        assertThat(rig.changesBy(20_000).size() + rig.lost().size()).isPositive();
     }
 
     @Test

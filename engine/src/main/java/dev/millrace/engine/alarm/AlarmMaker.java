@@ -9,6 +9,7 @@ import dev.millrace.sql.plan.QueryPlan;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the alarms of one shard, which share their working memory. */
@@ -61,7 +62,13 @@ public final class AlarmMaker {
                 : new KeyFilter(plan, readingsFor(plan).keys, judge);
     }
 
-    public Alarm make(QueryPlan.Alarm plan, RegisteredQuery query, @Nullable KeyFilter filter, WatermarkMoves moves) {
+    /** {@code holdsRowsUpAt} tells whether the cluster may have held up the records of the result that ends then. */
+    public Alarm make(
+            QueryPlan.Alarm plan,
+            RegisteredQuery query,
+            @Nullable KeyFilter filter,
+            WatermarkMoves moves,
+            LongPredicate holdsRowsUpAt) {
         if (plan.source() instanceof QueryPlan.Windowed) {
             return new WindowAlarm(plan, query, readingsFor(plan), judge, filter, log);
         }
@@ -71,7 +78,14 @@ public final class AlarmMaker {
         KeyReviews reviews = filter == null ? null : new KeyReviews(filter, log.rules(), query.startsAt());
         return plan.rule() instanceof AlarmRule.OnSilence silence
                 ? new SilenceAlarm(silence, keys, changes, judge, clock, reviews, query.startsAt())
-                : new RecordAlarm((AlarmRule.OnCondition) plan.rule(), changes, judge, clock, reviews, log.rules());
+                : new RecordAlarm(
+                        (AlarmRule.OnCondition) plan.rule(),
+                        changes,
+                        judge,
+                        clock,
+                        reviews,
+                        log.rules(),
+                        holdsRowsUpAt);
     }
 
     public Handling handlingFor(QueryPlan.Alarm plan) {

@@ -33,6 +33,7 @@ public final class Changes {
     private final ByteWriter rows = new ByteWriter(0);
     private int count;
     private boolean gap;
+    private boolean missed;
 
     Changes(KeyFormat keys, boolean givesReasons) {
         this(keys, givesReasons, MOST_BYTES);
@@ -52,13 +53,24 @@ public final class Changes {
         return rows.view().array().length;
     }
 
-    /** Whether any of them rests on a window with a gap, or on a timer that ran while rows were held up. */
+    /** Whether any of them rests on a window with a gap, or on a timer that ran while rows were held up, or one may be missing. */
     public boolean hasGap() {
         return gap;
     }
 
     public void markGap() {
         gap = true;
+    }
+
+    /** A change may be missing, since the cluster held rows up. */
+    void markMiss() {
+        gap = true;
+        missed = true;
+    }
+
+    /** Whether there is a miss, and no row to carry its mark. */
+    public boolean tellsOfLoss() {
+        return missed && count == 0;
     }
 
     public Bytes rows() {
@@ -109,7 +121,7 @@ public final class Changes {
 
     /** What to gather the next result's changes in. */
     Changes next() {
-        return count == 0 ? this : new Changes(keys, givesReasons);
+        return count == 0 && !missed ? this : new Changes(keys, givesReasons);
     }
 
     /** What to list the raised keys in. */

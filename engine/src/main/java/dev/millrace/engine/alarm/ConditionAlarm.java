@@ -55,6 +55,9 @@ abstract class ConditionAlarm implements Alarm {
         boolean raiseHasGap;
         boolean heldBack;
 
+        /** On records: whether the hold's first reading came while the cluster held rows up, and so may have waited. */
+        boolean beganLate;
+
         /** Of its key and values, as last counted. */
         int bytes;
 
@@ -75,6 +78,7 @@ abstract class ConditionAlarm implements Alarm {
     private static final int RAISE_HAS_GAP = 4;
     private static final int HELD_BACK = 8;
     private static final int DOUBTED = 16;
+    private static final int BEGAN_LATE = 32;
 
     /** Its objects, and its entries in the map and the sets. */
     private static final int BYTES_BESIDE_A_KEY = 270;
@@ -195,7 +199,8 @@ abstract class ConditionAlarm implements Alarm {
                     | (state.holdHasGap ? HOLD_HAS_GAP : 0)
                     | (state.raiseHasGap ? RAISE_HAS_GAP : 0)
                     | (state.heldBack ? HELD_BACK : 0)
-                    | (state.doubtedAt > 0 ? DOUBTED : 0));
+                    | (state.doubtedAt > 0 ? DOUBTED : 0)
+                    | (state.beganLate ? BEGAN_LATE : 0));
             if (state.onHold) {
                 out.putSigned(state.since).putSigned(state.latest).putBytes(state.report);
                 out.putUnsigned(state.pausedMs);
@@ -224,6 +229,7 @@ abstract class ConditionAlarm implements Alarm {
             state.holdHasGap = (flags & HOLD_HAS_GAP) != 0;
             state.raiseHasGap = (flags & RAISE_HAS_GAP) != 0;
             state.heldBack = (flags & HELD_BACK) != 0;
+            state.beganLate = (flags & BEGAN_LATE) != 0;
             if ((flags & ON_HOLD) != 0) {
                 beginHold(state, in.getSigned());
                 state.latest = in.getSigned();
@@ -294,6 +300,11 @@ abstract class ConditionAlarm implements Alarm {
         forgetIfQuiet(state);
     }
 
+    /** A hold is being broken that might have lasted, had the cluster not held rows up. */
+    final void noteMiss() {
+        changes.markMiss();
+    }
+
     final void breakHold(KeyState state) {
         leaveHold(state);
         forgetIfQuiet(state);
@@ -362,6 +373,7 @@ abstract class ConditionAlarm implements Alarm {
 
     private void leaveHold(KeyState state) {
         endDoubt(state);
+        state.beganLate = false;
         if (state.onHold) {
             state.onHold = false;
             (state.raisedBy == null ? raising : clearing).remove(state);

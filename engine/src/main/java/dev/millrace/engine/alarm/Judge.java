@@ -110,9 +110,13 @@ final class Judge {
 
     /** Asked only about the rows of kept keys, which are usually few. */
     boolean meets(AlarmRule.Trigger trigger, Readings readings, int row) {
+        return meets(trigger.condition(), readings, row);
+    }
+
+    boolean meets(Expr condition, Readings readings, int row) {
         effort.spend(CALL_WORK);
         oneRow[0] = row;
-        return evaluator.filter(trigger.condition(), readings.batch, oneRow, 1, oneRow) > 0;
+        return evaluator.filter(condition, readings.batch, oneRow, 1, oneRow) > 0;
     }
 
     /** The reported values of one row, in the encoding of {@link ResultValues}. */

@@ -10,12 +10,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Conditions on records. A reading stands until the key's next one, so a hold can end by its timer alone. */
 final class RecordAlarm extends ConditionAlarm {
     private final HoldClock clock;
     private final RuleChange rules;
+    private final LongPredicate holdsRowsUpAt;
     private final NewestReadings newest;
     private final @Nullable KeyReviews reviews;
 
@@ -25,11 +27,13 @@ final class RecordAlarm extends ConditionAlarm {
             Judge judge,
             HoldClock clock,
             @Nullable KeyReviews reviews,
-            RuleChange rules) {
+            RuleChange rules,
+            LongPredicate holdsRowsUpAt) {
         super(rule, changes, judge);
         this.clock = clock;
         this.reviews = reviews;
         this.rules = rules;
+        this.holdsRowsUpAt = holdsRowsUpAt;
         newest = new NewestReadings(clock);
     }
 
@@ -71,8 +75,17 @@ final class RecordAlarm extends ConditionAlarm {
         }
         KeyState kept = state == null ? keep(key) : state;
         boolean wasOnHold = kept.onHold;
-        step(kept, kept.isRaised() ? !raises && judge.meets(rule.clear(), readings, row) : raises, readings, row);
         long end = readings.end();
+        boolean awaited = kept.isRaised() ? !raises && judge.meets(rule.clear(), readings, row) : raises;
+        boolean tellsOfMisses = rule.measured() == null && rules.appliesToClose(Edition.FIFTH, end);
+        // A hold outlasts its length only if its timer stood still.
+        if (tellsOfMisses && wasOnHold && !awaited && (kept.beganLate || time - kept.since > holdMs(kept))) {
+            noteMiss();
+        }
+        step(kept, awaited, readings, row);
+        if (tellsOfMisses && !wasOnHold && kept.onHold) {
+            kept.beganLate = holdsRowsUpAt.test(end);
+        }
         if (!wasOnHold && kept.onHold && time > clock.horizon(end) && rules.appliesToClose(Edition.FOURTH, end)) {
             clock.dataReached(end).ifPresent(streamTime -> doubt(kept, streamTime));
         }

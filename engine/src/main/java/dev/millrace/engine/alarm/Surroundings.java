@@ -21,7 +21,12 @@ public record Surroundings(
     /** All that marks a result of this query. */
     Stretches marksOf(RegisteredQuery query) {
         Stretches own = gapsOf(query.id());
+        Stretches delayed = delaysOf(query);
+        return (start, end) -> own.overlap(start, end) || delayed.overlap(start, end);
+    }
+
+    Stretches delaysOf(RegisteredQuery query) {
         int streamId = query.streamId();
-        return (start, end) -> own.overlap(start, end) || delays.overlap(streamId, start, end);
+        return (start, end) -> delays.overlap(streamId, start, end);
     }
 }

@@ -35,6 +35,8 @@ final class WindowAlarm extends ConditionAlarm {
     private final Surroundings log;
     private final Stretches gaps;
     private final Stretches marks;
+    private final Stretches delays;
+    private final boolean onArrival;
     private final Readings buffer;
     private final WindowGrid grid;
     private final WindowReading shape;
@@ -64,6 +66,9 @@ final class WindowAlarm extends ConditionAlarm {
     /** The keys of the block in hand that the filter shuts out, once that has been asked. */
     private @Nullable Set<Key> shutOut;
 
+    /** Made for the first window with a gap. */
+    private @Nullable Turns turns;
+
     WindowAlarm(
             QueryPlan.Alarm plan,
             RegisteredQuery query,
@@ -76,6 +81,8 @@ final class WindowAlarm extends ConditionAlarm {
         this.log = log;
         gaps = log.gapsOf(query.id());
         marks = log.marksOf(query);
+        delays = log.delaysOf(query);
+        onArrival = windows.timing().watermark() == null;
         this.buffer = buffer;
         grid = WindowGrid.of(plan);
         shape = new WindowReading(windows, rule.keyCount());
@@ -87,7 +94,7 @@ final class WindowAlarm extends ConditionAlarm {
         keepsQuietKeys = raiseCounts && emptyWindowMayRaise();
         // With no key, it watches for a lack of rows in the whole stream, whatever the tables hold.
         this.filter = keepsQuietKeys && rule.keyCount() == 0 ? null : filter;
-        if (keepsQuietKeys && rule.keyCount() == 0 && windows.timing().watermark() == null) {
+        if (keepsQuietKeys && rule.keyCount() == 0 && onArrival) {
             keep(new Key(new byte[0]));
             wakesAfter = query.startsAt();
         }
@@ -261,17 +268,34 @@ final class WindowAlarm extends ConditionAlarm {
         };
         boolean awaited = verdict.getAsBoolean();
         boolean gap = gaps.overlap(start, end);
-        boolean surplus = log.outages().endOfGapAt(start) > start;
-        boolean doubtful =
-                gap && (empty || judge.uncounted(() -> shape.gapCouldExplain(readings, row, surplus, verdict)));
+        boolean marked = marks.overlap(start, end);
+        boolean isFifth = log.rules().appliesToClose(Edition.FIFTH, end);
+        boolean wouldBreak = isFifth && onArrival && state.onHold && !awaited;
+        boolean surplus = log.outages().endOfGapAt(start) > start || (wouldBreak && delays.overlap(start, end));
+        BooleanSupplier isExplained = (isFifth && (awaited || state.onHold))
+                ? () -> shape.gapCouldExplain(
+                        readings, row, surplus, verdict, turns(), test -> judge.meets(test, readings, row))
+                : () -> shape.gapCouldExplain(readings, row, surplus, verdict);
+        // A mere delay keeps no key from changing, since a greedy producer can cause one.
+        boolean doubtful = (gap || (marked && wouldBreak)) && (empty || judge.uncounted(isExplained));
         state.heldBack = doubtful && awaited;
-        state.holdHasGap = marks.overlap(start, end) || (state.onHold && state.holdHasGap);
+        state.holdHasGap = marked || (state.onHold && state.holdHasGap);
         if (!doubtful) {
+            if (wouldBreak && state.holdHasGap) {
+                noteMiss();
+            }
             step(state, awaited, readings, row);
         } else if (state.onHold) {
             state.pausedMs += end - state.latest;
             state.latest = end;
         }
+    }
+
+    private Turns turns() {
+        if (turns == null) {
+            turns = new Turns(List.of(rule.raise().condition(), rule.clear().condition()), shape::isBent);
+        }
+        return turns;
     }
 
     /** Forgets a quiet key, and lets a raised one sleep, once empty windows can do nothing more to it. */

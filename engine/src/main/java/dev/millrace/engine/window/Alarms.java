@@ -81,7 +81,7 @@ final class Alarms {
         KeyFilter filter = maker().filterFor(plan);
         StandingAlarm alarm = new StandingAlarm(
                 query,
-                maker().make(plan, registered, filter, stream.moves()),
+                maker().make(plan, registered, filter, stream.moves(), stream::holdsRowsUpAt),
                 maker().readingsFor(plan),
                 filter,
                 plan,
@@ -111,11 +111,8 @@ final class Alarms {
 
     private void changeRule(StandingAlarm alarm, QueryPlan.Alarm plan, long closedThrough) {
         spend(HANDLED_KEY_WORK * alarm.keys.keyCount());
-        Alarm keys = maker().make(
-                        plan,
-                        alarm.registered,
-                        alarm.filter,
-                        clocks.of(alarm.streamId).moves());
+        StreamClocks.Clock stream = clocks.of(alarm.streamId);
+        Alarm keys = maker().make(plan, alarm.registered, alarm.filter, stream.moves(), stream::holdsRowsUpAt);
         if (alarm.keys.keyCount() > 0) {
             ByteWriter state = new ByteWriter();
             alarm.keys.write(state);
@@ -198,8 +195,9 @@ final class Alarms {
         }
         StreamClocks.Clock stream = clocks.of(alarm.streamId);
         return alarm.timesRecords
-                && (stream.unawaited().isHeldAt(end)
-                        || (alarm.stampColumn.isEmpty() && stream.moves().holds.isHeldAt(end)));
+                && (alarm.stampColumn.isEmpty()
+                        ? stream.holdsRowsUpAt(end)
+                        : stream.unawaited().isHeldAt(end));
     }
 
     /** It passes over the ids that are not this shard's. */
@@ -467,6 +465,8 @@ final class Alarms {
             results.addChanges(alarm.query, end, changes);
             if (alarm.blindness != null) {
                 tellIfBlind(alarm.query, alarm.blindness, end, changes.count() > 0);
+            } else if (changes.tellsOfLoss()) {
+                tellOfLoss(alarm.query, alarm.query.grid.startOf(end), end);
             }
             noteState(alarm);
         }
@@ -475,12 +475,16 @@ final class Alarms {
     private void tellIfBlind(StandingQuery query, Blindness blindness, long end, boolean hasChanges) {
         boolean tells = !hasChanges && blindness.tellsOfLossAt(end);
         if (tells) {
-            if (results.losses.touches(query, end)) {
-                results.losses.passTo(query, end);
-            }
-            results.addLoss(query, blindness.lossStart(end), end);
+            tellOfLoss(query, blindness.lossStart(end), end);
         }
         blindness.onResult(end, hasChanges || tells);
+    }
+
+    private void tellOfLoss(StandingQuery query, long start, long end) {
+        if (results.losses.touches(query, end)) {
+            results.losses.passTo(query, end);
+        }
+        results.addLoss(query, start, end);
     }
 
     private void noteState(StandingAlarm alarm) {

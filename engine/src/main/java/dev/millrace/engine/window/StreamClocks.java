@@ -12,7 +12,11 @@ import java.util.TreeMap;
 /** What a shard's alarms on records know of each stream's time. */
 final class StreamClocks {
     /** A stream's watermark, the alarms whose timers wait for it to move, and the spells that no timer waited for. */
-    record Clock(WatermarkMoves moves, Set<StandingAlarm> alarms, Holds unawaited) {}
+    record Clock(WatermarkMoves moves, Set<StandingAlarm> alarms, Holds unawaited) {
+        boolean holdsRowsUpAt(long end) {
+            return unawaited.isHeldAt(end) || moves.holds.isHeldAt(end);
+        }
+    }
 
     private final Map<Integer, Clock> byStream = new TreeMap<>();
 

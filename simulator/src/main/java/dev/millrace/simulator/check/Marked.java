@@ -1,7 +1,6 @@
 package dev.millrace.simulator.check;
 
 import dev.millrace.cluster.delivery.ResultLine;
-import dev.millrace.cluster.view.Change;
 import dev.millrace.simulator.history.AlarmOrders;
 import dev.millrace.simulator.history.AlarmSpec;
 import dev.millrace.simulator.history.History;
@@ -45,12 +44,16 @@ final class Marked implements Promise {
             alarm = applied.after() < window.end() ? applied.order().rule() : alarm;
         }
         boolean hasTimers = alarm != null && (alarm.silence() || alarm.raiseMs() > 0 || alarm.clearMs() > 0);
-        return hasTimers && history.holdUps.stream().anyMatch(holdUp -> covers(holdUp, window));
+        return result.restsOnGap() || (hasTimers && holdsRowsUp(history, life, window.end()));
     }
 
-    private static boolean covers(Change.WindowsMarked holdUp, ResultLine.Window window) {
-        return holdUp.streamId() == window.query().registration().streamId()
-                && holdUp.time() < window.end()
-                && window.end() <= holdUp.startsBefore();
+    /** Whether the ticks tell of a spell that marks an alarm's timers in the result which ends here. */
+    static boolean holdsRowsUp(History history, Life life, long end) {
+        Integer streamId = history.streamIds.get(life.spec().stream().name());
+        return history.holdUps.stream()
+                .anyMatch(holdUp -> streamId != null
+                        && holdUp.streamId() == streamId
+                        && holdUp.time() < end
+                        && end <= holdUp.startsBefore());
     }
 }

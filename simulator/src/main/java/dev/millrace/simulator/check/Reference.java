@@ -30,7 +30,7 @@ public final class Reference {
     /**
      * The values are as {@link ResultValues} reads them, row after row.
      *
-     * @param restsOnGap it is an alarm's, and a change in it rests on a window with a gap
+     * @param restsOnGap it is an alarm's, and a change in it rests on a window with a gap, or may be missing. With no rows it is a loss
      */
     record Result(Life life, long end, int rowCount, List<@Nullable Object> values, boolean restsOnGap) {}
 

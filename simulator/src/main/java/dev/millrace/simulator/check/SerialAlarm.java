@@ -42,6 +42,7 @@ final class SerialAlarm {
         boolean raised;
         boolean timing;
         boolean sawGap;
+        boolean beganLate;
         boolean toClear;
         long since;
         long elapsedMs;
@@ -61,6 +62,9 @@ final class SerialAlarm {
     private final Deque<AlarmOrders.Applied> orders;
     private AlarmSpec spec;
     private boolean changesSawGap;
+
+    /** Whether a hold has been broken in this result that the cluster's own delay may have cut short. */
+    private boolean missedChange;
 
     SerialAlarm(Life life, AlarmSpec spec, History history) {
         this.life = life;
@@ -119,26 +123,32 @@ final class SerialAlarm {
         long last = Math.min(
                 life.endsAt(),
                 Math.max(readings.isEmpty() ? 0 : readings.lastKey(), lastChangeFromOutside() + window.slideMs()));
-        for (long end = readings.isEmpty() ? last + 1 : readings.firstKey(); end <= last; end += window.slideMs()) {
+        for (long end = readings.isEmpty() ? last + 1 : readings.firstKey();
+                end <= last || (end <= life.endsAt() && !timing().isEmpty());
+                end += window.slideMs()) {
             takeOrders(end);
             clearByHand(end);
             long start = end - window.sizeMs();
             boolean gap = history.hasGapIn(start, end);
+            boolean marked = history.isMarkedIn(life.spec().stream(), start, end);
             boolean surplus = history.standsStillIn(start, start);
             List<KeyState> missed = new ArrayList<>(keys.values());
             for (Reading reading :
                     start >= life.startsAt() ? readings.getOrDefault(end, List.of()) : List.<Reading>of()) {
                 KeyState state = keys.get(reading.rank());
-                if (!isShutOut(reading.rank(), end) && !(gap && couldBeTheGap(reading, state, surplus))) {
+                boolean isWary = gap || (marked && state != null && state.timing && !isAwaited(reading, state));
+                if (!isShutOut(reading.rank(), end) && !(isWary && couldBeTheGap(reading, state, surplus))) {
                     missed.remove(state);
-                    takeWindow(reading, end, history.isMarkedIn(life.spec().stream(), start, end), window.slideMs());
+                    takeWindow(reading, end, marked, window.slideMs());
                 }
             }
-            for (KeyState state : missed) {
-                state.timing &= gap;
-                state.sawGap |= gap;
-            }
             dropShutOut(end, end);
+            missed.retainAll(Set.copyOf(keys.values()));
+            for (KeyState state : missed) {
+                missedChange |= state.timing && state.sawGap && !marked;
+                state.timing &= marked;
+                state.sawGap |= marked;
+            }
             endResult(end);
         }
         return results;
@@ -157,9 +167,13 @@ final class SerialAlarm {
      */
     private static boolean couldBeTheGap(Reading reading, @Nullable KeyState state, boolean surplus) {
         boolean raised = state != null && state.raised;
-        boolean verdict = raised ? !reading.raises() && reading.clears() : reading.raises();
+        boolean verdict = isAwaited(reading, state);
         boolean withMoreRows = raised ? reading.sumSign() < 0 : reading.sumSign() >= 0;
         return verdict != withMoreRows || (surplus && verdict);
+    }
+
+    private static boolean isAwaited(Reading reading, @Nullable KeyState state) {
+        return (state != null && state.raised) ? reading.clears() && !reading.raises() : reading.raises();
     }
 
     private long lastChangeFromOutside() {
@@ -273,15 +287,20 @@ final class SerialAlarm {
                 change(state, now);
             }
             startTiming(state, now);
-        } else if (state.raised ? reading.clears() && !reading.raises() : reading.raises()) {
+        } else if (isAwaited(reading, state)) {
             if (!state.timing) {
                 startTiming(state, now);
+                state.beganLate = Marked.holdsRowsUp(history, life, now + 1);
             }
             state.reported = reading.reported();
             if (running || holdMs(state) == 0) {
                 changeIfDue(state, now);
             }
         } else {
+            missedChange |= state.timing
+                    && (life.spec().window() == null
+                            ? state.beganLate || now - state.since > holdMs(state)
+                            : state.sawGap);
             state.timing = false;
         }
     }
@@ -319,10 +338,11 @@ final class SerialAlarm {
     }
 
     private void endResult(long end) {
-        if (!changes.isEmpty()) {
+        if (!changes.isEmpty() || missedChange) {
             List<@Nullable Object> values = new ArrayList<>();
             changes.forEach(values::addAll);
-            results.add(new Reference.Result(life, end, changes.size(), values, changesSawGap));
+            results.add(new Reference.Result(life, end, changes.size(), values, changesSawGap || missedChange));
+            missedChange = false;
             changesSawGap = false;
             changes.clear();
         }

@@ -1,0 +1,22 @@
+# W30: the cluster's own delay cut `FOR` holds short, untold
+
+**How it showed.** An independent tester of the core paused one node of three for 2.8 s, and every reading was accepted. `AVG(kw) > 9 FOR 10 SECONDS` on windows of a second missed an overload of 16 s.
+`voltage < 207 FOR 1 SECOND` on records missed a sag of 2 s. Neither gave any line.
+
+**Causes.** A window that was empty only through a delay broke the hold, since only a gap could make it stand still. On records, the delayed readings landed within a few ms, so the hold never ended.
+In both, the mark rode only on a change.
+
+**Fix,** from the fifth edition, for alarms on `accepted_at`:
+
+- A delayed window that would break a hold makes it stand still, if the delay could explain the verdict. No key is kept from changing, so a greedy producer still cannot blind an alarm.
+- A hold on windows that a mark has touched gives a `lost` line if it breaks. So does one on records that began while rows were held up, or that would have been over had its timer not stood still.
+
+**Tests.** `WindowAlarmTest`, `AlarmTest`, and every seed: `SerialAlarm` works out these lines, and `Final` demands them. The promise check allows them on its alarm with a hold, within that hold's length of a delay.
+
+**Ways not taken.** A `lost` line from every alarm in each second of a delay would be complete, but one refusal would then bring thousands, and they would mean nothing.
+Leaving out holds that are far longer than the delay needs the spell's start, which replicas forget at different times.
+
+**Cost.** A blip that begins in a delay gives a `lost` line, however long its hold. In a long delay, windows that are not in a row can make up a hold, and its change is marked.
+
+**Still open.** With no hold there is no sign of a miss. So a short high mean can be lost among the delayed readings that land with it, as it can for a query with `HAVING`
+(`WindowAlarmTest.soIsAHighMean...`). A silence whose last reading was delayed counts from when that landed.
