@@ -8,6 +8,7 @@ import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.tables.TableVersion;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.records.Ack;
+import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Shape;
@@ -87,6 +88,34 @@ class LargeStateTest {
         assertThat(replies)
                 .filteredOn(reply -> !reply.isCompletedExceptionally())
                 .hasSize(1);
+    }
+
+    @Test
+    void aLoadThatTookTheLastRoomGetsItsFirstReplyWhenItIsSentAgain() {
+        Scene scene = new Scene(Shape.ofNodes(3).withHeap(64 << 20), "SELECT id FROM s");
+        scene.sql(0, WIDE);
+        Bytes rows = Bytes.of(keys(0, 4500).getBytes(StandardCharsets.UTF_8));
+        IntFunction<Ack> send = sequence -> scene.await(
+                scene.node(sequence).ingest("t", RecordFormat.CSV, rows, new ProducerNumber("p", sequence)));
+        Ack first = send.apply(1);
+        scene.world.runFor(1000);
+
+        assertThat(send.apply(1)).isEqualTo(new Ack(4500, first.acceptedAt(), first.firstOffset(), true));
+        assertThatThrownBy(() -> send.apply(2)).hasMessageContaining("these rows need");
+    }
+
+    @Test
+    void soDoesAnInsert() {
+        Scene scene = new Scene(Shape.ofNodes(1).withHeap(64 << 20), "SELECT id FROM s");
+        scene.sql(0, WIDE);
+        String insert = "INSERT INTO t (k) VALUES (0)" + each(1, 4500, k -> ",(" + k + ")");
+        IntFunction<List<StatementResult>> send =
+                sequence -> scene.await(scene.node(0).sql(insert, new ProducerNumber("p", sequence)));
+        List<StatementResult> first = send.apply(1);
+        scene.world.runFor(1000);
+
+        assertThat(send.apply(1)).isEqualTo(first);
+        assertThatThrownBy(() -> send.apply(2)).hasMessageContaining("these rows need");
     }
 
     @Test

@@ -184,7 +184,7 @@ public final class SqlRequests {
             Consumer<Outcome> then) {
         MillraceException refusal = rows.refusal(tables);
         if (refusal != null) {
-            then.accept(new Outcome.Refused(refusal.code(), refusal.getMessage()));
+            refuseForGood(request, refusal, true);
             return;
         }
         long bytes = meter.bytesOf(definitions);

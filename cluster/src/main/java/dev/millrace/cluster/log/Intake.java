@@ -162,7 +162,7 @@ final class Intake {
             return () -> {
                 MillraceException noRoom = tableBytes == 0 ? null : TableRoom.refusalOf(tableBytes, tables);
                 if (noRoom != null) {
-                    ticket.fail(noRoom);
+                    packer.refuseUnlessRepeat(stream, parcel, noRoom);
                     return;
                 }
                 ticket.tableRoom.resize(tableBytes);

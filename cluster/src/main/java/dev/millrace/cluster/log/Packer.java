@@ -124,6 +124,23 @@ final class Packer {
         }
     }
 
+    /** A request that was applied before gets its first reply, whatever stands in its way now. */
+    void refuseUnlessRepeat(StreamInfo stream, ParsedRequest parcel, MillraceException refusal) {
+        Submission.Request request = parcel.request();
+        ParsedRequest.Answer answer = parcel.answer();
+        if (request.number() == null) {
+            answer.fail(refusal);
+            return;
+        }
+        ticks.submit(new Submission.Recall(stream.id(), request.number(), request.digest()), outcome -> {
+            if (outcome instanceof Outcome.Done) {
+                answer.fail(refusal);
+            } else {
+                answer(List.of(request), List.of(answer), outcome);
+            }
+        });
+    }
+
     private void sendRound() {
         roundComing = false;
         long periodMs = ticks.view().topology().tickPeriodMs();

@@ -103,6 +103,29 @@ final class BatchJudge {
                 repeats.isEmpty() ? logged : new Outcome.Sifted(logged, repeats.toIntArray()));
     }
 
+    /** As a batch that has only this request, if that was applied before. */
+    Outcome recall(Submission.Recall request, long time) {
+        if (goesByNumber(request.number())
+                && producers.lookUp(request.number(), digestFor(request.streamId(), request.digest()), time)
+                        instanceof ProducerTable.Lookup.Repeat repeat) {
+            return new Outcome.Logged(time - 1, 0, repeat.watermark(), List.of(leftOut(0, repeat)));
+        }
+        return new Outcome.Done();
+    }
+
+    private static boolean goesByNumber(ProducerNumber number) {
+        return number.condition() == null || number.condition() instanceof Condition.Move;
+    }
+
+    /** The same rows for another stream are other content. */
+    private static long digestFor(int streamId, long digest) {
+        return digest + streamId;
+    }
+
+    private static Outcome.LeftOut leftOut(int index, ProducerTable.Lookup.Repeat repeat) {
+        return new Outcome.LeftOut(index, repeat.records(), repeat.watermark(), null);
+    }
+
     private Outcome.@Nullable LeftOut check(
             Submission.Request request, int index, int streamId, long time, long offset, long watermark) {
         ProducerNumber number = request.number();
@@ -114,16 +137,15 @@ final class BatchJudge {
         if (number == null) {
             return null;
         }
-        // The same rows for another stream are other content.
-        long digest = request.digest() + streamId;
+        long digest = digestFor(streamId, request.digest());
         Condition condition = number.condition();
-        boolean numbered = condition == null || condition instanceof Condition.Move;
+        boolean numbered = goesByNumber(number);
         ProducerTable.Lookup lookup = numbered ? producers.lookUp(number, digest, time) : ProducerTable.NEW;
         if (condition != null && lookup instanceof ProducerTable.Lookup.New) {
             lookup = conditions.judge(condition, streamId, time, offset);
         }
         if (lookup instanceof ProducerTable.Lookup.Repeat repeat) {
-            return new Outcome.LeftOut(index, repeat.records(), repeat.watermark(), null);
+            return leftOut(index, repeat);
         } else if (lookup instanceof ProducerTable.Lookup.Refusal refusal) {
             return new Outcome.LeftOut(index, null, 0, refusal.refused());
         }

@@ -311,6 +311,8 @@ public final class SequencerState {
             raiseReaches(raise.reaches());
         } else if (submission instanceof Submission.Unfoldable unfoldable) {
             SplitRule.stopsFor(unfoldable, view).forEach(stop -> registry.stop(stop, this::make));
+        } else if (submission instanceof Submission.Recall recall) {
+            return judge.recall(recall, view.time());
         } else if (submission instanceof Submission.SyncedBatch) {
             return new Outcome.Refused(
                     ErrorCode.UNAVAILABLE, "a node that stored the records has restarted since; nothing was applied");

@@ -28,7 +28,8 @@ public sealed interface Submission
                 Submission.RestartShard,
                 Submission.Stalled,
                 Submission.Unfoldable,
-                Submission.OutOfDisk {
+                Submission.OutOfDisk,
+                Submission.Recall {
     /** Changes nothing. Its receipt is a tick that was committed after it was made. */
     record Barrier() implements Submission {}
 
@@ -49,6 +50,9 @@ public sealed interface Submission
      * @param syncedBy the incarnations of the holders that synced it
      */
     record SyncedBatch(DurableBatch batch, int[] syncedBy) implements Submission {}
+
+    /** Asks about a numbered request of records that its node cannot take now. The outcome is {@link Outcome.Logged} if it is a repeat. */
+    record Recall(int streamId, ProducerNumber number, long digest) implements Submission {}
 
     record Definitions(
             Caller caller,

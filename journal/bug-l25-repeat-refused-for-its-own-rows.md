@@ -1,0 +1,11 @@
+# L25: a table's load that was applied got a final 413 when it was sent again
+
+**Found by** an independent tester of the core. A numbered load took the last of the tables' share, and was repeated as after a lost reply. The answer said that nothing was applied, though readings were being joined to its rows.
+
+**Cause.** A node judged the room before the sequencer had seen the number. `INSERT` did the same.
+
+**Fix.** Before it refuses a numbered load for room, the node asks the sequencer whether it is a repeat (`Submission.Recall`). A statement's refusal goes through the log, like its other refusals.
+
+**Tests.** `LargeStateTest.aLoadThatTookTheLastRoomGetsItsFirstReplyWhenItIsSentAgain` and `soDoesAnInsert`. Both fail without the fix.
+
+**Cost.** Such a refusal takes a tick. A numbered statement that was refused so is refused again under that number, even once there is room.
