@@ -81,7 +81,23 @@ public final class Millrace {
 
     /** Runs a command in this process, and returns its exit code. */
     public static int run(String... args) {
-        return run(utf8(FileDescriptor.out), utf8(FileDescriptor.err), args);
+        PrintWriter out = utf8(FileDescriptor.out);
+        PrintWriter err = utf8(FileDescriptor.err);
+        int code = run(out, err, args);
+        if (code == CommandLine.ExitCode.OK && out.checkError() && outputIsAFile()) {
+            err.println("millrace: could not write all the output");
+            return CommandLine.ExitCode.SOFTWARE;
+        }
+        return code;
+    }
+
+    /** A pipe has no position. It fails only when its reader has had enough, as head does. */
+    private static boolean outputIsAFile() {
+        try {
+            return new FileOutputStream(FileDescriptor.out).getChannel().position() >= 0;
+        } catch (IOException pipe) {
+            return false;
+        }
     }
 
     static int run(PrintWriter out, PrintWriter err, String... args) {

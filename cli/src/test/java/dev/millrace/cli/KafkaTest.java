@@ -619,6 +619,20 @@ class KafkaTest {
         assertThat(Logs.column(client, name, "id")).containsExactly(1L, 3L);
     }
 
+    /** By the epoch, Kafka tells if the log is later cut back and grows again. */
+    @Test
+    void aStartFromNowKeepsTheLeadersEpochAndAnEarlyTimeMayBeText() throws Exception {
+        client.sql("CREATE STREAM epochs (ts TIMESTAMP)");
+        createTopics(1, "epochs");
+        send("epochs", 0, null, "{}");
+        connector("in", "epochs", "--topic=epochs", "--from-now").awaitOutput("Reading");
+        assertThat(client.position("epochs", sourceOf("epochs")).join()).startsWith("1 0");
+
+        send("epochs", 0, null, "{\"ts\": 1801384200}", "{\"ts\": \"1970-01-10T00:00:00Z\"}");
+        await(() -> Logs.sizeOf(client, "epochs") + Logs.sizeOf(client, "epochs_rejected") == 2);
+        assertThat(Logs.column(client, "epochs", "ts")).containsExactly(777_600_000L);
+    }
+
     /** A fresh start would say again what it reads. */
     @Test
     void aReadThatTheClusterLeavesUnansweredCostsNoFreshStart() throws Exception {

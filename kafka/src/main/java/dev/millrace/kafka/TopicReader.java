@@ -6,6 +6,7 @@ import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -154,12 +155,15 @@ final class TopicReader {
         if (unmarked.isEmpty()) {
             return;
         }
-        Map<TopicPartition, Long> starts = !isFirstStart
-                ? Map.of()
-                : job.fromNow() ? consumer.endOffsets(unmarked) : consumer.beginningOffsets(unmarked);
+        Map<TopicPartition, Mark> starts = new HashMap<>();
+        if (isFirstStart && job.fromNow()) {
+            starts.putAll(Topics.endMarks(topic.admin(), unmarked, IsolationLevel.READ_COMMITTED));
+        } else if (isFirstStart) {
+            consumer.beginningOffsets(unmarked).forEach((partition, first) -> starts.put(partition, Mark.at(first)));
+        }
         writer.jumpTo(unmarked.stream()
                 .collect(Collectors.toMap(
-                        TopicPartition::partition, partition -> Mark.at(starts.getOrDefault(partition, 0L)))));
+                        TopicPartition::partition, partition -> starts.getOrDefault(partition, Mark.at(0)))));
     }
 
     private void followUntilPartitionsAreAdded(boolean showsProgress) {

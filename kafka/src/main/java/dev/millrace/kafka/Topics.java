@@ -46,6 +46,14 @@ final class Topics {
     /** Those of committed messages stop at the first open transaction. */
     static Map<TopicPartition, Long> endOffsets(
             Admin admin, Collection<TopicPartition> partitions, IsolationLevel level) {
+        return endMarks(admin, partitions, level).entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, end -> end.getValue().offset()));
+    }
+
+    /** The same, each with its leader's epoch. */
+    static Map<TopicPartition, Mark> endMarks(
+            Admin admin, Collection<TopicPartition> partitions, IsolationLevel level) {
         Map<TopicPartition, OffsetSpec> asked =
                 partitions.stream().collect(Collectors.toMap(partition -> partition, partition -> OffsetSpec.latest()));
         return Brokers.await(
@@ -53,6 +61,6 @@ final class Topics {
                 .entrySet()
                 .stream()
                 .collect(Collectors.toMap(
-                        Map.Entry::getKey, end -> end.getValue().offset()));
+                        Map.Entry::getKey, end -> new Mark(end.getValue().offset(), end.getValue().leaderEpoch().orElse(Mark.NO_DETAIL))));
     }
 }

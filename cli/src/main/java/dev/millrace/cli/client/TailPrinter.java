@@ -143,7 +143,7 @@ final class TailPrinter implements SubscriptionListener {
 
     private boolean print(String text, String query, long position) {
         out.print(text);
-        // This also flushes. An error means that the reader has gone, as head does.
+        // This also flushes. An error means that the reader has gone, as head does, or that the disk is full.
         if (out.checkError()) {
             enough.complete(null);
             return false;

@@ -2,6 +2,7 @@ package dev.millrace.records.text;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.List;
 
 /** What a time counts that is written as a number. */
 public enum EpochUnit {
@@ -13,6 +14,8 @@ public enum EpochUnit {
     DAYS("a spreadsheet's day number", "86400000");
 
     private static final BigDecimal DAYS_BEFORE_1970 = BigDecimal.valueOf(25_569);
+    private static final BigDecimal SECOND = BigDecimal.valueOf(1000);
+    private static final BigDecimal MINUTE = BigDecimal.valueOf(60_000);
 
     final String meaning;
     private final BigDecimal ms;
@@ -22,10 +25,22 @@ public enum EpochUnit {
         this.ms = new BigDecimal(ms);
     }
 
-    /** A day's fraction is only near the time that was typed, so that alone is rounded to the nearest. */
     BigDecimal toEpochMs(BigDecimal count) {
         return this == DAYS
-                ? count.subtract(DAYS_BEFORE_1970).multiply(ms).setScale(0, RoundingMode.HALF_UP)
+                ? asTyped(count.subtract(DAYS_BEFORE_1970).multiply(ms), count.ulp().multiply(ms))
                 : count.multiply(ms).setScale(0, RoundingMode.FLOOR);
+    }
+
+    /** A day's fraction is only near the time that was typed. That is taken to be a whole minute, or second, if the digits allow it. */
+    private static BigDecimal asTyped(BigDecimal exactMs, BigDecimal lastDigitMs) {
+        if (exactMs.remainder(SECOND).signum() != 0) {
+            for (BigDecimal step : List.of(MINUTE, SECOND)) {
+                BigDecimal whole = exactMs.divide(step, 0, RoundingMode.HALF_UP).multiply(step);
+                if (whole.subtract(exactMs).abs().compareTo(lastDigitMs) < 0) {
+                    return whole;
+                }
+            }
+        }
+        return exactMs.setScale(0, RoundingMode.HALF_UP);
     }
 }

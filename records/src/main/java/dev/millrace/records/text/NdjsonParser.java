@@ -8,7 +8,6 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.JsonEOFException;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.EncodedRows;
-import dev.millrace.records.EpochMillis;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
@@ -35,9 +34,6 @@ final class NdjsonParser {
     private final int[] lastNamedIn;
 
     private int records;
-
-    /** Such a record goes on in binary among others, so it must now meet any check that would refuse them all. */
-    private boolean standsAlone;
 
     private JsonParser parser;
 
@@ -73,7 +69,6 @@ final class NdjsonParser {
 
     /** Puts the values of a text that must be one record, and leaves the row for the caller to end or discard. */
     void readOne(Bytes message) {
-        standsAlone = true;
         read(message, () -> {
             if (!readRecord() || parser.nextToken() != null) {
                 throw new MillraceException(ErrorCode.BAD_RECORD, "expected exactly one JSON object");
@@ -188,8 +183,7 @@ final class NdjsonParser {
         if (types[column] == ColumnType.DOUBLE) {
             rows.putDouble(column, TextValues.parseDouble(text, offset, length));
         } else if (types[column] == ColumnType.TIMESTAMP) {
-            long time = dialect.parseTime(column, text, offset, length);
-            rows.putLong(column, standsAlone ? EpochMillis.checked(time) : time);
+            rows.putLong(column, dialect.parseTime(column, text, offset, length));
         } else {
             rows.putLong(column, TextValues.parseLong(text, offset, length));
         }

@@ -300,7 +300,8 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
         } else if (function.equals("NULLIF") && arguments.size() == 2) {
             List<Expr> compared =
                     List.of(arguments.get(0), flavours.comparedWith(arguments.get(0), arguments.get(1), place));
-            return flavours.likeAll(scope.call(function, compared, place), compared.subList(0, 1));
+            Expr kept = flavours.likeAll(scope.call(function, compared, place), compared.subList(0, 1));
+            return flavours.widenedTo(compared.get(1), kept);
         } else if (function.equals("MOD")) {
             Functions.checkArity(function, arguments, 2, 2, place);
             return flavours.arithmetic(Operator.REMAINDER, arguments.get(0), arguments.get(1), place);

@@ -113,6 +113,14 @@ final class Flavours {
                 : as(Flavour.LOCAL, Calendar.toLocal(time, zone, place));
     }
 
+    /** For an integer that PostgreSQL would have converted to the other's type. */
+    Expr widenedTo(Expr other, Expr value) {
+        boolean hasFraction = other.type() == ColumnType.DOUBLE || of(other) == Flavour.NUMERIC;
+        return hasFraction && Types.isInteger(value.type()) && of(value) != Flavour.INTERVAL
+                ? as(Flavour.NUMERIC, value)
+                : value;
+    }
+
     /** For a time that is another moved by an interval. */
     Expr movedFrom(Expr time, Expr moved) {
         return of(time) == Flavour.DATE ? as(Flavour.LOCAL, moved) : mayBeLocal(time) ? as(of(time), moved) : moved;
