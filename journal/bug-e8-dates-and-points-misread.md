@@ -19,6 +19,13 @@ It was on the first list of known bugs.
   Rejecting everything after a bad quote would cost a batch for each inch mark in a note.
 - Names in another case still count as another point. Two columns may differ only in case, so folding them could take two readings for one.
 
+## Still open
+
+Both of these send bytes that a sound writer also sends, so no rule can mend one without losing the other's points.
+
+- Such text passing for points: `LineProtocolTest.norAreThoseOfOneWhoseLastLineIsAPoint`.
+- A point with no timestamp counts again when its body is retried: `PointFingerprintsTest.anUnstampedPointThatIsSentAgainCountsOnce`.
+
 ## Cost
 
 A real point that lies between a broken string and an unrelated stray quote is rejected with them.

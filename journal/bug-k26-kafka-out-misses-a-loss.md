@@ -18,7 +18,7 @@ The transactional id tells the two apart. The first writer of all stores the cur
 the cursors were lost, and the connector stops unless it has `--from-start`. A start with neither topic is a first start. The grant to write under an id includes describing it.
 The test is `KafkaTest.cursorsThatAreDeletedBeforeTheFirstResultStopTheExport`.
 
-Kafka forgets an id that has been unused for `transactional.id.expiration.ms`, a week by default, and brokers before 3.0 cannot be asked. Nothing then tells it from a first start. The other places for a marker were worse:
+Kafka forgets an id that has been unused for `transactional.id.expiration.ms`, a week by default, and brokers before 3.0 cannot be asked. Nothing then tells it from a first start, so that stays open (`ForgottenExportTest`). The other places for a marker were worse:
 
 - An aborted message in the results would be seen by every consumer that has Kafka's default isolation.
 - A position in the cluster needs the role `ingest`, which this connector does not have.

@@ -27,12 +27,12 @@ final class KafkaBroker implements AutoCloseable {
     final ChildJvm process;
     private final ChildJvm controller;
 
-    /** Takes two ports. */
-    KafkaBroker(Path dir, int port) throws Exception {
+    /** Takes two ports. Each further setting is a line of its properties. */
+    KafkaBroker(Path dir, int port, String... more) throws Exception {
         address = "127.0.0.1:" + port;
         String quorum = "127.0.0.1:" + (port + 1);
-        controller = start(dir, "controller", 0, "CONTROLLER://" + quorum, quorum);
-        process = start(dir, "broker", 1, "PLAINTEXT://" + address, quorum);
+        controller = start(dir, "controller", 0, "CONTROLLER://" + quorum, quorum, more);
+        process = start(dir, "broker", 1, "PLAINTEXT://" + address, quorum, more);
     }
 
     /** A broker that is back before its controller has missed it can leave a transaction hanging. See the journal. */
@@ -46,10 +46,12 @@ final class KafkaBroker implements AutoCloseable {
         process.start();
     }
 
-    private static ChildJvm start(Path dir, String role, int id, String listener, String quorum) throws Exception {
+    private static ChildJvm start(Path dir, String role, int id, String listener, String quorum, String... more)
+            throws Exception {
         String data = dir.resolve(role).toString();
-        Path settings =
-                Files.writeString(dir.resolve(role + ".properties"), """
+        Path settings = Files.writeString(
+                dir.resolve(role + ".properties"),
+                """
                 process.roles=%s
                 node.id=%d
                 log.dirs=%s
@@ -66,7 +68,7 @@ final class KafkaBroker implements AutoCloseable {
                 transaction.state.log.min.isr=1
                 log.cleaner.dedupe.buffer.size=4000000
                 log.cleaner.backoff.ms=100
-                """.formatted(role, id, data, listener, quorum));
+                """.formatted(role, id, data, listener, quorum) + String.join("\n", more));
         new Formatter()
                 .setPrintStream(new PrintStream(OutputStream.nullOutputStream()))
                 .setNodeId(id)

@@ -61,6 +61,9 @@ final class Topics {
                 .entrySet()
                 .stream()
                 .collect(Collectors.toMap(
-                        Map.Entry::getKey, end -> new Mark(end.getValue().offset(), end.getValue().leaderEpoch().orElse(Mark.NO_DETAIL))));
+                        Map.Entry::getKey,
+                        end -> new Mark(
+                                end.getValue().offset(),
+                                end.getValue().leaderEpoch().orElse(Mark.NO_DETAIL))));
     }
 }

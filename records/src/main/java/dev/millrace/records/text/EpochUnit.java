@@ -27,7 +27,9 @@ public enum EpochUnit {
 
     BigDecimal toEpochMs(BigDecimal count) {
         return this == DAYS
-                ? asTyped(count.subtract(DAYS_BEFORE_1970).multiply(ms), count.ulp().multiply(ms))
+                ? asTyped(
+                        count.subtract(DAYS_BEFORE_1970).multiply(ms),
+                        count.ulp().multiply(ms))
                 : count.multiply(ms).setScale(0, RoundingMode.FLOOR);
     }
 

@@ -165,7 +165,8 @@ public final class FileTimes {
     private long parseCalendar(int column, String text) {
         if (isInterval(text)) {
             throw TextValues.refuse(
-                    text, "looks like an interval. Keep only its start or its end, or if that is an offset, add the seconds");
+                    text,
+                    "looks like an interval. Keep only its start or its end, or if that is an offset, add the seconds");
         }
         CalendarTime time = CalendarTime.parse(text, order);
         if (time == null) {

@@ -16,6 +16,7 @@ import dev.millrace.records.Schema;
 import dev.millrace.records.encoding.RowsReader;
 import dev.millrace.records.text.LineProtocol.Sorted;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -110,6 +111,14 @@ class LineProtocolTest {
     void strayQuotesCostNoPointOutsideTheirString(String around) {
         Sorted sorted = sort(around.formatted("\nm id=7 1\n"));
         assertThat(show(SCHEMA, sorted.rows().get(M).rows())).containsExactly("7|null|null|null|0");
+    }
+
+    /** A writer of separate points, the first with a stray quote, sends the same bytes. */
+    @Test
+    @KnownBug("E8")
+    void norAreThoseOfOneWhoseLastLineIsAPoint() {
+        Sorted sorted = sort("m id=6 1\nm note=\"a 5\" nail\nm id=7 1\nm id=8,note=\"x\" 1");
+        assertThat(show(SCHEMA, sorted.rows().get(M).rows())).containsExactly("6|null|null|null|0");
     }
 
     @Test

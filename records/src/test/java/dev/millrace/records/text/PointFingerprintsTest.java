@@ -9,6 +9,7 @@ import dev.millrace.records.Schema;
 import dev.millrace.records.text.LineProtocol.Part;
 import dev.millrace.records.text.LineProtocol.Sorted;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.testkit.KnownBug;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -78,6 +79,14 @@ class PointFingerprintsTest {
         assertThat(of(first, 0)).isEqualTo(of(again, 0));
         assertThat(of(first, 1)).isNotIn(of(first, 2), of(again, 1), of(again, 2));
         assertThat(sort("m id=2", "s", LENIENT).rows().get(M).points()).isNull();
+    }
+
+    /** A meter whose next reading is the same sends the same bytes, and that must count. */
+    @Test
+    @KnownBug("E8")
+    void anUnstampedPointThatIsSentAgainCountsOnce() {
+        String body = "m id=1 @\nm id=2";
+        assertThat(of(taken(body, "s"), 1)).isEqualTo(of(taken(body, "s"), 1));
     }
 
     @Test
