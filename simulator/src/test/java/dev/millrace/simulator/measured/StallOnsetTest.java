@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.world.Machine;
 import dev.millrace.testkit.KnownBug;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -89,6 +91,30 @@ final class StallOnsetTest {
         desk.world.runFor(1_000);
 
         assertThat(windows("q", stalledAt)).extracting(ResultLine.Window::gap).startsWith(false, true, true);
+    }
+
+    /** Lag shrinks credit, so requests would wait longer and keep the windows open longer still. */
+    @Test
+    void windowsThatWaitForSlowRequestsAreNotTheShardsLag() {
+        begin(3, Seat.VOTER);
+        desk.world.every(10, () -> {
+            CompletableFuture<Void> step = new CompletableFuture<>();
+            host.node().watch("s", step);
+            desk.world.after(440, () -> step.complete(null));
+        });
+
+        // A report that is made just as an epoch ends shows it as lag, so several are looked at.
+        List<Long> worstLagsMs = new ArrayList<>();
+        for (int look = 0; look < 5; look++) {
+            desk.world.runFor(250);
+            worstLagsMs.add(desk.status().shards().stream()
+                    .mapToLong(ClusterStatus.ShardStatus::lagMs)
+                    .max()
+                    .orElseThrow());
+        }
+
+        assertThat(worstLagsMs).anyMatch(lagMs -> lagMs < 100);
+        assertThat(desk.view(0).time() - desk.view(0).sealedThrough()).isGreaterThan(200);
     }
 
     @ParameterizedTest
