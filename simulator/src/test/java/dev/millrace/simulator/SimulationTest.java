@@ -36,6 +36,28 @@ class SimulationTest {
         assertThat(Simulation.run(443, line -> {}).acknowledged()).isPositive();
     }
 
+    /** These seeds draw nodes that plan on under 16 MB. */
+    @Execution(ExecutionMode.CONCURRENT)
+    @ParameterizedTest
+    @ValueSource(longs = {3003, 3039, 3050, 3053, 3066, 3186})
+    void forksArePromptWithLittleMemoryForLivePartials(long seed) {
+        assertThat(Simulation.run(seed, line -> {}).acknowledged()).isPositive();
+    }
+
+    /** This seed draws a share for windows of under 0.5 MB. */
+    @Test
+    void windowsKeepToTheirShareOfATinyMemory() {
+        assertThat(Simulation.run(502, line -> {}).acknowledged()).isPositive();
+    }
+
+    /** These seeds draw a share for folds that is smaller than one graph's scratch space. */
+    @Test
+    @KnownBug("K29")
+    void foldsKeepToTheirShareOfATinyMemory() {
+        LongStream.of(1022, 482, 1006, 1008, 1026)
+                .forEach(seed -> Simulation.runWithout(Set.of(Allowance.UNCOUNTED_STEPS), seed, line -> {}));
+    }
+
     /** These seeds draw heaps of under 1.5 MB, whose shares are smaller than a block of rows or a few steps. */
     @Test
     @KnownBug("K29")

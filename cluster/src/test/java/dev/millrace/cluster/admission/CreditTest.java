@@ -9,6 +9,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class CreditTest {
+    /** What a queue may take of the promised 300 ms. */
+    private static final double QUEUE_MS = 115;
+
     private static final double PACE_MS = 10;
 
     private record UnderWay(Credit.Loan loan, double startMs, double endMs) {}
@@ -27,7 +30,7 @@ class CreditTest {
         Steady steady = flood(bytes, bytesPerMs, travelMs, 60_000, false);
 
         assertThat(steady.shareOfCapacity()).isGreaterThan(0.95);
-        assertThat(steady.tookMs()).isLessThan(1.5 * (travelMs + 2 * bytes / bytesPerMs) + Credit.ALLOWED_MS + 30);
+        assertThat(steady.tookMs()).isLessThan(1.5 * (travelMs + 2 * bytes / bytesPerMs) + QUEUE_MS + 30);
     }
 
     @Test
@@ -35,7 +38,7 @@ class CreditTest {
         flood(5000, 100_000, 10, 2000, false);
         flood(5000, 1000, 10, 20_000, false);
 
-        assertThat(flood(5000, 1000, 10, 2000, false).tookMs()).isLessThan(Credit.ALLOWED_MS + 50);
+        assertThat(flood(5000, 1000, 10, 2000, false).tookMs()).isLessThan(QUEUE_MS + 50);
     }
 
     @Test
