@@ -34,6 +34,24 @@ class ReadinessTest {
     }
 
     @Test
+    void aNodeWhoseDiskHangsIsNotReadyAndIsNamed() {
+        Scene scene = new Scene(3, "SELECT id FROM s");
+        scene.machine(2).disk().setLatencyMicros(60_000_000, 60_000_000);
+        for (int request = 0; request < 12; request++) {
+            scene.await(scene.ingest(0, request, 1));
+            scene.world.runFor(500);
+        }
+        assertThat(scene.await(scene.node(2).isReady())).isFalse();
+        ClusterStatus status = scene.await(scene.node(0).status());
+        assertThat(status.ready()).isFalse();
+        assertThat(status.problems()).anyMatch(problem -> problem.startsWith("n2:7000") && problem.contains("disk"));
+
+        scene.machine(2).disk().setLatencyMicros(500, 20);
+        scene.world.runFor(200_000);
+        scene.awaitReady();
+    }
+
+    @Test
     void aReplicaThatSavesItsCheckpointLastStaysReady() {
         Scene scene = new Scene(
                 3, "SELECT COUNT(*) AS n FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end");

@@ -126,9 +126,9 @@ public final class Log {
         return auditor.auditedThrough();
     }
 
-    /** Whether its history and audit have reached the tick at which it joined, or last started its audit over. */
+    /** Whether its history and audit have reached the tick at which it joined, or last started its audit over, and its disk answers. */
     public boolean isCaughtUp() {
-        return auditor.isCaughtUp();
+        return auditor.isCaughtUp() && !history.isStuck();
     }
 
     /** Since this start, not counting repeats. */

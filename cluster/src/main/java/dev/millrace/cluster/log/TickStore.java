@@ -28,6 +28,9 @@ final class TickStore implements TickHistory {
     private static final int FAILURES_TO_REPORT = 5;
     private static final int MARGIN_TICKS = 24;
 
+    /** No sound disk takes this long over a page, and a pause of the whole node is over by the next report. */
+    private static final long STUCK_MS = 3_000;
+
     record FetchTicks(long fromIndex) {}
 
     /** A {@link TickPage}, or no bytes for an empty one. It may hold thousands of queries, so neither loop touches it. */
@@ -48,6 +51,7 @@ final class TickStore implements TickHistory {
     private long lossesKnownAt;
     private final long[] lastSyncsMs = new long[3];
     private boolean saving;
+    private long pageBeganAtMs;
 
     private int failuresInARow;
 
@@ -72,7 +76,16 @@ final class TickStore implements TickHistory {
 
     @Override
     public long syncMs() {
-        return Arrays.stream(lastSyncsMs).min().orElse(0);
+        return isStuck() ? pageMs() : Arrays.stream(lastSyncsMs).min().orElse(0);
+    }
+
+    /** A disk that hangs gives no error, and none of its syncs ends to be timed. */
+    boolean isStuck() {
+        return saving && pageMs() > STUCK_MS;
+    }
+
+    private long pageMs() {
+        return environment.clock().steadyMs() - pageBeganAtMs;
     }
 
     @Override
@@ -142,6 +155,9 @@ final class TickStore implements TickHistory {
     }
 
     List<String> problems() {
+        if (isStuck()) {
+            return List.of("it has saved nothing for " + pageMs() / 1000 + " s, so its copies do not count; check its disk");
+        }
         return failuresInARow < FAILURES_TO_REPORT
                 ? List.of()
                 : List.of("no node that answers has tick " + (syncedThrough + 1) + " of the log");
@@ -149,7 +165,7 @@ final class TickStore implements TickHistory {
 
     private void storeThenContinue(List<Tick> page, long goal) {
         long firstKeptTick = view.cut().firstKeptTick();
-        long beganAtMs = environment.clock().steadyMs();
+        pageBeganAtMs = environment.clock().steadyMs();
         io.submit(
                 () -> {
                     if (!page.isEmpty()) {
@@ -160,7 +176,7 @@ final class TickStore implements TickHistory {
                 through -> {
                     if (!page.isEmpty()) {
                         System.arraycopy(lastSyncsMs, 0, lastSyncsMs, 1, lastSyncsMs.length - 1);
-                        lastSyncsMs[0] = environment.clock().steadyMs() - beganAtMs;
+                        lastSyncsMs[0] = pageMs();
                     }
                     syncedThrough = through;
                     saving = through < goal;
