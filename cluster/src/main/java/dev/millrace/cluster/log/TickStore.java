@@ -156,7 +156,8 @@ final class TickStore implements TickHistory {
 
     List<String> problems() {
         if (isStuck()) {
-            return List.of("it has saved nothing for " + pageMs() / 1000 + " s, so its copies do not count; check its disk");
+            return List.of(
+                    "it has saved nothing for " + pageMs() / 1000 + " s, so its copies do not count; check its disk");
         }
         return failuresInARow < FAILURES_TO_REPORT
                 ? List.of()

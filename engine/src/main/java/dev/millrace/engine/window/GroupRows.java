@@ -52,7 +52,6 @@ final class GroupRows {
         }
     }
 
-    /** Keeps its place among those that are shared. */
     final Shape shape;
 
     final boolean hasText;

@@ -1,22 +1,33 @@
 package dev.millrace.engine.window;
 
-import java.lang.ref.WeakReference;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.WeakHashMap;
+import java.util.Objects;
 import java.util.function.Function;
 
-/** Lets equal keys share one value, which then stays in the cache, for as long as any query uses it. A value must hold its key. */
+/** Lets equal keys share one value, which then stays in the cache. Users are counted, so that no run depends on when garbage is collected. */
 final class Interner<K, V> {
-    private final Map<K, WeakReference<V>> values = new WeakHashMap<>();
+    private static final class Shared<V> {
+        final V value;
+        int users;
 
-    V share(K key, Function<K, V> make) {
-        WeakReference<V> known = values.get(key);
-        V value = known == null ? null : known.get();
-        if (value == null) {
-            value = make.apply(key);
-            values.remove(key);
-            values.put(key, new WeakReference<>(value));
+        Shared(V value) {
+            this.value = value;
         }
-        return value;
+    }
+
+    private final Map<K, Shared<V>> values = new HashMap<>();
+
+    /** Follow it with one {@link #release}. */
+    V share(K key, Function<K, V> make) {
+        Shared<V> shared = values.computeIfAbsent(key, absent -> new Shared<>(make.apply(key)));
+        shared.users++;
+        return shared.value;
+    }
+
+    void release(K key) {
+        if (--Objects.requireNonNull(values.get(key)).users == 0) {
+            values.remove(key);
+        }
     }
 }

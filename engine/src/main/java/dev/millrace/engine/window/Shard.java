@@ -486,6 +486,10 @@ public final class Shard {
 
     private void free(StandingQuery query) {
         queries.remove(query.id);
+        grids.release(query.grid);
+        if (query.projection != null) {
+            writer.forget(query.projection);
+        }
         if (query.stopped) {
             results.stops().stream().filter(stop -> stop.queryId() == query.id).forEach(endedStops::add);
         }

@@ -71,6 +71,15 @@ final class WindowWriter {
         return projections.share(projection, Function.identity());
     }
 
+    /** For each query that got it from {@link #projectionOf}, once that query has gone. */
+    void forget(Projection projection) {
+        projections.release(projection);
+        groupRowsByShape.release(projection.groupRows.shape);
+        if (projection.rollup != null) {
+            rollupsByShape.release(projection.rollup.shape);
+        }
+    }
+
     /**
      * Gives the query's oldest open window. Returns whether it had any group, before HAVING.
      *
