@@ -20,6 +20,9 @@ public final class SteadiedClock {
     /** A step of more than this starts the doubt afresh. Smaller ones must not put off a correction for ever. */
     private static final long NEW_DOUBT_MS = 1000;
 
+    /** Both clocks are read in whole milliseconds, so their difference moves by this with no step at all. */
+    private static final long ROUNDING_MS = 1;
+
     /** A small step is taken a millisecond at a time, so that it stretches no window by over 1%. */
     private static final long SLEW_GAP_MS = 100;
 
@@ -53,7 +56,9 @@ public final class SteadiedClock {
         long slewMs = (steadyMs - slewedAtMs) / SLEW_GAP_MS;
         slewedAtMs += slewMs * SLEW_GAP_MS;
         long stepMs = offsetMs - believedOffsetMs;
-        if (Math.abs(stepMs) <= STEP_MS) {
+        if (Math.abs(stepMs) <= ROUNDING_MS) {
+            believedOffsetMs = offsetMs;
+        } else if (Math.abs(stepMs) <= STEP_MS) {
             slewBy(stepMs, slewMs);
         } else if (Math.abs(seenOffsetMs - believedOffsetMs) <= STEP_MS
                 || Math.abs(offsetMs - seenOffsetMs) > NEW_DOUBT_MS) {

@@ -3,6 +3,7 @@ package dev.millrace.cluster.sequencer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.runtime.Clock;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -37,5 +38,14 @@ class SteadiedClockTest {
         }
 
         assertThat(clock.read()).isEqualTo(new SteadiedClock.Reading(START_MS + elapsedMs + stepMs, 0));
+    }
+
+    /** The two clocks' milliseconds begin at different instants, so their difference has two values. */
+    @Test
+    void itIsNeverAheadOfAWallClockThatIsRight() {
+        errorMs = -1;
+        assertThat(clock.read().timeMs()).isEqualTo(START_MS - 1);
+        errorMs = 0;
+        assertThat(clock.read().timeMs()).isEqualTo(START_MS);
     }
 }
