@@ -29,9 +29,6 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failure goes to whoever holds the reply.
 public final class HoldUps {
-    /** A producer that is less far behind catches up in the time that retries get, or else is merely a straggler. */
-    static final long BACKLOG_MS = 2_000;
-
     private static final long CHECK_GAP_MS = 50;
     private static final long TELLING_GAP_MS = 250;
 
@@ -144,7 +141,7 @@ public final class HoldUps {
         return isOutOfTouch && sinceMs <= nowMs ? Math.max(1, nowMs - sinceMs) : 0;
     }
 
-    /** A request has landed that only a hold kept from being late, so its producer has more to catch up with. */
+    /** See {@link Backlogs}. */
     void onCatchingUp(int streamId) {
         tell(new Topic(streamId, false), 0);
     }

@@ -5,6 +5,7 @@ import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.Stranded.Sender;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.table.TableSizes;
@@ -35,6 +36,7 @@ final class Intake {
     private final Parsers parsing;
     private final Packer packer;
     private final HoldUps holdUps;
+    private final Backlogs backlogs;
     private final ClockWitness clockWitness;
     private final MemoryAccount.Share memory;
     private final MemoryAccount.Share tables;
@@ -56,6 +58,7 @@ final class Intake {
         this.ticks = ticks;
         this.store = store;
         this.copier = new Copier(environment, messenger, ticks.view());
+        this.backlogs = new Backlogs(ticks.view());
         this.parsing = new Parsers(environment);
         this.packer = new Packer(environment, ticks, copier);
         this.memory = environment.memory().share(MemoryUse.INGEST);
@@ -167,6 +170,7 @@ final class Intake {
                 }
                 ticket.tableRoom.resize(tableBytes);
                 ticket.streamId = stream.id();
+                ticket.producer = Sender.producerOf(number);
                 ticket.stamps = stamps;
                 ticket.memory.resize(
                         Math.max(0, parcel.bytes() - body.length()) + (stamps == null ? 0 : stamps.bytes()));
@@ -201,6 +205,7 @@ final class Intake {
         private final MemoryAccount.Share.Holding memory = Intake.this.memory.newHolding();
         private final MemoryAccount.Share.Holding tableRoom = tables.newHolding();
         private int streamId;
+        private int producer;
         private @Nullable Stamps stamps;
 
         Ticket(Consumer<Bytes> onParsed, CompletableFuture<Ack> reply) {
@@ -219,7 +224,7 @@ final class Intake {
             }
             int late = stamps.without(repeats).countLate(ack.acceptedAt(), watermark);
             recordsLate += ack.duplicate() ? 0 : late;
-            if (!ack.duplicate() && stamps.neededHold(ack.acceptedAt(), watermark, HoldUps.BACKLOG_MS)) {
+            if (!ack.duplicate() && backlogs.isCatchingUp(new Sender(streamId, producer), stamps, ack.acceptedAt(), watermark)) {
                 holdUps.onCatchingUp(streamId);
             }
             clockWitness.onAccepted(streamId, stamps, ack.acceptedAt(), late > 0);

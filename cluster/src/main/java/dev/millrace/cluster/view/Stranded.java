@@ -1,6 +1,8 @@
 package dev.millrace.cluster.view;
 
+import dev.millrace.records.ProducerNumber;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that may still be waiting for a member that watermarks no longer wait for.
@@ -13,6 +15,10 @@ public record Stranded(int memberId, long anyStreamUntil, List<Sender> senders) 
     public record Sender(int streamId, int producer) {
         /** Stands for any number of producers that cannot be told apart. */
         public static final int UNNAMED = 0;
+
+        public static int producerOf(@Nullable ProducerNumber number) {
+            return number == null ? UNNAMED : number.producerId().hashCode();
+        }
 
         public static Sender anyOf(int streamId) {
             return new Sender(streamId, UNNAMED);

@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.LongSummaryStatistics;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The measured times of one request's rows, kept from its parsing until its tick says which are late. */
@@ -77,12 +78,14 @@ public final class Stamps {
 
     /** How far even the newest row is behind a watermark on the clock that nothing holds. Empty if there is no such watermark or stamp. */
     public OptionalLong behindClockMs(long acceptedAt) {
-        return rule.followsData()
-                ? OptionalLong.empty()
-                : Arrays.stream(stamps)
-                        .filter(stamp -> !rule.isLate(stamp, acceptedAt, 0))
-                        .map(stamp -> rule.behind(acceptedAt) - stamp)
-                        .min();
+        return rule.followsData() ? OptionalLong.empty() : behindMs(acceptedAt).min();
+    }
+
+    /** How far each row is behind where a watermark on the clock would be with no hold. One that follows live data is about there too. */
+    public LongStream behindMs(long acceptedAt) {
+        return Arrays.stream(stamps)
+                .filter(stamp -> !rule.isLate(stamp, acceptedAt, 0))
+                .map(stamp -> rule.behind(acceptedAt) - stamp);
     }
 
     /** Whether only a hold of a watermark on the clock kept even the newest row from being over this much too late. */

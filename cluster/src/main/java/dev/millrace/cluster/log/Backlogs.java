@@ -1,0 +1,103 @@
+package dev.millrace.cluster.log;
+
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Spells;
+import dev.millrace.cluster.view.Stranded.Sender;
+import dev.millrace.engine.time.Holds;
+import dev.millrace.engine.time.Stamps;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import java.util.LongSummaryStatistics;
+
+/**
+ * Finds the producers that are still catching up from a spell in which the cluster held up their rows. Their newer rows wait behind the
+ * backlog, so the spell is not over. One that is merely late gains no ground, and so cannot keep a spell going.
+ */
+final class Backlogs {
+    /** A producer that is less far behind is taken for a straggler until it gains ground. */
+    private static final long BACKLOG_MS = 2_000;
+
+    /** More than the jitter of a steady producer's requests. */
+    private static final long LEAST_GAIN_MS = 100;
+
+    private static final long ROUND_MS = 500;
+    private static final long FORGOTTEN_AFTER_MS = 10_000;
+    private static final int MOST_FOLLOWED = 8192;
+
+    private final ClusterView view;
+
+    /** The least recent first. */
+    private final Object2ObjectLinkedOpenHashMap<Sender, Standing> standings = new Object2ObjectLinkedOpenHashMap<>();
+
+    Backlogs(ClusterView view) {
+        this.view = view;
+    }
+
+    /** For each request that has landed. Whether it shows that its producer has more to catch up with. */
+    boolean isCatchingUp(Sender sender, Stamps stamps, long acceptedAt, long watermark) {
+        while (!standings.isEmpty() && standings.values().iterator().next().heardAt < acceptedAt - FORGOTTEN_AFTER_MS) {
+            standings.removeFirst();
+        }
+        return gainsGround(sender, stamps, acceptedAt) || stamps.neededHold(acceptedAt, watermark, BACKLOG_MS);
+    }
+
+    private boolean gainsGround(Sender sender, Stamps stamps, long acceptedAt) {
+        Spells spells = view.spells(sender.streamId());
+        Holds holds = spells.holds();
+        if (holds.lastUntil() == 0 || acceptedAt >= Math.max(holds.lastUntil(), spells.markedBefore())) {
+            return false;
+        }
+        long spellMs = acceptedAt - holds.clockAt(holds.lastUntil() - 1);
+        LongSummaryStatistics behindMs =
+                stamps.behindMs(acceptedAt).filter(ms -> ms > 0 && ms <= spellMs).summaryStatistics();
+        Standing standing = standings.getAndMoveToLast(sender);
+        if (behindMs.getCount() > 0 && (standing == null || standing.delayedBefore != spells.delayedBefore())) {
+            if (standing != null || standings.size() < MOST_FOLLOWED) {
+                standings.put(sender, new Standing(acceptedAt, behindMs, spells.delayedBefore()));
+            }
+            return false;
+        }
+        return standing != null && standing.gains(acceptedAt, behindMs);
+    }
+
+    /**
+     * How far behind one producer is. It may pass on the rows of several sources, so it gains ground when either a request's mean does,
+     * or the oldest row of a round of requests.
+     */
+    private static final class Standing {
+        /** The end of the stream's last stall, since another sets the producer back. */
+        final long delayedBefore;
+
+        long heardAt;
+        private long leastMeanMs;
+        private long leastOldestMs;
+        private long roundFrom;
+        private long oldestMs;
+
+        Standing(long acceptedAt, LongSummaryStatistics behindMs, long delayedBefore) {
+            this.delayedBefore = delayedBefore;
+            heardAt = roundFrom = acceptedAt;
+            leastMeanMs = (long) behindMs.getAverage();
+            leastOldestMs = Long.MAX_VALUE;
+            oldestMs = behindMs.getMax();
+        }
+
+        boolean gains(long acceptedAt, LongSummaryStatistics behindMs) {
+            heardAt = acceptedAt;
+            if (behindMs.getCount() == 0) {
+                return false;
+            }
+            boolean gains = behindMs.getAverage() <= leastMeanMs - LEAST_GAIN_MS;
+            leastMeanMs = gains ? (long) behindMs.getAverage() : leastMeanMs;
+            if (acceptedAt - roundFrom >= ROUND_MS) {
+                if (oldestMs <= leastOldestMs - LEAST_GAIN_MS) {
+                    gains |= leastOldestMs != Long.MAX_VALUE;
+                    leastOldestMs = oldestMs;
+                }
+                roundFrom = acceptedAt;
+                oldestMs = 0;
+            }
+            oldestMs = Math.max(oldestMs, behindMs.getMax());
+            return gains;
+        }
+    }
+}

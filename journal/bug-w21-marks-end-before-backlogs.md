@@ -1,0 +1,21 @@
+# W21: marks ended while a producer was still catching up
+
+**How it showed.** An independent tester of the core paused all nodes for 25 s. A gateway that caught up at twice real time then left 14 windows short and raised an alarm, with no mark.
+On a watermark that follows the data, 8 s were enough. A tester of the clients saw the same in `kafka in`, whose requests had a quiet partition's fresh rows beside a busy one's backlog.
+
+**Cause.** The only sign of a backlog was a request whose newest row a hold had saved from being over 2 s late. There was none once the hold had passed its bound, on a data watermark,
+in a mixed request, or in a slow producer's last 2 s.
+
+**Fix.** While a stream is held or marked, `Backlogs` follows each producer's rows that were measured since the hold began and are behind the clock's watermark. Each 0.1 s that they gain is a sign.
+It goes by each request's mean, and by the oldest row of each half second, so that the slowest of several sources under one name counts.
+
+| Rejected | Why |
+|---|---|
+| Any late row that was stamped inside the spell | The spell grows with it, so one steady straggler would mark its stream for good |
+| A producer's first late request | So would many meters that each send one |
+
+**Limits.** A producer that gains less than 0.1 s in 2.5 s looks like a straggler. Windows on `accepted_at` are not marked for the backlog that lands in them after the first 3 s.
+
+**Test.** `BacklogsTest`.
+
+**Cost.** Holds and marks last until the slowest producer has caught up. A node follows up to 8,192 producers at once.

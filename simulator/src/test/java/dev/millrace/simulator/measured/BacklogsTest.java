@@ -1,0 +1,155 @@
+package dev.millrace.simulator.measured;
+
+import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.ON_CLOCK;
+import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.ON_DATA;
+import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.count;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.simulator.fleet.Host;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two gateways measure twice a second and send in order. After an outage, one takes long to catch up. */
+final class BacklogsTest {
+    private static final long PERIOD_MS = 500;
+
+    private Desk desk;
+    private long start;
+
+    @ParameterizedTest
+    @CsvSource({
+        "false, 25000, 200, slow",
+        "false, 25000, 200,",
+        "false, 8000, 400, slow",
+        "true, 8000, 200, slow",
+        "true, 25000, 200, slow"
+    })
+    void noWindowIsShortAndUnmarkedAfterAPauseOfAllNodes(
+            boolean followsData, long outageMs, long roundTripMs, @Nullable String id) {
+        begin(followsData);
+        new Gateway(id, 1, roundTripMs, 0).send(0);
+        pauseAll(outageMs);
+        desk.world.runFor(80_000);
+
+        assertWholeOrMarked();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {8_000, 25_000})
+    void norWhenEachRequestHasAFreshRowBesideTheBacklog(long outageMs) {
+        begin(false);
+        Gateway slow = new Gateway("slow", 1, 300, 0);
+        slow.addsFreshRows = true;
+        slow.send(0);
+        pauseAll(outageMs);
+        desk.world.runFor(80_000);
+
+        assertWholeOrMarked();
+    }
+
+    @Test
+    void norWhenTheyCannotBeToldApart() {
+        define(false);
+        new Gateway(null, 1, 50, 0).send(0);
+        new Gateway(null, 1, 300, 0).send(0);
+        pauseAll(25_000);
+        desk.world.runFor(80_000);
+
+        assertWholeOrMarked();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norAfterTheReturnOfTheOnlyNodeThatTheGatewayKnows(boolean followsData) {
+        begin(followsData);
+        new Gateway("slow", 1, 200, 0).send(0);
+        desk.world.runFor(5_000);
+        Host only = desk.fleet.hosts().get(1);
+        only.hold();
+        only.machine().kill();
+        desk.world.runFor(40_000);
+        only.release();
+        desk.world.runFor(80_000);
+
+        assertWholeOrMarked();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aGatewayThatIsAlwaysLateKeepsNoMarkGoing(boolean followsData) {
+        begin(followsData);
+        new Gateway("straggler", 1, 0, 6_000).send(0);
+        desk.world.runFor(5_000);
+        pauseAll(25_000);
+        desk.world.runFor(30_000);
+
+        assertThat(desk.view(0).spells(0).markedBefore()).isLessThan(desk.now() - 20_000);
+    }
+
+    private void begin(boolean followsData) {
+        define(followsData);
+        new Gateway("quick", 0, 0, 0).send(0);
+    }
+
+    private void define(boolean followsData) {
+        desk = new Desk(
+                (followsData ? ON_DATA : ON_CLOCK) + count("q", "TUMBLE(s, ts, INTERVAL '1 s') WHERE kw IS NULL"));
+        start = desk.now() - desk.now() % 1_000 + 2_000;
+    }
+
+    private void pauseAll(long outageMs) {
+        desk.world.runFor(5_000);
+        desk.fleet.hosts().forEach(host -> host.machine().pause());
+        desk.world.runFor(outageMs);
+        desk.fleet.hosts().forEach(host -> host.machine().resume());
+    }
+
+    private void assertWholeOrMarked() {
+        List<ResultLine.Window> windows = Desk.only(ResultLine.Window.class, desk.follow(new Cursor("q", start)));
+        assertThat(windows)
+                .filteredOn(window -> !window.gap() && Desk.valuesOf(window).get(0) != 4)
+                .extracting(window -> window.end() - start)
+                .isEmpty();
+        assertThat(windows).last().matches(window -> !window.gap() && window.end() > desk.now() - 5_000);
+    }
+
+    private final class Gateway {
+        private final @Nullable String id;
+        private final Host entry;
+        private final long roundTripMs;
+        private final long ageMs;
+        boolean addsFreshRows;
+
+        Gateway(@Nullable String id, int node, long roundTripMs, long ageMs) {
+            this.id = id;
+            entry = desk.fleet.hosts().get(node);
+            this.roundTripMs = roundTripMs;
+            this.ageMs = ageMs;
+        }
+
+        void send(long number) {
+            long stamp = start + number * PERIOD_MS;
+            String text = "{\"ts\":" + stamp + "}\n" + (addsFreshRows ? "{\"kw\":1,\"ts\":" + desk.now() + "}" : "");
+            Bytes rows = Bytes.of(text.getBytes(StandardCharsets.UTF_8));
+            ProducerNumber numbered = id == null ? null : new ProducerNumber(id, number);
+            desk.world.after(
+                    Math.max(roundTripMs, stamp + ageMs - desk.now()),
+                    () -> desk.fleet.call(
+                            "ingest",
+                            entry,
+                            node -> node.ingest("s", RecordFormat.NDJSON, rows, numbered),
+                            ack -> send(number + 1),
+                            error -> desk.world.after(100, () -> send(number))));
+        }
+    }
+}
