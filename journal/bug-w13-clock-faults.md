@@ -25,9 +25,16 @@ shutdown is marked in the same way until its first current row.
 At first only the last jump counted, and only nodes' memories knew of a row on time. A second tester ended the marks with another restart, and began them with one straggler in a stream
 that was newer than the jump. The view now has `RowOnTime`, and all jumps since that, or since the stream's creation, add up.
 
+| How it showed | Found by | Fix |
+|---|---|---|
+| A stream that was created after the jump had no marks, since its creation counted as a row on time | A third tester | Until it has had one, it takes over the doubt of the older streams on the clock, unless any has had a row on time since (`ClockDoubt`) |
+| A new cluster on fast clocks had no jump to go by | The first list | A stream that has never had a row on time is marked after 5 s of late requests whose stamps keep pace with the clock. History runs faster, and a straggler comes alone |
+| A row that was on time just before a jump acquitted the clocks after it | Reading the code, then a test | A testimony has the time of its view, and counts for no later jump |
+
+The cost: one `RowOnTime` for each stream. A stream whose only producer's clock is slow by more than the delay gets `lost` lines, since every row is lost and the nodes cannot tell whose clock is wrong.
+
 ## What is left
 
 - Clocks that are fast by less than the delay make only some rows late. The nodes get the same bytes as with right clocks, a longer shutdown and one straggler, which must mark nothing.
-  A new cluster has no jump to go by, and its late rows may be history. Nor has a stream that is created after the jump: marking it let one straggler give `lost` lines under right clocks.
-- A stream that is created after the jump is not marked, since its creation counts as a row on time. A third tester found that. Inheriting the other streams' evidence has not been tried.
+- With no jump, the first 5 s of late rows mark nothing. Marking at once let one straggler give `lost` lines under right clocks.
 - A change of leader can lose up to 200 ms unmarked. That is a stall too short to count.

@@ -114,7 +114,7 @@ public final class Controllers implements Control {
         lastReviewTime = time;
         Consumer<Change> make = change -> decisions.add(new Decision.Make(change));
         housekeeping.review(raft.voters(), decisions::add);
-        reviewJumps(time, decisions);
+        reviewJumps(decisions);
         pace.review(make);
 
         health.review(make);
@@ -126,10 +126,10 @@ public final class Controllers implements Control {
         raft.steerVoters(voters.wantedVoters(raft.voters()));
     }
 
-    /** One row on time, at any node, shows that the others are merely stragglers. */
-    private void reviewJumps(long time, List<Decision> decisions) {
+    /** One row on time, at any node, shows that the others are merely stragglers. It is dated by the view, since this very proposal may jump. */
+    private void reviewJumps(List<Decision> decisions) {
         Set<Integer> onTime = reports.testifiedTo(view, NodeReport.Testimony::onTime);
-        onTime.forEach(streamId -> decisions.add(new Decision.Make(new Change.RowOnTime(streamId, time))));
+        onTime.forEach(streamId -> decisions.add(new Decision.Make(new Change.RowOnTime(streamId, view.time()))));
         reports.testifiedTo(view, NodeReport.Testimony::late).stream()
                 .filter(streamId -> !onTime.contains(streamId))
                 .forEach(streamId -> decisions.add(new Decision.ClocksSeemFast(streamId)));

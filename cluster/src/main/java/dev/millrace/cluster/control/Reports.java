@@ -4,6 +4,7 @@ import dev.millrace.cluster.placement.Evidence;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.ticks.Accounts;
 import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.view.ClockDoubt;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
@@ -104,14 +105,17 @@ public final class Reports implements Evidence {
         return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
     }
 
-    /** The streams that any node lists so, while a jump of the cluster's time is unproven for them. */
+    /** The streams that any node lists so, while their clocks are in doubt. */
     Set<Integer> testifiedTo(ClusterView view, Function<NodeReport.Testimony, List<Integer>> list) {
+        ClockDoubt doubt = new ClockDoubt(view);
         return view.members().stream()
                 .filter(Member::up)
                 .map(this::of)
                 .filter(Objects::nonNull)
-                .flatMap(report -> list.apply(report.testimony()).stream())
-                .filter(streamId -> streamId < view.catalog().nextStreamId() && view.unprovenJumpsMs(streamId) > 0)
+                .map(NodeReport::testimony)
+                .filter(testimony -> testimony.asOf() >= doubt.lastJumpedTo())
+                .flatMap(testimony -> list.apply(testimony).stream())
+                .filter(streamId -> streamId < view.catalog().nextStreamId() && doubt.isAbout(streamId))
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 

@@ -33,8 +33,19 @@ public record NodeReport(
         Testimony testimony,
         Health health) {
 
-    /** Since the cluster's time last jumped: the streams that have had a row on time here, and those with only rows that the jump made late. */
-    public record Testimony(List<Integer> onTime, List<Integer> late) {}
+    /** @param at the time of the node's view at the sender's last request, or 0 if that came to an earlier start */
+    public record Sighting(Stranded.Sender sender, long at) {}
+
+    public List<Stranded.Sender> senders() {
+        return sightings.stream().map(Sighting::sender).distinct().toList();
+    }
+
+    /**
+     * Of the streams whose clocks are in doubt: those that have had a row on time here, and those with only rows that a fast clock would explain.
+     *
+     * @param asOf the time of the node's view. It says nothing of a later jump
+     */
+    public record Testimony(long asOf, List<Integer> onTime, List<Integer> late) {}
 
     /**
      * How the node's parts are doing.

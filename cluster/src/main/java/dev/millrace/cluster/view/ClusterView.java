@@ -96,13 +96,6 @@ public final class ClusterView {
         return purges;
     }
 
-    /** How far time has jumped since the stream was created or last known to have a row on time. Its clock may be so far ahead. */
-    public long unprovenJumpsMs(int streamId) {
-        StreamInfo stream = catalog.stream(streamId);
-        long since = Math.max(stream.createdAt(), spells(streamId).onTimeAt());
-        return catalog.isLive(stream) ? time - since - running().between(since, time) : 0;
-    }
-
     public List<Integer> streamsServedBy(Member member) {
         Change.StreamsServed streams = served.get(member.id());
         return streams == null ? List.of() : streams.streamIds();

@@ -97,7 +97,6 @@ final class SmallClockFaultsTest {
         assertThat(desk.view(0).spells(isNewer ? 1 : 0).markedBefore()).isLessThan(desk.now() - 5_000);
     }
 
-    @KnownBug("W13")
     @Test
     void aStreamThatIsCreatedOnFastClocksIsMarkedToo() {
         Desk desk = restartedWithClocksAhead(120_000);
@@ -109,6 +108,53 @@ final class SmallClockFaultsTest {
         desk.world.runFor(10_000);
 
         assertThat(desk.follow(new Cursor("again", 0L))).anyMatch(ResultLine.Lost.class::isInstance);
+    }
+
+    @Test
+    void aNewStreamIsNotDoubtedOnceAnotherHasHadARowOnTime() {
+        Desk desk = new Desk(ON_CLOCK);
+        shutDown(desk, 10_000);
+        desk.send(desk.now());
+        desk.world.runFor(1_000);
+        desk.sql("DROP STREAM s");
+        desk.sql(ON_CLOCK);
+        assertThat(desk.send(desk.now() - 5_000).late()).isOne();
+        desk.world.runFor(5_000);
+
+        assertThat(desk.view(0).spells(1).markedBefore()).isZero();
+    }
+
+    /** With stamps a minute old, the nodes see what a new cluster sees whose clocks are a minute fast. */
+    @ParameterizedTest
+    @CsvSource({"1000, false, true", "1000, true, false", "3000, false, false", "0, false, false"})
+    void withNoJumpOnlyLiveRowsThatAreAllLateAreToldOf(long stepMs, boolean wasOnTime, boolean isMarked) {
+        Desk desk = new Desk(ON_CLOCK + countPer("1 s"));
+        if (wasOnTime) {
+            desk.send(desk.now());
+        }
+        long first = desk.now() - 60_000;
+        for (int second = 0; second < 15; second++) {
+            assertThat(desk.send(first + second * stepMs).late()).isOne();
+            desk.world.runFor(1_000);
+        }
+
+        assertThat(desk.follow(new Cursor("q", desk.now() - 5_000)).stream().anyMatch(ResultLine.Lost.class::isInstance))
+                .isEqualTo(isMarked);
+    }
+
+    @Test
+    void aRowThatWasOnTimeJustBeforeAJumpProvesNothingAfterIt() {
+        Desk desk = new Desk(ON_CLOCK + countPer("1 s"));
+        shutDown(desk, 4_000);
+        desk.fleet.hosts().forEach(host -> host.machine().setClockErrorMs(60_000));
+        desk.world.runFor(299_900);
+        desk.send(desk.now());
+        desk.world.runFor(10_000);
+        assertThat(desk.send(desk.now()).late()).isOne();
+        desk.world.runFor(2_000);
+
+        assertThat(desk.view(0).spells(0).markedBefore())
+                .isGreaterThan(desk.view(0).time());
     }
 
     @KnownBug("W13")

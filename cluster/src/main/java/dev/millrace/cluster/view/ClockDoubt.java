@@ -1,0 +1,46 @@
+package dev.millrace.cluster.view;
+
+import dev.millrace.engine.time.Gap;
+import dev.millrace.records.Watermark;
+
+/** How far ahead of its producers' clocks the cluster's time may be, for a stream whose watermark follows that time. Only a row on time can tell. */
+public final class ClockDoubt {
+    private final ClusterView view;
+
+    public ClockDoubt(ClusterView view) {
+        this.view = view;
+    }
+
+    /** 0 if time never jumped. */
+    public long lastJumpedTo() {
+        Gap last = view.running().lastSkip();
+        return last == null ? 0 : last.to();
+    }
+
+    /** Whether it has had no row on time since the last jump, or none at all. */
+    public boolean isAbout(int streamId) {
+        return view.catalog().isLive(view.catalog().stream(streamId))
+                && view.spells(streamId).onTimeAt() < Math.max(1, lastJumpedTo());
+    }
+
+    /** The sum of the jumps that no row on time has followed. */
+    public long unprovenJumpsMs(int streamId) {
+        long onTimeAt = view.spells(streamId).onTimeAt();
+        long since = onTimeAt > 0 ? onTimeAt : Math.min(view.catalog().stream(streamId).createdAt(), inheritedSince());
+        return view.time() - since - view.running().between(since, view.time());
+    }
+
+    /** A stream that has never had a row on time takes over the doubt of those before it, dropped ones too, unless any has had one since. */
+    private long inheritedSince() {
+        long firstCreatedAt = view.time();
+        long lastOnTimeAt = 0;
+        for (StreamInfo stream : view.catalog().streams()) {
+            Watermark rule = stream.schema().watermark();
+            if (rule != null && !rule.followsData()) {
+                firstCreatedAt = Math.min(firstCreatedAt, stream.createdAt());
+                lastOnTimeAt = Math.max(lastOnTimeAt, view.spells(stream.id()).onTimeAt());
+            }
+        }
+        return Math.max(firstCreatedAt, lastOnTimeAt);
+    }
+}
