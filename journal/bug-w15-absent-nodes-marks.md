@@ -23,6 +23,7 @@ each member has served. A leader that has never heard from the node marks those,
 | A draining node was killed before its gateway's next request. 29 windows were short, with no mark | A third tester | The node forgot its producers at the order | It forgets them only when it is stopped in order, and the leader says that it is drained. Its last report says so |
 | A node came back and died again before its gateway had retried. Nothing was marked from then on | Reading the code, then a test | The new start's empty report replaced the old one's, in the view too | A start inherits the view's streams for 5 minutes. The leader first takes out those whose producers it has seen elsewhere |
 | A gateway that sent every 10 minutes was not waited for | The same | Producers were kept for 5 minutes | One is expected for twice its pause between requests, if that is longer |
+| A gateway was moved to a node, which crashed. Its window was short and its alarm raised, with no mark | An independent tester of the core | Its old node's memory of it counted as a failover | Reports date each producer's last request, and only a later one elsewhere counts |
 
 Forgetting at the moment that a node is drained was rejected. A small cluster drains within a second, so the same crash would hide the same rows.
 
@@ -33,4 +34,5 @@ A producer's first request shows no period. If it sends no second within 5 minut
 `AbsentNodesTest`. Its tests of a drained node used to kill it. They now stop it in order, and another demands marks after a kill.
 
 After a node has died for good, a stream that it served for a producer with no id stays marked until an operator declares the node lost. That holds for a drained node that is killed, too.
+It also holds if a producer knew several nodes, but sent its very last request there. `HeldUpRowsTest` had that as a case with no wait, and now lets the producer fail over.
 A node that dies within 5 minutes of a restart is waited for 23 s, where 7 s might have done.

@@ -3,6 +3,7 @@ package dev.millrace.cluster.control;
 import dev.millrace.cluster.sequencer.Decision;
 import dev.millrace.cluster.sequencer.HoldRule;
 import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.ticks.NodeReport.Sighting;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Absence;
 import dev.millrace.cluster.view.Change;
@@ -11,8 +12,8 @@ import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Patience;
 import dev.millrace.cluster.view.Stranded;
 import dev.millrace.cluster.view.Stranded.Sender;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -127,7 +128,7 @@ final class SilenceWatch {
                 NodeReport last = before == null && isSilent(member) ? lastWordsOf(member) : null;
                 if (last != null) {
                     // Its next start, and the next leader, need not wait for those that know another node.
-                    noteServed(member, unseenElsewhere(last.senders()));
+                    noteServed(member, unseenElsewhere(member, last.senders()));
                 }
                 if (now != null) {
                     absences.add(now);
@@ -199,7 +200,7 @@ final class SilenceWatch {
     private boolean hasNoProducerOfItsOwn(Member silent) {
         NodeReport last = lastWordsOf(silent);
         return last != null
-                && unseenElsewhere(last.senders()).stream()
+                && unseenElsewhere(silent, last.senders()).stream()
                         .allMatch(sender -> view.catalog().stream(sender.streamId())
                                         .schema()
                                         .watermark()
@@ -218,7 +219,7 @@ final class SilenceWatch {
                     isKnown ? 0 : time + ANY_STREAM_MS,
                     last == null ? unnamedSendersOf(absent) : last.senders()));
         }
-        return known.map(each -> new Stranded(each.memberId(), each.anyStreamUntil(), unseenElsewhere(each.senders())))
+        return known.map(each -> new Stranded(each.memberId(), each.anyStreamUntil(), unseenElsewhere(absent, each.senders())))
                 .filter(each -> !each.isOverAt(time));
     }
 
@@ -234,20 +235,26 @@ final class SilenceWatch {
         return last == null || isOld || !last.admitted() ? null : last;
     }
 
-    private List<Sender> unseenElsewhere(List<Sender> senders) {
-        IntSet unseen = new IntOpenHashSet();
-        senders.forEach(sender -> unseen.add(sender.producer()));
-        for (Member other : unseen.isEmpty() ? List.<Member>of() : view.members()) {
+    /** Only a later request shows that a producer knows another node. One that came from there may have been moved for good. */
+    private List<Sender> unseenElsewhere(Member silent, List<Sender> senders) {
+        Int2LongMap unseenSince = new Int2LongOpenHashMap();
+        NodeReport last = lastWordsOf(silent);
+        long silentSince = view.time() - reports.silenceMs(silent.address());
+        senders.forEach(sender -> unseenSince.put(sender.producer(), last == null ? silentSince : 0));
+        for (Sighting own : last == null ? List.<Sighting>of() : last.sightings()) {
+            unseenSince.mergeLong(own.sender().producer(), own.at(), Math::max);
+        }
+        for (Member other : senders.isEmpty() ? List.<Member>of() : view.members()) {
             NodeReport report = isSilent(other) ? null : reports.of(other);
-            if (report != null) {
-                report.senders().stream()
-                        .mapToInt(Sender::producer)
-                        .filter(producer -> producer != Sender.UNNAMED)
-                        .forEach(unseen::remove);
+            for (Sighting sighting : report == null ? List.<Sighting>of() : report.sightings()) {
+                int producer = sighting.sender().producer();
+                if (producer != Sender.UNNAMED && sighting.at() >= unseenSince.get(producer)) {
+                    unseenSince.remove(producer);
+                }
             }
         }
         return senders.stream()
-                .filter(sender -> unseen.contains(sender.producer()) && isLive(sender.streamId()))
+                .filter(sender -> unseenSince.containsKey(sender.producer()) && isLive(sender.streamId()))
                 .toList();
     }
 

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.log;
 
 import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.ticks.NodeReport.Sighting;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
@@ -28,10 +29,10 @@ public final class TimedProducers {
     private record Unresolved(String streamName, int producer) {}
 
     /** @param dueByMs after this it has missed its turn, having paused for twice as long as it did before */
-    private record Habit(long heardAtMs, long dueByMs) {
-        Habit andAt(long nowMs) {
+    private record Habit(long heardAtMs, long viewTime, long dueByMs) {
+        Habit andAt(long nowMs, long time) {
             long pauseMs = nowMs - heardAtMs;
-            return new Habit(nowMs, Math.max(dueByMs, nowMs + (pauseMs > LONGEST_PERIOD_MS ? 0 : 2 * pauseMs)));
+            return new Habit(nowMs, time, Math.max(dueByMs, nowMs + (pauseMs > LONGEST_PERIOD_MS ? 0 : 2 * pauseMs)));
         }
 
         boolean isExpectedAt(long nowMs) {
@@ -61,7 +62,7 @@ public final class TimedProducers {
 
     /** For each request that comes straight from a client. */
     public void note(String streamName, @Nullable ProducerNumber number) {
-        int producer = number == null ? Sender.UNNAMED : number.producerId().hashCode();
+        int producer = Sender.producerOf(number);
         if (!noteIfKnown(streamName, producer) && unresolvedAtMs.size() < MOST_UNRESOLVED) {
             unresolvedAtMs.put(new Unresolved(streamName, producer), clock.steadyMs());
         }
@@ -75,7 +76,7 @@ public final class TimedProducers {
             Sender sender =
                     habits.containsKey(named) || makeRoom(nowMs) ? named : new Sender(stream.id(), Sender.UNNAMED);
             Habit habit = habits.get(sender);
-            habits.putAndMoveToLast(sender, habit == null ? new Habit(nowMs, nowMs) : habit.andAt(nowMs));
+            habits.putAndMoveToLast(sender, habit == null ? new Habit(nowMs, view.time(), nowMs) : habit.andAt(nowMs, view.time()));
         }
         return stream != null;
     }
@@ -88,7 +89,7 @@ public final class TimedProducers {
     }
 
     /** For a report. The member is this node, once it is admitted. */
-    public List<Sender> expected(@Nullable Member self) {
+    public List<Sighting> expected(@Nullable Member self) {
         long nowMs = clock.steadyMs();
         if (self != null) {
             follow(self, nowMs);
@@ -98,11 +99,10 @@ public final class TimedProducers {
                 .removeIf(each -> noteIfKnown(each.getKey().streamName, each.getKey().producer)
                         || nowMs - each.getValue() > Ticks.SUBMIT_WITHIN_MS);
         return Stream.concat(
-                        inherited == null ? Stream.empty() : inherited.stream(),
+                        inherited == null ? Stream.empty() : inherited.stream().map(sender -> new Sighting(sender, 0)),
                         habits.entrySet().stream()
                                 .filter(each -> each.getValue().isExpectedAt(nowMs))
-                                .map(Map.Entry::getKey))
-                .distinct()
+                                .map(each -> new Sighting(each.getKey(), each.getValue().viewTime)))
                 .toList();
     }
 

@@ -14,7 +14,7 @@ import java.util.List;
  * @param admitted it has seen this start in the view
  * @param wallMs its clock, less the step that it does not yet believe
  * @param historySynced its disk has every kept tick through this index
- * @param senders those that are expected to send it rows
+ * @param sightings of those that are expected to send it rows
  * @param untoldMs how long rows have been held up in it while its submissions could not say so, or 0
  */
 public record NodeReport(
@@ -28,7 +28,7 @@ public record NodeReport(
         long historySynced,
 
         int cores,
-        List<Stranded.Sender> senders,
+        List<Sighting> sightings,
         long untoldMs,
         Testimony testimony,
         Health health) {

@@ -130,6 +130,7 @@ final class AbsentNodesTest {
     void aNodeInheritsNoProducerThatHasGoneElsewhere() {
         desk.world.runFor(301_000);
         sendAsGateway(leaving, 0);
+        desk.world.runFor(1_000);
         sendAsGateway(desk.fleet.hosts().get(0), 1);
         desk.world.runFor(1_000);
         restartAfter(2_000);
@@ -163,6 +164,22 @@ final class AbsentNodesTest {
 
         assertThat(isMarkedNow()).isTrue();
         assertThat(desk.view(0).spells(1).markedBefore()).isLessThan(desk.now());
+    }
+
+    @Test
+    void aProducerThatCameFromAnotherNodeIsWaitedForUntilItGoesBack() {
+        desk.world.runFor(301_000);
+        sendAsGateway(desk.fleet.hosts().get(0), 0);
+        desk.world.runFor(1_000);
+        sendAsGateway(leaving, 1);
+        desk.world.runFor(1_000);
+        leaving.machine().kill();
+        desk.world.runFor(45_000);
+        assertThat(isMarkedNow()).isTrue();
+
+        sendAsGateway(desk.fleet.hosts().get(0), 2);
+        desk.world.runFor(5_000);
+        assertThat(isMarkedNow()).isFalse();
     }
 
     private void drain() {

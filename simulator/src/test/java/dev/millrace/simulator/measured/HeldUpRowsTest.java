@@ -297,6 +297,15 @@ final class HeldUpRowsTest {
             desk.world.runFor(600);
         }
         stop(desk.fleet.hosts().subList(killed, killed + 1), Machine::kill);
+        if (killed == 2) {
+            // Its last request went there, so only another can show that it was not moved there for good.
+            Bytes body = Bytes.of(("{\"ts\":" + desk.now() + ",\"kw\":1}").getBytes(StandardCharsets.UTF_8));
+            var unused = desk.fleet
+                    .hosts()
+                    .get(0)
+                    .node()
+                    .ingest("s", RecordFormat.NDJSON, body, new ProducerNumber("roamer", 3));
+        }
         desk.world.runFor(9_000);
 
         Ticks ticks = ((Node) desk.fleet.hosts().get((killed + 1) % 3).node()).ticks();
