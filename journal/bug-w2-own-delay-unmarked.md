@@ -32,9 +32,9 @@ It was on the first list of known bugs.
 Results are final within 300 ms, and a silent node was noticed after 450 ms. So a window on `accepted_at` that closed in between was short, with no mark. Nothing
 can tell a stall from a hiccup that soon, so the window now waits for the answer.
 
-A node that has had rows in the last 5 minutes sends the leader a `Vouch` every 50 ms, up the tree and outside the log. It says how long its oldest request is overdue.
+Each node sends the leader a `Vouch` every 50 ms, up the tree and outside the log. It says how long its oldest request is overdue.
 While one is missing, each tick has `Unsealed`, and shards with windows close none past that time. A later `RowsDelayed` reaches back to it. A node that is silent for 0.35 s, or
-refuses connections, has stalled. Alerts do not wait, so a derived stream's watermark does: seed 14 found their readers unmarked. A new leader presumes that every node takes rows until it hears otherwise.
+refuses connections, has stalled. Most alerts do not wait, so a derived stream's watermark does: seed 14 found their readers unmarked. A new leader doubts every node until it hears from it.
 
 | Option | Why not |
 |---|---|
@@ -42,14 +42,17 @@ refuses connections, has stalled. Alerts do not wait, so a derived stream's wate
 | Hold the ticks back | Every other node's rows would be accepted late too, and a hiccup would leave that unmarked |
 | Leave the verdict to the reports | Tried first. A killed node's window came after 451 ms and a paused one's after 252, where `RerunsTest` allows 250. With a verdict after 0.4 s it was 253 |
 
-The cost: 20 small messages a second from each such node. When one pauses, windows of all streams wait for as long, up to 0.35 s, where a rerun used to hide that.
+The cost: 20 small messages a second from each node. When one pauses, windows of all streams wait for as long, up to 0.35 s, where a rerun used to hide that.
 They also wait by as much as a request takes over 0.2 s. A shard's lag leaves that wait out. At first it did not, so credit shrank, requests waited longer, and a cold cluster refused 64 to 100 requests in 4,000 where it had refused up to 5.
 It has not been measured on a large cluster. `StallOnsetTest` holds it.
+
+At first only nodes with rows in their last 5 minutes vouched, and alarms on records never waited. So an idle node's first rows, and a timer on `accepted_at`, were covered only from 0.5 s into a
+stall. Now every node vouches. A shard of alerts that has had an alarm with such timers waits for the seal, and from the fifth edition a `RowsDelayed` marks them.
+The cost: an idle node's pause delays windows too, and the alerts that share a shard with such an alarm wait as long. To wait only when a timer is due would gain little, since a silence over many keys always has one.
 
 ## What is left
 
 A window can still lack, unmarked, a stalled node's rows of its last 70 ms, or 0.2 s if only requests stand still. That is as long as a healthy node may take.
-The first rows that a node gets in 5 minutes are covered only from 0.5 s into a stall. So is a timer on `accepted_at` in an alarm on records, which does not wait.
 
 ## Tests
 

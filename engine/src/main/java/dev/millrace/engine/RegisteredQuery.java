@@ -1,5 +1,6 @@
 package dev.millrace.engine;
 
+import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.StoredPlan;
 import java.util.List;
@@ -71,6 +72,22 @@ public record RegisteredQuery(
 
     public boolean isAlarm() {
         return is(QueryPlan.Alarm.class);
+    }
+
+    /** Whether it is an alarm on records whose timers follow {@code accepted_at}, so that a stall can make them run out. */
+    public boolean timesArrivals() {
+        return isAlarm()
+                && wholePlan() instanceof QueryPlan.Alarm alarm
+                && timesRecords(alarm)
+                && alarm.rule().measured() == null;
+    }
+
+    /** Whether it has timers, which records stop. */
+    public static boolean timesRecords(QueryPlan.Alarm alarm) {
+        return !(alarm.source() instanceof QueryPlan.Windowed)
+                && (!(alarm.rule() instanceof AlarmRule.OnCondition rule)
+                        || rule.raise().holdMs() > 0
+                        || rule.clear().holdMs() > 0);
     }
 
     public boolean keepsLatestRows() {

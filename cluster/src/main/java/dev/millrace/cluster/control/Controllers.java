@@ -49,7 +49,7 @@ public final class Controllers implements Control {
         this.view = view;
         reports = new Reports(clock);
         silenceWatch = new SilenceWatch(view, reports, messenger::isRefusedBy, messenger::silenceMs);
-        doubts = new Doubts(clock, view, reports, messenger::isRefusedBy);
+        doubts = new Doubts(clock, view, messenger::isRefusedBy);
         housekeeping = new Housekeeping(view, reports);
         pace = new TickPace(view, reports);
         health = new NodeHealth(view, reports);
@@ -93,7 +93,6 @@ public final class Controllers implements Control {
         for (NodeReport report : nodeReports) {
             reports.add(report);
             silenceWatch.onReport(report);
-            doubts.onReport(report);
             if (report.address().equals(messenger.address())) {
                 List<String> others = new ArrayList<>(view.voters());
                 others.remove(report.address());

@@ -2,7 +2,6 @@ package dev.millrace.cluster.control;
 
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.sequencer.Decision;
-import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Vouch;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
@@ -14,7 +13,7 @@ import java.util.function.Predicate;
 
 /**
  * It takes half a second to tell a stall from a hiccup. Meanwhile windows must stay open, or they could not be marked. So the leader keeps
- * how far each node that takes rows has vouched for itself, and a tick closes windows only through the earliest.
+ * how far each node has vouched for itself, and a tick closes windows only through the earliest.
  */
 final class Doubts {
     /** A vouch is due every 50 ms, and has a little way to come. */
@@ -29,13 +28,12 @@ final class Doubts {
     /**
      * Both times are on the steady clock.
      *
-     * @param isPresumed a new leader has yet to hear whether the member takes rows
+     * @param isPresumed a new leader has yet to hear from the member
      */
     private record Word(long heardAtMs, long throughMs, boolean isPresumed) {}
 
     private final Clock clock;
     private final ClusterView view;
-    private final Reports reports;
     private final Predicate<String> refusesConnections;
 
     /** By member id. */
@@ -43,10 +41,9 @@ final class Doubts {
 
     private boolean isNewLeader;
 
-    Doubts(Clock clock, ClusterView view, Reports reports, Predicate<String> refusesConnections) {
+    Doubts(Clock clock, ClusterView view, Predicate<String> refusesConnections) {
         this.clock = clock;
         this.view = view;
-        this.reports = reports;
         this.refusesConnections = refusesConnections;
     }
 
@@ -57,17 +54,8 @@ final class Doubts {
 
     void onVouch(Vouch vouch) {
         long nowMs = clock.steadyMs();
-        if (vouch.isLast() || vouch.memberId() >= view.members().size()) {
-            words.remove(vouch.memberId());
-        } else {
+        if (vouch.memberId() < view.members().size()) {
             words.put(vouch.memberId(), new Word(nowMs, nowMs - vouch.overdueMs(), false));
-        }
-    }
-
-    void onReport(NodeReport report) {
-        Member member = view.member(report.address());
-        if (member != null && report.senders().isEmpty()) {
-            words.computeIfPresent(member.id(), (id, word) -> word.isPresumed ? null : word);
         }
     }
 
@@ -83,7 +71,7 @@ final class Doubts {
         if (words.entrySet().removeIf(each -> hasStalled(view.member(each.getKey()), each.getValue(), nowMs))) {
             decide.accept(new Decision.AllHeldUp(SilenceWatch.STALL, false));
         }
-        // Such a member may only be idle. Its reports, or their absence, have told by now.
+        // Such a member may only be finding its way to this leader. Its reports, or their absence, have told by now.
         words.values().removeIf(word -> word.isPresumed && nowMs - word.heardAtMs > LONGEST_MS);
         long doubtMs = words.values().stream()
                 .mapToLong(word -> Math.min(LONGEST_MS, nowMs - word.throughMs) - LEEWAY_MS)
@@ -99,11 +87,10 @@ final class Doubts {
                 || (nowMs - last.heardAtMs > LEEWAY_MS && refusesConnections.test(member.address()));
     }
 
-    /** The last leader knew who takes rows, and may itself be the node that has stalled. */
+    /** The last leader may itself be the node that has stalled. */
     private void presume(Word presumed) {
-        for (Member member : view.topology().active()) {
-            NodeReport report = reports.of(member);
-            if (member.up() && (report == null || !report.senders().isEmpty())) {
+        for (Member member : view.members()) {
+            if (member.up()) {
                 words.putIfAbsent(member.id(), presumed);
             }
         }

@@ -219,7 +219,8 @@ final class SilenceWatch {
                     isKnown ? 0 : time + ANY_STREAM_MS,
                     last == null ? unnamedSendersOf(absent) : last.senders()));
         }
-        return known.map(each -> new Stranded(each.memberId(), each.anyStreamUntil(), unseenElsewhere(absent, each.senders())))
+        return known.map(each ->
+                        new Stranded(each.memberId(), each.anyStreamUntil(), unseenElsewhere(absent, each.senders())))
                 .filter(each -> !each.isOverAt(time));
     }
 

@@ -47,8 +47,9 @@ final class Backlogs {
             return false;
         }
         long spellMs = acceptedAt - holds.clockAt(holds.lastUntil() - 1);
-        LongSummaryStatistics behindMs =
-                stamps.behindMs(acceptedAt).filter(ms -> ms > 0 && ms <= spellMs).summaryStatistics();
+        LongSummaryStatistics behindMs = stamps.behindMs(acceptedAt)
+                .filter(ms -> ms > 0 && ms <= spellMs)
+                .summaryStatistics();
         Standing standing = standings.getAndMoveToLast(sender);
         if (behindMs.getCount() > 0 && (standing == null || standing.delayedBefore != spells.delayedBefore())) {
             if (standing != null || standings.size() < MOST_FOLLOWED) {

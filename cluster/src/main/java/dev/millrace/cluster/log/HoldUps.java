@@ -16,7 +16,6 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -31,8 +30,6 @@ import org.jspecify.annotations.Nullable;
 public final class HoldUps {
     private static final long CHECK_GAP_MS = 50;
     private static final long TELLING_GAP_MS = 250;
-
-    private static final long VOUCHING_MS = 5 * 60_000;
 
     /** A large body takes its own time to read, which is no stall. */
     private static final long BYTES_IN_A_MS = 8 << 10;
@@ -74,9 +71,6 @@ public final class HoldUps {
 
     private boolean isLookingUp;
 
-    /** Empty once it has given its last. */
-    private OptionalLong vouchesUntilMs = OptionalLong.empty();
-
     private long checkedAtMs;
 
     /** When the loop's timers last ran on time. Whatever came since may have waited unseen from then. */
@@ -113,9 +107,6 @@ public final class HoldUps {
                 streamName == null ? Patience.leastIn(ticks.view().catalog()) : Patience.of(stream),
                 bodyBytes);
         unanswered.add(request);
-        if (streamName != null && !request.isDerived) {
-            vouchesUntilMs = OptionalLong.of(nowMs + VOUCHING_MS);
-        }
         reply.whenComplete((done, failure) -> {
             unanswered.remove(request);
             Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
@@ -201,9 +192,10 @@ public final class HoldUps {
         vouch(nowMs);
     }
 
+    /** An idle node does too, since its first request may come just as it stalls. */
     private void vouch(long nowMs) {
         Member self = ticks.self();
-        if (self == null || vouchesUntilMs.isEmpty()) {
+        if (self == null) {
             return;
         }
         long overdueMs = unanswered.stream()
@@ -211,11 +203,7 @@ public final class HoldUps {
                 .filter(request -> !request.isDerived && !isMarked(request.streamId))
                 .mapToLong(request -> Patience.STALL_MS - Patience.LEAST_MS + nowMs - request.sinceMs - request.stallMs)
                 .reduce(0, Math::max);
-        boolean isLast = nowMs >= vouchesUntilMs.getAsLong();
-        ticks.vouch(new Vouch(self.id(), overdueMs, isLast));
-        if (isLast) {
-            vouchesUntilMs = OptionalLong.empty();
-        }
+        ticks.vouch(new Vouch(self.id(), overdueMs));
     }
 
     /** Nothing need then wait for its requests, so a stream that is being refused holds up no other's results. */

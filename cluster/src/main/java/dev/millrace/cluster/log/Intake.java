@@ -224,7 +224,8 @@ final class Intake {
             }
             int late = stamps.without(repeats).countLate(ack.acceptedAt(), watermark);
             recordsLate += ack.duplicate() ? 0 : late;
-            if (!ack.duplicate() && backlogs.isCatchingUp(new Sender(streamId, producer), stamps, ack.acceptedAt(), watermark)) {
+            if (!ack.duplicate()
+                    && backlogs.isCatchingUp(new Sender(streamId, producer), stamps, ack.acceptedAt(), watermark)) {
                 holdUps.onCatchingUp(streamId);
             }
             clockWitness.onAccepted(streamId, stamps, ack.acceptedAt(), late > 0);

@@ -76,7 +76,8 @@ public final class TimedProducers {
             Sender sender =
                     habits.containsKey(named) || makeRoom(nowMs) ? named : new Sender(stream.id(), Sender.UNNAMED);
             Habit habit = habits.get(sender);
-            habits.putAndMoveToLast(sender, habit == null ? new Habit(nowMs, view.time(), nowMs) : habit.andAt(nowMs, view.time()));
+            habits.putAndMoveToLast(
+                    sender, habit == null ? new Habit(nowMs, view.time(), nowMs) : habit.andAt(nowMs, view.time()));
         }
         return stream != null;
     }

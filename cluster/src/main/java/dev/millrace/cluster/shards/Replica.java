@@ -191,7 +191,8 @@ final class Replica {
     }
 
     long lagMs() {
-        long due = shard.lane().epochStart(shard.lane().hasWindows() ? view.sealedThrough() : view.time());
+        boolean awaitsSeal = run == null ? shard.lane().hasWindows() : run.awaitsSeal();
+        long due = shard.lane().epochStart(awaitsSeal ? view.sealedThrough() : view.time());
         return isFinished() ? 0 : Math.max(0, due - Math.max(resultsThrough, edge()));
     }
 

@@ -25,6 +25,8 @@ import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.cluster.view.Topology;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.QueryStop;
+import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.records.Invariants;
 import java.util.ArrayDeque;
@@ -33,6 +35,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +92,9 @@ final class ShardRun {
     /** Earlier than that while a stall is in doubt. See {@link Change.Unsealed}. */
     private long sealedThrough;
 
+    /** Whether it has had windows, or timers, that a stall would mark. If not, it does not wait for the verdict. */
+    private boolean awaitsSeal;
+
     private long advancedTo;
 
     /** The end of the last epoch that the windows have any records of. */
@@ -125,6 +131,7 @@ final class ShardRun {
         windows = new Windows(shard, context, limiter, departures, start.time(), host, this::run);
         meter = new CostMeter(shard, context, windows, start.time(), checkpoints::hasten);
         startedAt = start.time();
+        awaitsSeal = shard.lane().hasWindows();
         nextTickIndex = start.nextTickIndex();
         readThrough = sealedThrough = advancedTo = start.time();
         inbox.closeThrough(start.time());
@@ -137,9 +144,7 @@ final class ShardRun {
         }
         for (QueryInfo query : map.queriesOf(shard)) {
             if (query.registration().startsAt() <= start.time() && start.time() < namedUntil(query)) {
-                windows.add(
-                        ticks.view().catalog().replacedRules().asOf(query.registration(), start.time()),
-                        ticks.view().missedRows().spansOf(query));
+                add(query, ticks.view().catalog().replacedRules().asOf(query.registration(), start.time()));
                 tables.add(query.registration(), start.nextTickIndex() - 1);
             }
         }
@@ -152,6 +157,11 @@ final class ShardRun {
         if (start.state().length() > 0) {
             windows.restore(start);
         }
+    }
+
+    private void add(QueryInfo query, RegisteredQuery registration) {
+        windows.add(registration, ticks.view().missedRows().spansOf(query));
+        awaitsSeal = awaitsSeal || registration.timesArrivals();
     }
 
     /** Saves what it has taken from its parent's checkpoint. Call it before the first {@link #run}. */
@@ -176,6 +186,10 @@ final class ShardRun {
 
     long retainedBytes() {
         return windows.retainedBytes();
+    }
+
+    boolean awaitsSeal() {
+        return awaitsSeal;
     }
 
     long advancedTo() {
@@ -382,9 +396,7 @@ final class ShardRun {
         long sealed = tick.time();
         for (Change change : tick.changes()) {
             if (change instanceof Change.QueryCreated created && map.hasHad(shard, created.query())) {
-                windows.add(
-                        created.query().registration(),
-                        ticks.view().missedRows().spansOf(created.query()));
+                add(created.query(), created.query().registration());
                 departures.check(created.query().id());
             } else if (change instanceof Change.ShardSplit split
                     && split.child().parent().equals(shard)) {
@@ -402,6 +414,7 @@ final class ShardRun {
                 ended.add(stop.queryId());
             } else if (change instanceof Change.RuleReplaced rule && isOurs(rule.queryId())) {
                 windows.changeRule(rule);
+                awaitsSeal = awaitsSeal || timesArrivals(rule);
             } else if (change instanceof Change.HandoverBackdated backdated && isOurs(backdated.queryId())) {
                 windows.handOver(backdated, tick.time());
             } else if (change instanceof Change.AlarmHandled handled && isOurs(handled.queryId())) {
@@ -411,10 +424,9 @@ final class ShardRun {
             } else if (change instanceof Change.TimeBent bent) {
                 windows.markWindows(bent.span());
             } else if (change instanceof Change.RowsDelayed delayed
-                    && shard.lane().hasWindows()) {
+                    && (shard.lane().hasWindows() || tick.time() >= ticks.view().rulesChangedAt(Edition.FIFTH))) {
                 windows.markDelay(delayed);
-            } else if (change instanceof Change.Unsealed unsealed
-                    && shard.lane().hasWindows()) {
+            } else if (change instanceof Change.Unsealed unsealed) {
                 sealed = unsealed.sealedThrough();
             } else if (change instanceof Change.TailLost lost) {
                 inbox.expectNothingFor(new Gap(lost.since(), tick.time()));
@@ -432,8 +444,13 @@ final class ShardRun {
         ended.forEach(tables::remove);
         nextTickIndex++;
         readThrough = tick.time();
-        sealedThrough = Math.max(sealedThrough, sealed);
+        sealedThrough = Math.max(sealedThrough, awaitsSeal ? sealed : tick.time());
         openTickTimes.add(tick.time());
+    }
+
+    private boolean timesArrivals(Change.RuleReplaced rule) {
+        QueryInfo alarm = Objects.requireNonNull(ticks.view().catalog().query(rule.queryId()));
+        return alarm.registration().withPlan(rule.encodedPlan()).timesArrivals();
     }
 
     private boolean followsMoves(int streamId) {

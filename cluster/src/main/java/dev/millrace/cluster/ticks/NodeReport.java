@@ -33,7 +33,7 @@ public record NodeReport(
         Testimony testimony,
         Health health) {
 
-    /** @param at the time of the node's view at the sender's last request, or 0 if that came to an earlier start */
+    /** A sender, and the time of the view at its last request. That is 0 if it came to an earlier start. */
     public record Sighting(Stranded.Sender sender, long at) {}
 
     public List<Stranded.Sender> senders() {

@@ -26,7 +26,9 @@ public final class ClockDoubt {
     /** The sum of the jumps that no row on time has followed. */
     public long unprovenJumpsMs(int streamId) {
         long onTimeAt = view.spells(streamId).onTimeAt();
-        long since = onTimeAt > 0 ? onTimeAt : Math.min(view.catalog().stream(streamId).createdAt(), inheritedSince());
+        long since = onTimeAt > 0
+                ? onTimeAt
+                : Math.min(view.catalog().stream(streamId).createdAt(), inheritedSince());
         return view.time() - since - view.running().between(since, view.time());
     }
 

@@ -81,7 +81,12 @@ final class Alarms {
         KeyFilter filter = maker().filterFor(plan);
         StandingAlarm alarm = new StandingAlarm(
                 query,
-                maker().make(plan, registered, filter, stream.moves(), stream::holdsRowsUpAt),
+                maker().make(
+                                plan,
+                                registered,
+                                filter,
+                                stream.moves(),
+                                end -> holdsRowsUpAt(registered.streamId(), end)),
                 maker().readingsFor(plan),
                 filter,
                 plan,
@@ -112,7 +117,12 @@ final class Alarms {
     private void changeRule(StandingAlarm alarm, QueryPlan.Alarm plan, long closedThrough) {
         spend(HANDLED_KEY_WORK * alarm.keys.keyCount());
         StreamClocks.Clock stream = clocks.of(alarm.streamId);
-        Alarm keys = maker().make(plan, alarm.registered, alarm.filter, stream.moves(), stream::holdsRowsUpAt);
+        Alarm keys = maker().make(
+                        plan,
+                        alarm.registered,
+                        alarm.filter,
+                        stream.moves(),
+                        end -> holdsRowsUpAt(alarm.streamId, end));
         if (alarm.keys.keyCount() > 0) {
             ByteWriter state = new ByteWriter();
             alarm.keys.write(state);
@@ -193,11 +203,16 @@ final class Alarms {
         if (alarm.blindness != null && alarm.blindness.isBlindAt(end)) {
             return true;
         }
-        StreamClocks.Clock stream = clocks.of(alarm.streamId);
         return alarm.timesRecords
                 && (alarm.stampColumn.isEmpty()
-                        ? stream.holdsRowsUpAt(end)
-                        : stream.unawaited().isHeldAt(end));
+                        ? holdsRowsUpAt(alarm.streamId, end)
+                        : clocks.of(alarm.streamId).unawaited().isHeldAt(end));
+    }
+
+    /** Unlike a hold, a delay reaches back to before its stall was known. */
+    private boolean holdsRowsUpAt(int streamId, long end) {
+        return clocks.of(streamId).holdsRowsUpAt(end)
+                || (results.rules.appliesToClose(Edition.FIFTH, end) && results.delays.overlap(streamId, end - 1, end));
     }
 
     /** It passes over the ids that are not this shard's. */

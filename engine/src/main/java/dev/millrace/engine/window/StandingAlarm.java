@@ -80,11 +80,7 @@ final class StandingAlarm {
                         && filter == null
                 ? onRecords.raise().condition()
                 : null;
-        timesRecords = plan instanceof QueryPlan.Alarm alarm
-                && !(plan.source() instanceof QueryPlan.Windowed)
-                && (!(alarm.rule() instanceof AlarmRule.OnCondition rule)
-                        || rule.raise().holdMs() > 0
-                        || rule.clear().holdMs() > 0);
+        timesRecords = plan instanceof QueryPlan.Alarm alarm && RegisteredQuery.timesRecords(alarm);
     }
 
     long retainedBytes() {

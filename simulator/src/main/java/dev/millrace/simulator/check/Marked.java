@@ -50,10 +50,11 @@ final class Marked implements Promise {
     /** Whether the ticks tell of a spell that marks an alarm's timers in the result which ends here. */
     static boolean holdsRowsUp(History history, Life life, long end) {
         Integer streamId = history.streamIds.get(life.spec().stream().name());
-        return history.holdUps.stream()
-                .anyMatch(holdUp -> streamId != null
-                        && holdUp.streamId() == streamId
-                        && holdUp.time() < end
-                        && end <= holdUp.startsBefore());
+        return history.isDelayedIn(life.spec().stream(), end - 1, end)
+                || history.holdUps.stream()
+                        .anyMatch(holdUp -> streamId != null
+                                && holdUp.streamId() == streamId
+                                && holdUp.time() < end
+                                && end <= holdUp.startsBefore());
     }
 }

@@ -166,13 +166,16 @@ public final class History {
 
     /** Whether the ticks give cause to mark a window of this stream. */
     public boolean isMarkedIn(StreamSpec stream, long from, long to) {
+        return hasGapIn(from, to) || isDelayedIn(stream, from, to);
+    }
+
+    public boolean isDelayedIn(StreamSpec stream, long from, long to) {
         Integer streamId = streamIds.get(stream.name());
-        return hasGapIn(from, to)
-                || delays.stream()
-                        .anyMatch(delay -> streamId != null
-                                && delay.streamId() == streamId
-                                && delay.span().from() < to
-                                && delay.span().to() > from);
+        return delays.stream()
+                .anyMatch(delay -> streamId != null
+                        && delay.streamId() == streamId
+                        && delay.span().from() < to
+                        && delay.span().to() > from);
     }
 
     public boolean standsStillIn(long from, long to) {

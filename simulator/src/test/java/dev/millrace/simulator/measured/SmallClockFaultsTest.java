@@ -138,7 +138,8 @@ final class SmallClockFaultsTest {
             desk.world.runFor(1_000);
         }
 
-        assertThat(desk.follow(new Cursor("q", desk.now() - 5_000)).stream().anyMatch(ResultLine.Lost.class::isInstance))
+        assertThat(desk.follow(new Cursor("q", desk.now() - 5_000)).stream()
+                        .anyMatch(ResultLine.Lost.class::isInstance))
                 .isEqualTo(isMarked);
     }
 

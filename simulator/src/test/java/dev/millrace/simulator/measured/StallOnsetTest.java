@@ -10,7 +10,6 @@ import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.world.Machine;
-import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -142,7 +141,6 @@ final class StallOnsetTest {
                 .isFalse();
     }
 
-    @KnownBug("W2")
     @Test
     void theFirstRowsThatANodeGetsAreCoveredFromTheStartOfItsStall() {
         desk = new Desk(RULES);
@@ -160,11 +158,20 @@ final class StallOnsetTest {
         assertThat(windows("q", stalledAt)).first().matches(ResultLine.Window::gap);
     }
 
-    @KnownBug("W2")
-    @Test
-    void aSilenceThatAStallCausesInItsFirstMomentsIsMarked() {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE ALARM quiet ON s RAISE WHEN SILENT FOR 200 MILLISECONDS",
+                "CREATE TABLE meters (kw INT PRIMARY KEY); INSERT INTO meters VALUES (1);"
+                        + "CREATE ALARM quiet ON s PER kw RAISE WHEN SILENT FOR 1200 MILLISECONDS EXPECTING meters",
+                "CREATE ALARM quiet ON s TIMED BY accepted_at RAISE WHEN kw IS NULL FOR 1200 MILLISECONDS",
+                "CREATE ALARM quiet ON s TIMED BY accepted_at RAISE WHEN kw > 5;"
+                        + "CREATE OR REPLACE ALARM quiet ON s TIMED BY accepted_at"
+                        + " RAISE WHEN kw IS NULL FOR 1200 MILLISECONDS"
+            })
+    void aTimerThatRunsOutInTheFirstMomentsOfAStallIsMarked(String statements) {
         begin(3, Seat.VOTER);
-        desk.sql("CREATE ALARM quiet ON s RAISE WHEN SILENT FOR 200 MILLISECONDS");
+        desk.sql(statements);
         desk.world.runFor(1_000);
         entry.pause();
         desk.world.runFor(2_000);
@@ -172,6 +179,19 @@ final class StallOnsetTest {
         desk.world.runFor(2_000);
 
         assertThat(windows("quiet", 0)).isNotEmpty().allMatch(ResultLine.Window::gap);
+    }
+
+    @Test
+    void aSilenceThatEndsInAHiccupHasNoMark() {
+        begin(3, Seat.VOTER);
+        desk.sql("CREATE ALARM quiet ON s RAISE WHEN SILENT FOR 200 MILLISECONDS");
+        desk.world.runFor(1_000);
+        entry.pause();
+        desk.world.runFor(280);
+        entry.resume();
+        desk.world.runFor(2_000);
+
+        assertThat(windows("quiet", 0)).isNotEmpty().noneMatch(ResultLine.Window::gap);
     }
 
     /** It ends halfway through a window. */
