@@ -37,15 +37,18 @@ that is a whole cluster restored or moved, as the manual describes.
 If a whole volume is rolled back, or the copy has new times, the three disks are exactly those that a power cut and one lost disk leave, and that loses nothing.
 No rule can tell the two apart, so whatever is done in one case is done in both.
 
-| Option | What the promised fault would then do |
+| Option | What a power cut and one lost disk would then do |
 |---|---|
 | Wait for `accept-loss` | The cluster stays down after a fault that it promises to survive unattended |
-| Give every query a `lost` line | Every alert and alarm says that acknowledged records may be gone, when none is. A controller must treat `lost` as an emergency, and resend or fall back. A line that is false after each such power cut would soon be ignored when it is true |
-| **Go on, and tell the operator** | Chosen. The windows of the outage are marked `gap` in any case |
+| Go on, and tell only the operator | The first choice, since a `lost` line that is often false would be ignored. But records were lost and no subscriber knew |
+| Tell subscribers only if the two logs end far apart | Nothing. But a snapshot from the moment at which the other node went down would still pass |
+| **Go on, and tell subscribers** | Chosen. They get marks or `lost` lines for the time without a leader, in which they had no results anyway |
 
-A disk does not become old by itself: somebody restores it. That person is the only one who can know, so the new leader logs which voters had no log, and that
-records may be gone if another disk was restored. Subscribers are not told in this case. It takes three faults at once, one of them by hand.
-`LostEndTest` has it as a known bug.
+`Elections.doubtOf` finds the elections in which one more bad disk could have cost a commit: some voter is known to be bad, and one that counts has restarted. Such an election leaps the term, as after `accept-loss`,
+and all else follows from that. One fault alone never does it (`LostEndTest.oneFaultTellsOfNoLoss`). Two volumes that are both rolled back still look like a plain power cut, and always will.
+
+**Checks that changed.** `LostEndTest.oneRestoredFolder...` and `NamedLossTest.aReplicaThatWasDown...` forbade any `lost` line after such pairs of faults. They now require the lines, and every row as before. The simulator takes a span in doubt
+as cause for a mark or a `lost` line, and still requires every record and window. To try that, every election among restarted voters was made to doubt for 70 seeds. None lost a record or a window.
 
 ## A replica that is down
 
@@ -68,3 +71,5 @@ On four nodes or more, records expire later while a node is down: usually by 20 
 
 `chown` and `chmod` also move only the `ctime`. If all nodes stop, and the logs of most voters but not all are then moved, given another owner or lost, the cluster waits for `accept-loss` though
 nothing may be gone. Moving one node at a time, or all at once, needs no operator. A vote has one more field.
+
+After a lost disk beside a restart, subscribers are told of a loss that most likely did not happen, and alarms treat that time as a gap.

@@ -2,6 +2,7 @@ package dev.millrace.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.millrace.cluster.Node;
 import dev.millrace.cluster.delivery.ResultLine;
@@ -14,7 +15,6 @@ import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.world.FakeDisk;
-import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -307,12 +307,13 @@ class LostEndTest {
         assertThat(scene.lines).anyMatch(ResultLine.Lost.class::isInstance);
     }
 
-    /** A lost disk comes later, when the copies must count in full again. */
+    /** A lost disk comes later, when the copies must count in full again. Only the two outages are in doubt. */
     @ParameterizedTest
     @CsvSource({"1, 0", "3, 0", "2, 1"})
     void oneRestoredFolderNeedsNoOperatorAndNorDoAllTogether(int restored, int emptied) {
         scene.await(scene.ingest(2, 1, 1));
         scene.world.runFor(1000);
+        long stoppedAt = scene.world.wallMs();
         scene.fleet.hosts().forEach(host -> host.machine().kill());
         IntStream.range(0, restored)
                 .forEach(node -> restoreFolder(node, scene.machine(node).disk().copy()));
@@ -320,21 +321,157 @@ class LostEndTest {
                 .forEach(node -> scene.machine(node).disk().wipe());
         scene.world.runFor(3000);
         scene.awaitReady();
-
+        long between = scene.await(scene.ingest(2, 2, 1)).acceptedAt();
         scene.fleet.hosts().forEach(host -> host.machine().cutPower());
         scene.machine(1).disk().wipe();
         scene.world.runFor(3000);
         scene.awaitReady();
+        long after = scene.await(scene.ingest(2, 3, 1)).acceptedAt();
 
         scene.subscribe(0);
         scene.world.runFor(500);
-        assertThat(scene.results()).containsExactly(1L);
-        assertThat(scene.lines).noneMatch(ResultLine.Lost.class::isInstance);
+        assertThat(scene.results()).containsExactly(1L, 2L, 3L);
+        assertThat(status().stoppedQueries()).isEmpty();
+        assertThat(losses())
+                .anyMatch(lost -> lost.to() <= between)
+                .anyMatch(lost -> lost.from() > between)
+                .allMatch(lost -> lost.from() > stoppedAt - 200 && lost.to() <= after)
+                .noneMatch(lost -> lost.from() <= between && between < lost.to());
+    }
+
+    private enum OneFault {
+        EMPTY_DISK,
+        RESTORED_FOLDER,
+        POWER_CUT
+    }
+
+    @ParameterizedTest
+    @EnumSource(OneFault.class)
+    void oneFaultTellsOfNoLoss(OneFault fault) {
+        for (int node = 0; node < 3; node++) {
+            scene.await(scene.ingest(2, node, 1));
+            switch (fault) {
+                case EMPTY_DISK -> loseDisk(scene.fleet.hosts().get(node));
+                case RESTORED_FOLDER ->
+                    restoreFolder(node, scene.machine(node).disk().copy());
+                case POWER_CUT ->
+                    scene.fleet.hosts().forEach(host -> host.machine().cutPower());
+            }
+            scene.world.runFor(3000);
+            scene.awaitReady();
+        }
+        scene.subscribe(0);
+        scene.world.runFor(500);
+
+        assertThat(scene.results()).containsExactly(0L, 1L, 2L);
+        assertThat(losses()).isEmpty();
+    }
+
+    @Test
+    void aSubscriberWhoResumesAfterARestoreIsToldOfTheLoss() {
+        List<FakeDisk.Image> backup = backUp(3);
+        long cursor = scene.await(scene.ingest(0, 1, 1)).acceptedAt() + 1;
+        scene.world.runFor(1000);
+        restore(backup);
+
+        scene.subscribe(0, "q", cursor);
+        scene.world.runFor(500);
+
+        assertThat(losses()).anyMatch(lost -> lost.from() < cursor && cursor < lost.to());
+    }
+
+    /** Files from after the backup may have been left in the folders, and must not pass for new batches. */
+    @Test
+    void noRestoreGivesOutTheBatchIdsOfAnAbandonedHistory() {
+        List<FakeDisk.Image> backup = backUp(3);
+        List<Integer> incarnations = new ArrayList<>();
+        for (int history = 0; history < 3; history++) {
+            ((Node) scene.node(0)).view().members().forEach(member -> incarnations.add(member.incarnation()));
+            restore(backup);
+        }
+
+        assertThat(incarnations).doesNotHaveDuplicates();
+    }
+
+    /** The two nodes that joined after the backup have none. They boot with the rest after a power cut. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void votersThatWereNotRestoredCannotOverruleThoseThatWere(boolean isSecondRestore) {
+        scene.await(scene.ingest(0, 1, 1));
+        List<FakeDisk.Image> backup = backUp(3);
+        if (isSecondRestore) {
+            restore(backup);
+        }
+        List<Host> newer = List.of(scene.fleet.addHost(), scene.fleet.addHost());
+        scene.awaitReady();
+        for (int change = 0; change < 4; change++) {
+            String leader = status().leader();
+            voters().stream()
+                    .filter(host -> host.address().equals(leader))
+                    .forEach(host -> host.machine().kill());
+            scene.world.runFor(5000);
+            scene.awaitReady();
+            scene.await(scene.ingest(0, -1, 1));
+        }
+        assertThat(voters()).hasSize(5);
+        newer.forEach(host -> {
+            host.hold();
+            host.machine().kill();
+        });
+        restore(backup);
+        scene.await(scene.ingest(0, 2, 1));
+
+        scene.fleet.hosts().subList(0, 3).forEach(host -> host.machine().cutPower());
+        newer.forEach(Host::release);
+        for (int second = 0; second < 10; second++) {
+            runPastStopsOf(newer);
+        }
+        scene.awaitReady();
+        scene.subscribe(3);
+        scene.world.runFor(500);
+
+        assertThat(scene.results()).containsExactly(1L, 2L);
+        assertThat(voters()).hasSize(5);
+    }
+
+    /** One that has followed an abandoned end asks to be started again. */
+    private void runPastStopsOf(List<Host> hosts) {
+        Throwable stop = catchThrowable(() -> scene.world.runFor(1000));
+        if (stop != null) {
+            assertThat(stop).hasMessageContaining("Start it again");
+            assertThat(hosts)
+                    .filteredOn(host -> stop.toString().contains(host.address()))
+                    .singleElement()
+                    .satisfies(host -> host.machine().kill());
+        }
+    }
+
+    /** Stops the first nodes for a moment. */
+    private List<FakeDisk.Image> backUp(int nodes) {
+        scene.world.runFor(1000);
+        IntStream.range(0, nodes).forEach(node -> scene.machine(node).kill());
+        List<FakeDisk.Image> images = IntStream.range(0, nodes)
+                .mapToObj(node -> scene.machine(node).disk().copy())
+                .toList();
+        scene.world.runFor(3000);
+        scene.awaitReady();
+        return images;
+    }
+
+    private void restore(List<FakeDisk.Image> backup) {
+        IntStream.range(0, backup.size()).forEach(node -> restoreFolder(node, backup.get(node)));
+        scene.world.runFor(5000);
+    }
+
+    private List<ResultLine.Lost> losses() {
+        return scene.lines.stream()
+                .filter(ResultLine.Lost.class::isInstance)
+                .map(ResultLine.Lost.class::cast)
+                .toList();
     }
 
     /** The disk is rolled back whole, as from a snapshot of its volume. */
     @Test
-    @KnownBug("L9")
     void subscribersAreToldWhenAnOldDiskBesideALostOneLeavesNoEvidence() {
         Host down = scene.fleet.hosts().get(0);
         down.hold();

@@ -158,7 +158,8 @@ class NamedLossTest {
         scene.world.runFor(15_000);
 
         assertThat(status().problems()).noneMatch(problem -> problem.contains("is gone"));
-        assertThat(linesOf("q", 0, 0)).containsExactly("1");
+        // Two voters are empty and a third has restarted, so the time without a leader is in doubt.
+        assertThat(linesOf("q", 0, 0)).containsExactly("1", "lost", "lost");
     }
 
     @ParameterizedTest

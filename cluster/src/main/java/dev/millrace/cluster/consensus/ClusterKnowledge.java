@@ -31,12 +31,27 @@ record ClusterKnowledge(
         return new ClusterKnowledge(clusterId, founders, term, 0, 0, commitIndex, committed, committed);
     }
 
+    /**
+     * As a voter with the given log should take it. Once there has been a loss, what a log from an earlier term has committed may have been
+     * abandoned. If not, it is at most one change of voters ahead, which Raft allows for.
+     */
+    ClusterKnowledge asHeardBy(ClusterKnowledge mine) {
+        if (!Elections.followsALoss(mine.lastLogTerm, 0)
+                || (lastLogIndex > 0 ? lastLogTerm : term) >= mine.lastLogTerm) {
+            return this;
+        }
+        Roster first = Roster.founding(founders);
+        return new ClusterKnowledge(clusterId, founders, term, lastLogTerm, lastLogIndex, 0, first, first);
+    }
+
     boolean hasEntries() {
         return Math.max(lastLogIndex, commitIndex) > Roster.FOUNDING_INDEX;
     }
 
-    /** Whether the seat was removed, or the entry that would have added it was overwritten. */
+    /** Whether the seat was removed, or the entry that would have added it was overwritten. After a loss, a later term may use a committed index again. */
     boolean provesGone(Seat seat) {
-        return commitIndex >= seat.addedAtIndex() && !committed.members().contains(seat);
+        return term >= seat.addedInTerm()
+                && commitIndex >= seat.addedAtIndex()
+                && !committed.members().contains(seat);
     }
 }

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +22,9 @@ final class Elections {
     private static final long MIN_ATTEMPT_MS = 30;
     private static final long MAX_ATTEMPT_MS = 80;
     private static final int LEAP_TERMS = 100_000;
+    /** About a year, so that a wrong clock does not use up the terms. */
+    private static final long LONGEST_COUNTED_AGE_S = 1 << 25;
+
     private static final long RUNNING_WITHIN_MS = 1000;
 
     private record Ballot(
@@ -30,7 +34,11 @@ final class Elections {
             boolean complete,
             boolean restored,
             long commitHeardOf,
-            List<Peers.Start> knownStarts) {}
+            List<Peers.Start> knownStarts) {
+        boolean isOriginal() {
+            return complete && !restored;
+        }
+    }
 
     private final Voter.Host host;
     private final RaftNodeImpl node;
@@ -67,7 +75,7 @@ final class Elections {
         term = raft.term();
     }
 
-    /** Whether a loss was accepted between an entry of this term and the one before it. The word itself is only in some nodes' memory. */
+    /** Whether entries may have been lost between one of this term and the one before it. Nothing else records that. */
     static boolean followsALoss(int term, int previousTerm) {
         return term - previousTerm >= LEAP_TERMS;
     }
@@ -155,7 +163,7 @@ final class Elections {
                 && clock.nowMs() >= quietUntilMs
                 && raft.role() == RaftRole.FOLLOWER
                 && wins(validBallots(trialVotes))
-                && !leaps()) {
+                && !leaps(validBallots(trialVotes))) {
             node.toCandidate(true);
             noticeTerm();
             int ownTerm = term;
@@ -170,38 +178,63 @@ final class Elections {
 
     /**
      * An absent voter may hold the lost end, from a term that nobody here remembers. Its log must never pass for the newer one, so the
-     * first attempt after a loss was accepted only moves the term far on.
+     * first attempt after a loss was accepted, or with ballots that cannot rule one out, only moves the term far on. It goes further the
+     * older the log is, since one backup may be restored twice.
      */
-    private boolean leaps() {
-        boolean isDue = host.blockedElection().isAccepted() && !hasLeapt;
-        hasLeapt = host.blockedElection().isAccepted();
+    private boolean leaps(List<Ballot> ballots) {
+        boolean isAccepted = host.blockedElection().isAccepted();
+        int lastTerm = raft.log().lastLogOrSnapshotTerm();
+        String doubt = lastTerm == 0 || followsALoss(raft.term(), lastTerm) ? null : doubtOf(ballots);
+        boolean isDue = isAccepted ? !hasLeapt : doubt != null;
+        hasLeapt = isAccepted;
         if (isDue) {
-            node.toFollower(raft.term() + LEAP_TERMS);
+            if (!isAccepted) {
+                LOG.warn(
+                        "{}. So subscribers will be told that records may have been lost since the log's last tick",
+                        doubt);
+            }
+            node.toFollower(raft.term() + LEAP_TERMS + ageOfLogSeconds());
             noticeTerm();
         }
         return isDue;
     }
 
-    private void countVotes() {
-        List<Ballot> ballots = validBallots(votes);
-        if (raft.role() == RaftRole.CANDIDATE && wins(ballots) && !leaps()) {
-            warnIfUnproven(ballots);
-            onElected.accept(
-                    sparesOne(ballots) ? ballots.stream().map(Ballot::start).toList() : List.of());
+    /**
+     * Why these voters may have forgotten a commit, or null. A disk that was rolled back whole does not show it, so beside one that is known
+     * to be bad, any voter that has restarted may be the second. A copy cannot tell whether it was moved or is a backup.
+     */
+    private @Nullable String doubtOf(List<Ballot> ballots) {
+        if (isWonByTheUngated(ballots)) {
+            return null;
+        } else if (ballots.stream().noneMatch(Ballot::isOriginal)) {
+            return "Every voter's folder is a copy, which may be older than the original";
         }
+        List<Ballot> originals = ballots.stream().filter(Ballot::isOriginal).toList();
+        boolean isOneTooMany = roster().voters().size() - originals.size() + 1 >= roster().majority();
+        return originals.size() < ballots.size()
+                        && isOneTooMany
+                        && originals.stream().anyMatch(Ballot::gated)
+                ? "The voters " + forgetful(ballots)
+                        + " have lost their logs or been restored from copies, and another has restarted,"
+                        + " perhaps with an older disk"
+                : null;
     }
 
-    /** A disk that was rolled back whole does not show it. Only the operator can know. */
-    private void warnIfUnproven(List<Ballot> ballots) {
-        List<String> emptied = ballots.stream()
-                .filter(ballot -> !ballot.complete())
-                .map(Ballot::voter)
-                .toList();
-        if (!emptied.isEmpty() && !isWonByTheUngated(ballots)) {
-            LOG.warn(
-                    "The voters {} have no log, and the others have restarted since they last voted. Nothing is lost, unless one of"
-                            + " those was given an older disk too: then acknowledged records may be gone",
-                    emptied);
+    private int ageOfLogSeconds() {
+        for (long index = raft.log().lastLogOrSnapshotIndex(); raft.log().containsLogEntry(index); index--) {
+            if (raft.log().getLogEntry(index).getOperation() instanceof Operation.Command command) {
+                long ageMs = host.state().ageMs(command.bytes());
+                return (int) Math.max(0, Math.min(LONGEST_COUNTED_AGE_S, ageMs / 1000));
+            }
+        }
+        return 0;
+    }
+
+    private void countVotes() {
+        List<Ballot> ballots = validBallots(votes);
+        if (raft.role() == RaftRole.CANDIDATE && wins(ballots) && !leaps(ballots)) {
+            onElected.accept(
+                    sparesOne(ballots) ? ballots.stream().map(Ballot::start).toList() : List.of());
         }
     }
 
@@ -229,7 +262,7 @@ final class Elections {
 
     /** Copies count as complete only if there is nothing else, since then the whole cluster was restored or moved, which is meant. */
     private static List<String> forgetful(List<Ballot> ballots) {
-        boolean hasOriginal = ballots.stream().anyMatch(ballot -> ballot.complete() && !ballot.restored());
+        boolean hasOriginal = ballots.stream().anyMatch(Ballot::isOriginal);
         return ballots.stream()
                 .filter(ballot -> !ballot.complete() || (ballot.restored() && hasOriginal))
                 .map(Ballot::voter)

@@ -77,15 +77,16 @@ public final class RaftConsensus implements Consensus {
         messenger.meetStrangers(RaftGreeting.class, this::askForStanding);
 
         SealedFile.Content stored = RaftIdentity.file(environment.disk()).read();
-        clusterStamp = new ClusterStamp(environment.disk());
+        clusterStamp = new ClusterStamp(environment.disk(), environment.address());
         boolean blank = stored instanceof SealedFile.Content.Missing
                 && !RaftFiles.exist(environment.disk())
                 && clusterStamp.stampedAtStart().isEmpty();
         founding = new Founding(environment.address(), peers, join, joinContacts, blank);
         if (stored instanceof SealedFile.Content.Intact intact) {
             RaftIdentity found = RaftIdentity.CODEC.decode(intact.bytes());
+            clusterStamp.checkAddress(found, join);
             resume(found);
-            if (!clusterStamp.stampedAtStart().equals(clusterId())) {
+            if (!clusterStamp.wasCurrentAtStart(found.cluster())) {
                 diskQueue.post(() -> clusterStamp.stamp(found.cluster()));
             }
             return;
@@ -261,7 +262,12 @@ public final class RaftConsensus implements Consensus {
             adopt(theirs);
         } else if (mine.clusterId() == theirs.clusterId()) {
             clusterStamp.noteFellow(from);
-            learn(identity, from, theirs, greeting.yourStart() == peers.ownStart());
+            boolean hasForked = voter != null && voter.hasForkedFrom(theirs);
+            learn(
+                    identity,
+                    from,
+                    hasForked ? theirs : theirs.asHeardBy(mine),
+                    greeting.yourStart() == peers.ownStart());
         } else if (theirs.hasEntries() && clusterStamp.noteStranger(from, mine, theirs)) {
             LOG.error("{} belongs to another cluster, and is ignored", from);
             contacts().forEach(this::askForStanding);

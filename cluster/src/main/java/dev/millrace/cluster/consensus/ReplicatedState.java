@@ -12,8 +12,13 @@ public interface ReplicatedState {
     /** {@link Consensus#leader} or {@link Consensus#isLeader} may have changed. */
     default void onLeaderChanged() {}
 
-    /** Commands that were committed after those applied so far may be gone, by an operator's word. It is in order with them, and comes again as they do. */
+    /** Commands that were committed after those applied so far may be gone. It is in order with them, and comes again as they do. */
     default void onEndLost() {}
+
+    /** How long ago the command was proposed, or 0 if that is not known. */
+    default long ageMs(Bytes command) {
+        return 0;
+    }
 
     /** Captures the state cheaply. */
     Image snapshot();

@@ -11,8 +11,15 @@ import io.microraft.RaftEndpoint;
 record Seat(String address, long number) implements RaftEndpoint {
     private static final int INDEX_BITS = 40;
 
+    /** Each loss moves the term far on. Past this, seats go by index alone. */
+    private static final int LAST_TERM = (int) (Long.MAX_VALUE >> INDEX_BITS);
+
     static Seat addedAt(String address, int term, long index) {
-        return new Seat(address, (long) term << INDEX_BITS | index);
+        return new Seat(address, (long) Math.min(term, LAST_TERM) << INDEX_BITS | index);
+    }
+
+    int addedInTerm() {
+        return (int) (number >> INDEX_BITS);
     }
 
     long addedAtIndex() {

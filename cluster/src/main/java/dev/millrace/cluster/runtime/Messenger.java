@@ -53,7 +53,8 @@ public final class Messenger {
             Responder<Q, R> responder,
             @Nullable Class<R> replyType) {}
 
-    record SignOfLife() {}
+    /** It names whom it is for, since another spelling of an address may reach the same node. */
+    record SignOfLife(String to) {}
 
     private record Call<R>(String to, Class<R> replyType, Consumer<R> onReply, Loop.Timer timeout) {}
 
@@ -74,7 +75,11 @@ public final class Messenger {
         // A reply meant for this node's previous start must not match a new call.
         lastCallId = environment.random().nextLong(1L << 62);
         environment.network().listen(this::onFrame);
-        answer(SignOfLife.class, SignOfLife.class, (from, request, reply) -> reply.accept(request));
+        answer(SignOfLife.class, SignOfLife.class, (from, request, reply) -> {
+            if (request.to().equals(address())) {
+                reply.accept(request);
+            }
+        });
     }
 
     public String address() {
@@ -131,7 +136,7 @@ public final class Messenger {
 
     /** Asks only whether the node is running. */
     public void probe(String to, long timeoutMs, Runnable onAlive, Runnable onSilence) {
-        ask(to, new SignOfLife(), SignOfLife.class, timeoutMs, sign -> onAlive.run(), onSilence);
+        ask(to, new SignOfLife(to), SignOfLife.class, timeoutMs, sign -> onAlive.run(), onSilence);
     }
 
     /** For a peer that has fallen silent. Ask again and again, since each call may begin the attempt that a later one reports. */

@@ -33,11 +33,18 @@ final class LossRule {
 
     /** Comes before the tick admits anyone. The lost ticks may have admitted starts, whose batches are on disks under their ids. */
     void nameLostEnd(Proposal proposal) {
+        // A backup may be older than any of the editions, which then begin later in this tick.
+        boolean isFifth =
+                view.follows(Edition.FIFTH) || proposal.decisions().contains(new Decision.BeginEdition(Edition.FIFTH));
         for (Decision decision : proposal.decisions()) {
             if (decision instanceof Decision.Make made
                     && made.change() instanceof Change.TailLost lost
-                    && view.follows(Edition.THIRD)) {
-                origins.skipIncarnations();
+                    && (isFifth || view.follows(Edition.THIRD))) {
+                if (isFifth) {
+                    origins.skipIncarnationsAt(view.time());
+                } else {
+                    origins.skipIncarnations();
+                }
                 make.accept(new Change.LossNamed(null, lost.since(), view.time(), view.tickIndex(), new long[0]));
             }
         }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The current incarnation of each member, and which of its submissions have been applied. */
 final class Origins {
     private static final int SKIPPED_INCARNATIONS = 1 << 20;
+    private static final int LEAST_SKIPPED = 1 << 16;
 
     record Saved(int lastIncarnation, List<SavedOrigin> origins) {}
 
@@ -39,6 +40,11 @@ final class Origins {
     /** By more than any cluster admits between two backups. */
     void skipIncarnations() {
         lastIncarnation += SKIPPED_INCARNATIONS;
+    }
+
+    /** The same, by an amount that differs each time that one backup is restored. */
+    void skipIncarnationsAt(long time) {
+        lastIncarnation += LEAST_SKIPPED + Math.floorMod(time, 4 * LEAST_SKIPPED);
     }
 
     boolean areCurrent(int[] incarnations) {

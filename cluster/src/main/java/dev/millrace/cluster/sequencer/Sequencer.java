@@ -336,6 +336,11 @@ public final class Sequencer implements Root {
         }
 
         @Override
+        public long ageMs(Bytes command) {
+            return environment.clock().wallMs() - Proposal.CODEC.decode(command).time();
+        }
+
+        @Override
         public void onEndLost() {
             state.onEndLost();
         }

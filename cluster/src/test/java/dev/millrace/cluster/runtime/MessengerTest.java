@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -47,6 +48,18 @@ class MessengerTest {
 
         assertThat(run()).containsExactly("first");
         assertThat(timers).isEmpty();
+    }
+
+    @Test
+    void aNodeGivesNoSignOfLifeForAnotherAddressThatReachesIt() {
+        receivers.put("old-b", Objects.requireNonNull(receivers.get("b")));
+        for (String to : List.of("b", "old-b")) {
+            a.probe(to, 100, () -> heard.add(to + " is alive"), () -> heard.add(to + " is silent"));
+        }
+        run();
+        timers.remove(0).run();
+
+        assertThat(run()).containsExactly("b is alive", "old-b is silent");
     }
 
     @Test

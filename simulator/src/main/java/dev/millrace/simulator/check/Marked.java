@@ -37,8 +37,11 @@ final class Marked implements Promise {
         AlarmSpec alarm = life.spec().alarm();
         if (life.spec().window() != null) {
             return alarm != null
-                    ? result.restsOnGap()
+                    ? result.restsOnGap() || (window.gap() && history.hasDoubtIn(window.start(), window.end()))
                     : history.isMarkedIn(life.spec().stream(), Math.max(window.start(), life.startsAt()), window.end());
+        }
+        if (history.hasDoubtIn(window.end() - 1, window.end())) {
+            return true;
         }
         for (AlarmOrders.Applied applied : history.alarmOrders.of(life.spec().name(), life.startsAt())) {
             alarm = applied.after() < window.end() ? applied.order().rule() : alarm;

@@ -35,7 +35,11 @@ final class Seamless implements Promise {
                             due.isEmpty() || due.element().acceptedAt() >= progress.time() - longestMs,
                             () -> progress + " skips " + due.element());
                 } else {
-                    require(heard.line() instanceof ResultLine.Failed, () -> "it gave " + heard.line());
+                    require(
+                            heard.line() instanceof ResultLine.Failed
+                                    || (heard.line() instanceof ResultLine.Lost lost
+                                            && history.hasDoubtIn(lost.from(), lost.to())),
+                            () -> "it gave " + heard.line());
                 }
             }
         }

@@ -97,7 +97,11 @@ final class Stacked implements Promise {
                 require(mayStop(layer, stopped, passed, history), () -> layer.name() + ": " + stopped.message());
                 return;
             } else {
-                require(line instanceof ResultLine.Failed, () -> layer.name() + " gave " + line);
+                // A doubt reaches whatever the layers had yet to pass on, however far behind they were.
+                require(
+                        line instanceof ResultLine.Failed
+                                || (line instanceof ResultLine.Lost && !history.doubts.isEmpty()),
+                        () -> layer.name() + " gave " + line);
             }
         }
     }

@@ -75,6 +75,8 @@ public final class History {
     /** The gaps, and the spans between ticks in which the log says that its time jumped or ran slow. */
     public final NavigableMap<Long, Long> marks = new TreeMap<>();
 
+    /** The spans in which, by the ticks, the voters could not rule out a loss. They are among the marks too. */
+    public final NavigableMap<Long, Long> doubts = new TreeMap<>();
     /** As the ticks tell them, as are the stops. */
     public final List<Fork> forks = new ArrayList<>();
 
@@ -176,6 +178,10 @@ public final class History {
                         && delay.streamId() == streamId
                         && delay.span().from() < to
                         && delay.span().to() > from);
+    }
+
+    public boolean hasDoubtIn(long from, long to) {
+        return overlaps(doubts, from, to);
     }
 
     public boolean standsStillIn(long from, long to) {

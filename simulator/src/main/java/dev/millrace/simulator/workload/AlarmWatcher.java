@@ -69,6 +69,10 @@ final class AlarmWatcher {
                 history.holdUps.add(holdUp);
             } else if (change instanceof Change.RowsDelayed delayed) {
                 history.delays.add(delayed);
+            } else if (change instanceof Change.TailLost lost) {
+                history.doubts.put(lost.since(), tick.time());
+                history.marks.put(lost.since(), tick.time());
+                fleet.note("the log is in doubt from " + History.sinceStart(lost.since()));
             } else if (change instanceof Change.StreamCreated created) {
                 history.streamIds.put(
                         created.stream().name().written(), created.stream().id());
