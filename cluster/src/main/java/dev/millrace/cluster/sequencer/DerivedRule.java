@@ -8,6 +8,7 @@ import dev.millrace.cluster.view.DerivedStream.State;
 import dev.millrace.cluster.view.Marks;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.Spells;
 import dev.millrace.cluster.view.WatermarkTrail;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.time.Edition;
@@ -136,16 +137,24 @@ final class DerivedRule {
             }
         }
         if (changes.stream().anyMatch(Change.StreamDerived.class::isInstance)) {
-            passOnDelaysUnderWay();
+            markInputs(view.follows(Edition.FIFTH) ? this::markedSpanOfOpenWindows : this::delayUnderWay);
         }
     }
 
     /** A delay reaches some seconds ahead, so a new stream may begin inside one. */
-    private void passOnDelaysUnderWay() {
-        markInputs(input -> {
-            long until = view.spells(input.registration().streamId()).delayedBefore();
-            return input.measured() == null && until > view.time() ? new Gap(view.time(), until) : null;
-        });
+    private @Nullable Gap delayUnderWay(QueryInfo input) {
+        long until = view.spells(input.registration().streamId()).delayedBefore();
+        return input.measured() == null && until > view.time() ? new Gap(view.time(), until) : null;
+    }
+
+    /** A new stream reads windows that are already open, so also those that a mark reached earlier. The span may end before it begins. */
+    private @Nullable Gap markedSpanOfOpenWindows(QueryInfo input) {
+        Spells spells = view.spells(input.registration().streamId());
+        boolean onArrival = input.measured() == null;
+        long until = onArrival ? Math.max(spells.delayedBefore(), view.distortedBefore()) : spells.markedBefore();
+        return until > (onArrival ? input.startsAt() : 0)
+                ? new Gap(input.clock().endAt(view.time(), view), until)
+                : null;
     }
 
     /** Comes before the view forgets the stream. */

@@ -2,6 +2,7 @@ package dev.millrace.cluster.view;
 
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.Invariants;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -61,6 +62,7 @@ public final class ClusterView {
     private long shardsLateMs;
     private long lossAcceptedThrough;
     private long alarmHandledAt;
+    private @Nullable Gap lastDistortion;
     private final Map<Edition, Long> editionStarts = new EnumMap<>(Edition.class);
     private long layoutVersion;
     private long standingsSinceTick;
@@ -185,6 +187,14 @@ public final class ClusterView {
     /** No later tick marks a window on {@code accepted_at} that ends by this time. */
     public long sealedThrough() {
         return unsealed != null && unsealed.time() == time ? unsealed.sealedThrough() : time;
+    }
+
+    /**
+     * Where the last {@link Change.TimeSkipped} or {@link Change.TimeBent} ended. No snapshot from before {@link Edition#FIFTH} tells of one,
+     * but the restart that began that edition was the last until then.
+     */
+    public long distortedBefore() {
+        return lastDistortion == null ? editionStarts.getOrDefault(Edition.FIFTH, 0L) : lastDistortion.to();
     }
 
     public List<Absence> absences() {
@@ -425,12 +435,20 @@ public final class ClusterView {
         } else if (change instanceof Change.LossAccepted accepted) {
             lossAcceptedThrough = accepted.throughTick();
             catalog.giveUpDroppedTables();
-        } else if (!(change instanceof Change.TimeSkipped
-                || change instanceof Change.TimeBent
-                || change instanceof Change.WindowsLost
+        } else if (change instanceof Change.TimeSkipped skipped) {
+            noteDistortion(skipped.gap());
+        } else if (change instanceof Change.TimeBent bent) {
+            noteDistortion(bent.span());
+        } else if (!(change instanceof Change.WindowsLost
                 || change instanceof Change.TailLost
                 || change instanceof Change.RowsWritten)) {
             applyToLayout(change);
+        }
+    }
+
+    private void noteDistortion(Gap span) {
+        if (follows(Edition.FIFTH)) {
+            lastDistortion = span;
         }
     }
 
@@ -483,6 +501,9 @@ public final class ClusterView {
         changes.add(new Change.ShardsLate(shardsLateMs));
         changes.add(new Change.LossAccepted(lossAcceptedThrough));
         editionStarts.forEach((edition, start) -> changes.add(new Change.EditionBegun(edition, start)));
+        if (lastDistortion != null) {
+            changes.add(new Change.TimeBent(lastDistortion));
+        }
         changes.add(new Change.VotersChanged(voters));
         changes.add(new Change.ReturningChanged(returning));
         changes.add(new Change.SlowChanged(slow));
@@ -533,6 +554,7 @@ public final class ClusterView {
         purges = new Purges();
         missedRows = new MissedRows();
         editionStarts.clear();
+        lastDistortion = null;
         heavyLanes.clear();
         shardMap.clear();
         replicas.clear();

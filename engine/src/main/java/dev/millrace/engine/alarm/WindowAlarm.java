@@ -8,6 +8,7 @@ import dev.millrace.engine.time.RuleChange;
 import dev.millrace.engine.time.Stretches;
 import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.ResultValues;
+import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
@@ -37,6 +38,10 @@ final class WindowAlarm extends ConditionAlarm {
     private final Stretches marks;
     private final Stretches delays;
     private final boolean onArrival;
+
+    /** Nothing says which way a marked result leans, so its mark could explain any verdict. */
+    private final boolean onResults;
+
     private final Readings buffer;
     private final WindowGrid grid;
     private final WindowReading shape;
@@ -82,7 +87,9 @@ final class WindowAlarm extends ConditionAlarm {
         gaps = log.gapsOf(query.id());
         marks = log.marksOf(query);
         delays = log.delaysOf(query);
-        onArrival = windows.timing().watermark() == null;
+        Watermark watermark = windows.timing().watermark();
+        onArrival = watermark == null;
+        onResults = watermark != null && watermark.isDerived();
         this.buffer = buffer;
         grid = WindowGrid.of(plan);
         shape = new WindowReading(windows, rule.keyCount());
@@ -270,14 +277,15 @@ final class WindowAlarm extends ConditionAlarm {
         boolean gap = gaps.overlap(start, end);
         boolean marked = marks.overlap(start, end);
         boolean isFifth = log.rules().appliesToClose(Edition.FIFTH, end);
-        boolean wouldBreak = isFifth && onArrival && state.onHold && !awaited;
+        boolean wouldBreak = isFifth && (onArrival || onResults) && state.onHold && !awaited;
         boolean surplus = log.outages().endOfGapAt(start) > start || (wouldBreak && delays.overlap(start, end));
         BooleanSupplier isExplained = (isFifth && (awaited || state.onHold))
                 ? () -> shape.gapCouldExplain(
                         readings, row, surplus, verdict, turns(), test -> judge.meets(test, readings, row))
                 : () -> shape.gapCouldExplain(readings, row, surplus, verdict);
         // A mere delay keeps no key from changing, since a greedy producer can cause one.
-        boolean doubtful = (gap || (marked && wouldBreak)) && (empty || judge.uncounted(isExplained));
+        boolean doubtful =
+                (gap || (marked && wouldBreak)) && (empty || (onResults && wouldBreak) || judge.uncounted(isExplained));
         state.heldBack = doubtful && awaited;
         state.holdHasGap = marked || (state.onHold && state.holdHasGap);
         if (!doubtful) {
