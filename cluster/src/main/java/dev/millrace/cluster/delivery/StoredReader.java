@@ -31,6 +31,7 @@ final class StoredReader {
     private final Feeds feeds;
     private final Messenger messenger;
     private final ReadTurns turns = new ReadTurns();
+    private final ReplicaRead.Haste haste = new ReplicaRead.Haste();
 
     StoredReader(Environment environment, Messenger messenger, ClusterView view, Feeds feeds) {
         this.environment = environment;
@@ -149,7 +150,7 @@ final class StoredReader {
             Consumer<MillraceException> onError) {
         ReplicaRead.Context context =
                 new ReplicaRead.Context(environment, messenger, view, () -> feeds.rankedReplicas(shard));
-        ReplicaRead.start(context, request, patienceMs, reply -> {
+        ReplicaRead.start(context, request, patienceMs, request instanceof ReadRows ? haste : null, reply -> {
             turns.finish(shard);
             if (reply instanceof ReadReply.Missing missing
                     && !view.replicas(shard.partition()).isEmpty()) {

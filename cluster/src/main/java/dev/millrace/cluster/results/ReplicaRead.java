@@ -1,6 +1,7 @@
 package dev.millrace.cluster.results;
 
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.FadingSum;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.PeerHealth;
@@ -30,7 +31,21 @@ public final class ReplicaRead {
     public record Context(
             Environment environment, Messenger messenger, ClusterView view, Supplier<List<String>> replicas) {}
 
+    /** For reads that a subscriber waits for inside a line, where no progress can reach it. It knows how long they take lately. */
+    public static final class Haste {
+        private static final long LEAST_OVERDUE_MS = 75;
+        private static final double MEMORY_MS = 5_000;
+
+        private final FadingSum slowestMs = new FadingSum(MEMORY_MS);
+
+        /** On a full link it is long, since asking twice would only fill that more. */
+        private long overdueMs(long nowMs) {
+            return Math.max(LEAST_OVERDUE_MS, Math.round(2 * slowestMs.at(nowMs)));
+        }
+    }
+
     private final Context context;
+    private final @Nullable Haste haste;
     private final Record request;
     private final Consumer<ReadReply> then;
     private final long deadlineMs;
@@ -41,12 +56,15 @@ public final class ReplicaRead {
     private final Map<String, Long> askedAtMs = new LinkedHashMap<>();
     private final Map<String, Long> missingUntil = new HashMap<>();
     private long timeoutMs = FIRST_TIMEOUT_MS;
+    private int rounds;
     private long layoutVersion;
     private Loop.@Nullable Timer timer;
     private boolean done;
 
-    private ReplicaRead(Context context, Record request, long patienceMs, Consumer<ReadReply> then) {
+    private ReplicaRead(
+            Context context, Record request, long patienceMs, @Nullable Haste haste, Consumer<ReadReply> then) {
         this.context = context;
+        this.haste = haste;
         this.request = request;
         this.then = then;
         deadlineMs = nowMs() + patienceMs;
@@ -57,7 +75,13 @@ public final class ReplicaRead {
      * {@link ReadReply.Missing} only if all the replicas say so.
      */
     public static void start(Context context, Record request, long patienceMs, Consumer<ReadReply> then) {
-        ReplicaRead read = new ReplicaRead(context, request, patienceMs, then);
+        start(context, request, patienceMs, null, then);
+    }
+
+    /** With haste, it takes an overdue answer for lost, even from a replica that is well, and asks again. */
+    public static void start(
+            Context context, Record request, long patienceMs, @Nullable Haste haste, Consumer<ReadReply> then) {
+        ReplicaRead read = new ReplicaRead(context, request, patienceMs, haste, then);
         read.askNext();
         read.timer = context.environment().loop().schedule(STEP_MS, read::step);
     }
@@ -81,6 +105,7 @@ public final class ReplicaRead {
         timer = context.environment().loop().schedule(STEP_MS, this::step);
         if (askedAtMs.keySet().stream().noneMatch(this::mayYetAnswer) && !askNext()) {
             tried.retainAll(askedAtMs.keySet());
+            rounds += tried.removeIf(this::isOverdue) ? 1 : 0;
             askNext();
         }
     }
@@ -92,7 +117,12 @@ public final class ReplicaRead {
         if (Math.min(waitedMs, context.messenger().silenceMs(replica)) > 2 * health.patienceMs()) {
             health.suspect(replica);
         }
-        return health.isPrompt(replica) || waitedMs < health.patienceMs();
+        return (health.isPrompt(replica) && !isOverdue(replica)) || waitedMs < health.patienceMs();
+    }
+
+    private boolean isOverdue(String replica) {
+        return haste != null
+                && nowMs() - Objects.requireNonNull(askedAtMs.get(replica)) >= haste.overdueMs(nowMs()) * (1 + rounds);
     }
 
     /** False if all have been asked in this round. */
@@ -100,14 +130,20 @@ public final class ReplicaRead {
         for (String replica : context.replicas().get()) {
             if (tried.add(replica)) {
                 long layout = context.view().layoutVersion();
-                askedAtMs.put(replica, nowMs());
+                long atMs = nowMs();
+                askedAtMs.put(replica, atMs);
                 context.messenger()
                         .ask(
                                 replica,
                                 request,
                                 ReadReply.class,
                                 timeoutMs,
-                                reply -> onReply(replica, layout, reply),
+                                reply -> {
+                                    if (haste != null && !done) {
+                                        haste.slowestMs.raiseTo((double) (nowMs() - atMs), nowMs());
+                                    }
+                                    onReply(replica, layout, reply);
+                                },
                                 () -> {
                                     timeoutMs *= 2;
                                     onReply(replica, layout, new ReadReply.NotNow());

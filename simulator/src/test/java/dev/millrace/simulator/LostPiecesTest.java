@@ -1,0 +1,69 @@
+package dev.millrace.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.Subscriber;
+import dev.millrace.simulator.workload.WholeWindows;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A large window is fetched in pieces, and no progress can come between them. */
+final class LostPiecesTest {
+    private static final int NODES = 5;
+    private static final int ROWS = 100_000;
+
+    private final Scene scene = new Scene(NODES, "SELECT id FROM s");
+    private final List<Long> breaksMs = new ArrayList<>();
+
+    @BeforeEach
+    void storeALargeWindow() {
+        scene.await(scene.ingest(0, LongStream.range(0, ROWS)));
+        scene.world.runFor(2000);
+    }
+
+    @Test
+    void aPieceThatIsLostIsAskedForAgainBeforeTheBeatIsMissed() {
+        scene.world.network().setLossRate(0.01);
+        IntStream.range(0, 10 * NODES).forEach(n -> readWindowOn(n % NODES));
+
+        assertThat(breaksMs).anyMatch(ms -> ms > 50).allMatch(ms -> ms < 400);
+    }
+
+    @Test
+    void oneThatIsOnlySlowIsSeldomSentTwice() {
+        long before = scene.world.network().bytesSent();
+        IntStream.range(0, NODES).forEach(this::readWindowOn);
+        long once = scene.world.network().bytesSent() - before;
+
+        scene.world.network().setBandwidth((from, to) -> true, 1 << 19);
+        IntStream.range(0, NODES).forEach(this::readWindowOn);
+
+        assertThat(scene.world.network().bytesSent() - before - once).isLessThan(2 * once);
+    }
+
+    private void readWindowOn(int node) {
+        long before = scene.windows().count();
+        WholeWindows whole = new WholeWindows((lines, sent) -> {
+            scene.lines.addAll(lines);
+            sent.run();
+        });
+        long[] heardAtMs = {0};
+        Subscriber timed = (lines, sent) -> {
+            if (whole.isInsideWindow()) {
+                breaksMs.add(scene.world.wallMs() - heardAtMs[0]);
+            }
+            heardAtMs[0] = scene.world.wallMs();
+            whole.deliver(lines, sent);
+        };
+        scene.await(scene.node(node).subscribe(List.of(new Cursor("q", 0L)), timed))
+                .start();
+        assertThat(scene.world.runUntil(() -> scene.windows().count() > before, 20_000))
+                .isTrue();
+        assertThat(scene.windows()).allMatch(window -> window.rowCount() == ROWS);
+    }
+}
