@@ -6,6 +6,8 @@
 
 **Fix.** `Flavours` keeps the text of such a constant, and reads it without the offset beside `AT TIME ZONE`, a local time or a date. What is computed from one has the flavour `SHIFTED`, and is refused there.
 
+An independent tester of the fix found that `?::timestamptz` lost its offset too, since that cast gave back the very same constant. It now gives a copy.
+
 **Dropped.** Always dropping the offset is PostgreSQL's rule, but would change `ts >= TIMESTAMP '... +01'`, which 0.2.0's manual calls an instant. It would also move `ts >= ?::timestamp`, which a real server reads in the session's zone.
 
 **Test.** `PostgresAnswersTest.anOffsetCountsOnlyWhereAnInstantIsWanted` and `soItDoesNotBesideAColumnOfLocalTimesOrDates`.

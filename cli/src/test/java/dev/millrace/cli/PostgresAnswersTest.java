@@ -114,6 +114,8 @@ class PostgresAnswersTest {
             DATE_TRUNC('day', ts AT TIME ZONE 'Europe/Paris') = ?                    | 2027-01-01 00:00:00 | 2
             ts < ? AND ts >= TIMESTAMP '2027-01-01 09:30+01' AT TIME ZONE 'Europe/Paris' | 2028-01-01 00:00:00 | 0
             ts >= ?                                                                  | 2027-01-01 09:00:00 | 2
+            ts AT TIME ZONE 'UTC' >= ?::timestamptz                                  | 2027-01-01 09:00:00 | 2
+            ts::timestamp >= ?::timestamptz::timestamp                               | 2027-01-01 09:00:00 | 2
             ts >= ?::timestamp                                                       | 2027-01-01 09:00:00 | 2
             """)
     void anOffsetCountsOnlyWhereAnInstantIsWanted(String condition, String inParis, String count) throws SQLException {

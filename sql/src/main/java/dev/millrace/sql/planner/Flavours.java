@@ -57,7 +57,9 @@ final class Flavours {
         if (flavour == Flavour.LOCAL && text != null) {
             return written(flavour, text, cast);
         }
-        return as(flavour == Flavour.LOCAL && of(value) == Flavour.SHIFTED ? Flavour.SHIFTED : flavour, cast);
+        // The cast may be the very value, whose offset must now count wherever it stands.
+        Expr typed = withOffsets.containsKey(cast) ? copyOf(cast) : cast;
+        return as(flavour == Flavour.LOCAL && of(value) == Flavour.SHIFTED ? Flavour.SHIFTED : flavour, typed);
     }
 
     /** For a column, before anything has been made of it. */
