@@ -4,11 +4,13 @@
 
 **Cause.** Compaction was watched only for tables, which lose nothing but tombstones by it.
 
-**Fix.** `CompactionWatch` serves streams too, with `min.compaction.lag.ms` as the time for which a message is safe. A hole in what lay unread for longer stops the connector. If Kafka will not show the topic's settings, any hole does.
+**Fix.** At a hole, `CompactionWatch` asks Kafka for the first offset that is younger than `min.compaction.lag.ms`. Nothing from there on can have been compacted. An earlier hole stops the connector, and so does any if Kafka will not
+show the topic's settings.
+
+**A failed attempt.** The first fix kept a note of when all had been read, as for a table's tombstones. An independent tester showed that it stopped sound connectors that had no such note: after the upgrade, and after the setting was raised.
 
 **Dropped.** Refusing compacted topics would stop connectors that have never been behind. No consumer can tell a transaction's marker from a deleted message, so a hole alone proves nothing.
 
 **Test.** `KafkaTest.aHoleThatCompactionMayHaveMadeStopsAStream`.
 
-**Cost.** A topic that is written in transactions now needs the right to describe its settings, and if it is compacted, a `min.compaction.lag.ms`. Such a compacted topic may stop once after the upgrade, since no time was noted for it.
-A first start takes a topic with that setting as it finds it, as it does one whose oldest messages have expired.
+**Cost.** A topic that is written in transactions now needs the right to describe its settings. If it is compacted it also needs a `min.compaction.lag.ms`, and each fetch with a hole costs three requests to the broker.

@@ -1,6 +1,7 @@
 package dev.millrace.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.millrace.cli.CommandsTest.Outcome;
@@ -617,6 +618,28 @@ class KafkaTest {
         }
         await(() -> Logs.sizeOf(client, name) == 2);
         assertThat(Logs.column(client, name, "id")).containsExactly(1L, 3L);
+    }
+
+    @Test
+    void anExportThatStartsAfreshGoesOnWithoutAQueryThatIsLongGone() throws Exception {
+        client.sql("""
+                CREATE STREAM both_in (id BIGINT);
+                CREATE QUERY brief WITH (retention = '1 second') AS SELECT id FROM both_in;
+                CREATE QUERY lasting AS SELECT id FROM both_in""");
+        ChildJvm out = connector("out", "brief", "lasting", "--topic=both");
+        out.awaitOutput("Writing to");
+        client.sql("DROP QUERY brief");
+        out.awaitOutput("brief was dropped");
+        await(() -> catchThrowable(() -> client.cursorsOfKept(List.of("brief"))) != null);
+        try (KafkaProducer<String, String> rival = broker.producer(Map.of("transactional.id", "millrace-both"))) {
+            rival.initTransactions();
+        }
+        out.awaitOutput("Standing by");
+
+        client.producer("both_in").append(1L).join();
+        client.sql("DROP QUERY lasting");
+        out.assertExits(0, "lasting was dropped");
+        assertThat(messagesOf("both")).hasSize(1);
     }
 
     /** By the epoch, Kafka tells if the log is later cut back and grows again. */

@@ -1,77 +1,54 @@
 package dev.millrace.kafka;
 
-import java.util.List;
-import java.util.Map;
-import java.util.function.IntFunction;
-import org.apache.kafka.common.IsolationLevel;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Tells when a hole in a compacted topic's offsets may have held what was needed: a table's tombstone, or any message of a stream's.
- * Kafka keeps those for a set time after they were written, so a position has the last time by which all that had been written was read.
+ * Tells when a hole in a topic's offsets may have held a stream's rows. Transactions leave holes too, which look the same. But Kafka
+ * compacts nothing from the first message on that is younger than {@code min.compaction.lag.ms}.
  */
 final class CompactionWatch {
-    /** The time is noted this often in such a message's life. */
-    private static final int NOTES_IN_RETENTION = 10;
+    /** A topic that is written in transactions has a hole in nearly every fetch. */
+    private static final long RECHECK_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** A connector that skips losses tells of them so often. */
+    private static final long REPEAT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     private final SourceTopic topic;
-    private final Source readThrough;
-    private final long retentionMs;
+    private long quietUntilNanos = System.nanoTime();
 
-    /** Where the partitions ended at {@link #askedAtMs}. Empty while no note is due. */
-    private Map<TopicPartition, Long> ends = Map.of();
-
-    private long askedAtMs;
-
-    private CompactionWatch(SourceTopic topic, Source readThrough, long retentionMs) {
+    CompactionWatch(SourceTopic topic) {
         this.topic = topic;
-        this.readThrough = readThrough;
-        this.retentionMs = retentionMs;
     }
 
-    /**
-     * @param setting the topic's, which says for how long the messages are kept
-     * @param missedNone if no time has been noted, whether it is now
-     */
-    static CompactionWatch load(SourceTopic topic, Source readThrough, String setting, boolean missedNone) {
-        String retention = Topics.setting(topic.admin(), topic.name(), setting);
-        CompactionWatch watch = new CompactionWatch(topic, readThrough, Long.parseLong(retention));
-        Brokers.await(readThrough.load());
-        if (readThrough.position().isEmpty()) {
-            watch.note(missedNone ? System.currentTimeMillis() : 0);
-        } else if (!readThrough.position().matches("\\d{1,18}")) {
-            throw Mark.foreign(readThrough.position());
+    void onSkipped() {
+        quietUntilNanos = System.nanoTime() + REPEAT_NANOS;
+    }
+
+    /** Null if nothing can have been deleted there. Otherwise, what would let such a hole pass in future. */
+    @Nullable
+    String doubtAbout(TopicPartition partition, long hole) {
+        if (System.nanoTime() - quietUntilNanos < 0) {
+            return null;
         }
-        return watch;
-    }
-
-    boolean mayHaveMissedAny() {
-        return ageMs() >= retentionMs;
-    }
-
-    void startAfresh() {
-        note(System.currentTimeMillis());
-    }
-
-    /** Call it every few seconds. */
-    void follow(List<TopicPartition> partitions, IntFunction<Mark> marks) {
-        if (retentionMs > 0 && ends.isEmpty() && ageMs() > retentionMs / NOTES_IN_RETENTION) {
-            askedAtMs = System.currentTimeMillis();
-            ends = Topics.endOffsets(topic.admin(), partitions, IsolationLevel.READ_COMMITTED);
+        try {
+            if (!Topics.isCompacted(topic.admin(), topic.name())) {
+                quietUntilNanos = System.nanoTime() + RECHECK_NANOS;
+                return null;
+            }
+            long lagMs = Long.parseLong(
+                    Topics.setting(topic.admin(), topic.name(), TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG));
+            long safeFrom = lagMs == 0
+                    ? -1
+                    : Topics.firstOffsetSince(topic.admin(), partition, Math.max(0, System.currentTimeMillis() - lagMs));
+            return safeFrom >= 0 && safeFrom <= hole
+                    ? null
+                    : "It is older than min.compaction.lag.ms. Raise that setting, or set cleanup.policy to delete";
+        } catch (AuthorizationException denied) {
+            return "Let this connector describe the topic's settings, to see whether it is compacted";
         }
-        if (!ends.isEmpty()
-                && ends.entrySet().stream()
-                        .allMatch(end -> marks.apply(end.getKey().partition()).offset() >= end.getValue())) {
-            ends = Map.of();
-            note(askedAtMs);
-        }
-    }
-
-    private long ageMs() {
-        return System.currentTimeMillis() - Long.parseLong(readThrough.position());
-    }
-
-    private void note(long timeMs) {
-        Brokers.await(readThrough.move(Source.NO_ROWS, Long.toString(timeMs)));
     }
 }

@@ -2,6 +2,7 @@ package dev.millrace.kafka;
 
 import dev.millrace.records.Schema;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -97,9 +98,13 @@ final class PartitionFeed {
         return next < messages.size();
     }
 
-    /** Whether some offsets before {@code after} would have given no message. Call it before they are taken. */
-    boolean hasHole(int messageCount, Mark after) {
-        return after.offset() - end.offset() > messageCount;
+    /** The first offset before {@code after} that gave no message. Call it before they are taken. */
+    OptionalLong firstHole(List<ConsumerRecord<byte[], byte[]>> fetched, Mark after) {
+        int whole = 0;
+        while (whole < fetched.size() && fetched.get(whole).offset() == end.offset() + whole) {
+            whole++;
+        }
+        return end.offset() + whole < after.offset() ? OptionalLong.of(end.offset() + whole) : OptionalLong.empty();
     }
 
     /** Whether its first message is ready for its turn. */

@@ -10,10 +10,12 @@ import dev.millrace.records.MillraceException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -41,6 +43,10 @@ public final class QueryExport {
     private final String topic;
     private final List<String> queries;
     private final Consumer<String> log;
+
+    /** The queries that have been written to their ends, and had no successor. */
+    private Set<String> finished = Set.of();
+
     private boolean foundNoTopics;
     private boolean hasWritten;
     private boolean hasStoredCursors;
@@ -76,7 +82,11 @@ public final class QueryExport {
                                             cursors.entry(at.query(), at.after().getAsLong()))));
             hasStoredCursors = true;
             log.accept("Writing to " + topic);
-            follow(resumed, cursors, producer);
+            List<Cursor> known =
+                    resumed.stream().filter(at -> !isForgotten(at.query())).toList();
+            if (!known.isEmpty()) {
+                follow(known, cursors, producer);
+            }
         });
     }
 
@@ -227,6 +237,7 @@ public final class QueryExport {
                 Subscription subscription = client.subscribe(from, outbox)) {
             boolean ended;
             long checkedAtNanos = System.nanoTime();
+            long notedAtNanos = checkedAtNanos;
             do {
                 if (System.nanoTime() - checkedAtNanos > RECHECK_NANOS) {
                     cursors.check();
@@ -234,7 +245,12 @@ public final class QueryExport {
                     checkedAtNanos = System.nanoTime();
                 }
                 ended = subscription.done().isDone();
+                Set<String> over = System.nanoTime() - notedAtNanos > RECHECK_NANOS ? finishedIn(subscription) : null;
                 write(outbox.take(SIGN_OF_LIFE_MS), cursors, producer);
+                if (over != null) {
+                    finished = over;
+                    notedAtNanos = System.nanoTime();
+                }
             } while (!ended);
             subscription.await();
         } catch (MillraceException failure) {
@@ -247,6 +263,28 @@ public final class QueryExport {
             }
             throw failure;
         }
+    }
+
+    /** Their last windows have been written, or are in the outbox. */
+    private Set<String> finishedIn(Subscription subscription) {
+        Set<String> over = new HashSet<>(queries);
+        subscription.cursors().forEach(open -> over.remove(open.query()));
+        return over;
+    }
+
+    /** A dropped query is unknown once its results have expired. Asking for it would then end the export of the others. */
+    private boolean isForgotten(String query) {
+        if (finished.contains(query)) {
+            try {
+                client.cursorsOfKept(List.of(query));
+            } catch (MillraceException failure) {
+                if (failure.code() != ErrorCode.UNKNOWN_QUERY) {
+                    throw failure;
+                }
+                return true;
+            }
+        }
+        return false;
     }
 
     private void write(List<WindowMessages> windows, CursorTopic cursors, KafkaProducer<byte[], byte[]> producer) {

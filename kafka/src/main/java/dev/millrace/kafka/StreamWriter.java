@@ -60,7 +60,7 @@ final class StreamWriter {
         }
     }
 
-    /** For a {@link CompactionWatch}. */
+    /** For a {@link TombstoneWatch}. */
     Source readThrough() {
         return new Source(rows, source + ":read-through");
     }

@@ -20,8 +20,6 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.errors.AuthorizationException;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt of a {@link TopicImport}. It ends only by throwing. */
@@ -42,11 +40,11 @@ final class TopicReader {
 
     private final Merge merge;
 
-    /** Null unless the topic is compacted. */
-    private @Nullable CompactionWatch compaction;
+    /** Null unless a compacted topic fills a table. */
+    private @Nullable TombstoneWatch tombstones;
 
-    /** Kafka will not say whether it is. Only a stream goes on so, as far as the first hole. */
-    private boolean mayBeCompacted;
+    /** Null if it fills a table. */
+    private @Nullable CompactionWatch compaction;
 
     private long recheckedAtNanos = System.nanoTime();
     private long unhinderedAtNanos = System.nanoTime();
@@ -119,35 +117,18 @@ final class TopicReader {
                             + " was deleted and created again, and the old one may have had unread messages",
                     "the start of the new one");
         }
-        boolean isFirstStart = writer.mark(0).equals(Mark.NONE);
-        watchCompaction(isFirstStart);
-        markNewPartitions(isFirstStart && !writer.topicWasReplaced());
+        markNewPartitions();
         writer.adoptTopic();
+        boolean isTable = writer.stream().schema().isTable();
+        tombstones = isTable && Topics.isCompacted(topic.admin(), topic.name())
+                ? TombstoneWatch.load(topic, writer.readThrough())
+                : null;
+        compaction = isTable ? null : new CompactionWatch(topic);
         feeds.forEach(this::seek);
     }
 
-    private void watchCompaction(boolean isFirstStart) {
-        boolean isTable = writer.stream().schema().isTable();
-        compaction = null;
-        mayBeCompacted = false;
-        try {
-            if (Topics.cleanupPolicy(topic.admin(), topic.name()).contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
-                compaction = CompactionWatch.load(
-                        topic,
-                        writer.readThrough(),
-                        isTable ? TopicConfig.DELETE_RETENTION_MS_CONFIG : TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG,
-                        isTable || isFirstStart);
-            }
-        } catch (AuthorizationException denied) {
-            if (isTable) {
-                throw denied;
-            }
-            mayBeCompacted = true;
-        }
-    }
-
     /** Only the first start may begin past offset 0. After it, whatever Kafka has deleted unread shows as a loss. */
-    private void markNewPartitions(boolean isFirstStart) {
+    private void markNewPartitions() {
         List<TopicPartition> unmarked = feeds.stream()
                 .map(feed -> feed.partition)
                 .filter(partition -> writer.mark(partition.partition()).equals(Mark.NONE))
@@ -155,6 +136,7 @@ final class TopicReader {
         if (unmarked.isEmpty()) {
             return;
         }
+        boolean isFirstStart = writer.mark(0).equals(Mark.NONE) && !writer.topicWasReplaced();
         Map<TopicPartition, Mark> starts = new HashMap<>();
         if (isFirstStart && job.fromNow()) {
             starts.putAll(Topics.endMarks(topic.admin(), unmarked, IsolationLevel.READ_COMMITTED));
@@ -185,8 +167,8 @@ final class TopicReader {
             if (isDue) {
                 recheckedAtNanos = System.nanoTime();
                 report(showsProgress);
-                if (compaction != null) {
-                    compaction.follow(feeds.stream().map(feed -> feed.partition).toList(), writer::mark);
+                if (tombstones != null) {
+                    tombstones.follow(feeds.stream().map(feed -> feed.partition).toList(), writer::mark);
                 }
             }
         }
@@ -217,9 +199,7 @@ final class TopicReader {
         long nowNanos = System.nanoTime();
         polled.nextOffsets().forEach((partition, next) -> {
             PartitionFeed feed = feeds.get(partition.partition());
-            if (feed.hasHole(polled.records(partition).size(), Mark.of(next))) {
-                onHole(feed, schema.isTable());
-            }
+            feed.firstHole(polled.records(partition), Mark.of(next)).ifPresent(offset -> onHole(feed, offset));
             feed.take(polled.records(partition), Mark.of(next), schema, watermark, nowMs, nowNanos);
         });
         // A key's earlier change was in Kafka before its later one, so a table need not wait for more to come.
@@ -227,28 +207,22 @@ final class TopicReader {
         return writer.write(merge, feeds, schema);
     }
 
-    /** A transaction's marker leaves a hole too, and nothing tells the two apart. */
-    private void onHole(PartitionFeed feed, boolean isTable) {
-        if (mayBeCompacted) {
-            onLoss(
-                    feed.partition + " has a hole in its offsets, which is a loss if the topic is compacted."
-                            + " Let this connector describe the topic's settings",
-                    "what is there");
-            mayBeCompacted = false;
-        } else if (compaction != null && compaction.mayHaveMissedAny() && isTable) {
+    private void onHole(PartitionFeed feed, long offset) {
+        if (tombstones != null && tombstones.mayHaveMissedAny()) {
             onLoss(
                     "Kafka has compacted " + feed.partition
                             + " where it lay unread for longer than delete.retention.ms, so " + job.stream()
                             + " may keep rows that were deleted, until it is created again",
                     "what is left");
-            compaction.startAfresh();
-        } else if (compaction != null && compaction.mayHaveMissedAny()) {
+            tombstones.startAfresh();
+        }
+        String doubt = compaction == null ? null : compaction.doubtAbout(feed.partition, offset);
+        if (compaction != null && doubt != null) {
             onLoss(
-                    feed.partition + " has a hole where it lay unread for longer than min.compaction.lag.ms, so"
-                            + " compaction may have deleted rows of " + job.stream()
-                            + ". Raise that setting, or set cleanup.policy to delete",
+                    feed.partition + " has a hole at offset " + offset + ", where compaction may have deleted rows of "
+                            + job.stream() + ". " + doubt,
                     "what is left");
-            compaction = null;
+            compaction.onSkipped();
         }
     }
 
