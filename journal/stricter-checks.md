@@ -103,3 +103,14 @@ Another model, which had written none of the code or of these checks, read each 
 | `ThrowawayClusterTest`: over 1,000 queries, for the name `q2000` | **Looser** | The name proved that churn had run, and churn could take it away. The count was first guessed at 1,500 and then lowered to pass. It shows only that the warm-up defined its queries. No promise rests on it |
 
 The stricter rules for `Prompt` are still not on the main line, because the product fails them.
+
+## A third review
+
+A model that had written neither change read these two beside what they replaced. It planted no bugs.
+
+| Change | Verdict | Why |
+|---|---|---|
+| `only_gaps_mark_windows`: a mark just before a hold | **Looser than before**, and by up to 300 ms than the manual | The manual marks from a stall's start, so the old check was wrong. The new excuse needs both a hold within 530 ms and a client that waited. But that client may have begun up to 300 ms after the window ended, and while a node is down its pulses always count. The simulator's `Marked` still wants the exact windows |
+| `Final`: `lost` lines | Stricter | They were ignored. Each must now be the serial alarm's next result, and none may be skipped. Their `from` is not checked |
+| `Marked`, `SerialAlarm`: holds that a delay touched | As strict | Both still demand equality, and the serial alarm now runs on while a hold is open. It restates the engine's new rule, so it shows that the rule is kept, and not that the rule tells of every miss |
+| `losses_have_a_cause` and `only_gaps_mark_windows`: the alarm with a `FOR` | **Looser** | A `lost` line or a mark passes whenever a listed hold overlaps the last 250 ms. Nothing asks that a key's hold broke there, though the check has the rows to know, and nothing demands the line where one did. Only the simulator holds that rule |

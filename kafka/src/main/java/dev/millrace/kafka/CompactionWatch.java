@@ -43,7 +43,8 @@ final class CompactionWatch {
                     Topics.setting(topic.admin(), topic.name(), TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG));
             long safeFrom = lagMs == 0
                     ? -1
-                    : Topics.firstOffsetSince(topic.admin(), partition, Math.max(0, System.currentTimeMillis() - lagMs));
+                    : Topics.firstOffsetSince(
+                            topic.admin(), partition, Math.max(0, System.currentTimeMillis() - lagMs));
             return safeFrom >= 0 && safeFrom <= hole
                     ? null
                     : "It is older than min.compaction.lag.ms. Raise that setting, or set cleanup.policy to delete";
