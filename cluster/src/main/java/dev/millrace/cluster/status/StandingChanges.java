@@ -103,9 +103,16 @@ public final class StandingChanges {
         } else if (outcome instanceof Outcome.Done) {
             onDone.run();
         } else {
-            reply.completeExceptionally(unavailable(Objects.requireNonNullElse(
-                    consensus.problem(), "the leader did not answer in time; most voters must be running")));
+            reply.completeExceptionally(
+                    unavailable(Objects.requireNonNullElseGet(consensus.problem(), this::whyNoAnswer)));
         }
+    }
+
+    private String whyNoAnswer() {
+        return consensus.voters().size() == 2
+                ? "the leader did not answer in time. Neither of two voters goes on alone, since the other might too. Start"
+                        + " a node at the other's address, with an empty folder if need be, and then drain it"
+                : "the leader did not answer in time; most voters must be running";
     }
 
     /** Raft keeps the word in memory alone. Until the vote has moved, a restart would have it wait for the node again. */

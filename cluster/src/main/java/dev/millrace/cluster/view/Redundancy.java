@@ -1,5 +1,6 @@
 package dev.millrace.cluster.view;
 
+import dev.millrace.engine.time.Edition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -22,6 +23,10 @@ public final class Redundancy {
             return null;
         }
         List<Member> left = working(view, other -> other.id() != member.id());
+        if (view.follows(Edition.FIFTH) && view.topology().active().size() == 2 && left.size() == 1) {
+            // Two nodes have no fault tolerance to end, and only while both run can one give up its vote.
+            return null;
+        }
         String refusal = "draining " + member.address() + " would end fault tolerance: ";
         if (left.size() < ClusterView.COPIES) {
             return refusal + "that needs " + ClusterView.COPIES + " working nodes, and " + left.size()
