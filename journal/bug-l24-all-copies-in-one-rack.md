@@ -15,3 +15,7 @@
 
 **Cost.** With three racks an acknowledgement waits for another rack, however slow that is. Racks of 3, 1 and 1 survive one node's loss, and no longer any two. A node that joins a shared rack makes every node audit its
 copies again, as a drain does. Without `--rack` nothing changes.
+
+**Still open.** Another tester showed what three voters cost: in racks of 3, 1 and 1, a voter that restarts while another is down stops the cluster, though five nodes are promised to go on
+(`RedundancyTest.andFiveNodesThereStillSurviveARestartWhileOneIsDown`). No majority can keep both promises there. If the two lone nodes are a quorum, then without them the large rack must not be one.
+We kept the fix, since that wait loses nothing, while three voters in one rack could commit alone and take the records with them. `status` names the layout and its cure.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.view.Member;
 import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.testkit.KnownBug;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -52,15 +53,11 @@ class RedundancyTest {
         scene.await(drain(scene, 0, 3));
     }
 
-    /** Nodes 0, 3 and 6 are in one rack, and the drains leave one node in each of the others. */
     @Test
     void noRackOfThreeHasMostVotes() {
-        Shape usual = Shape.ofNodes(7);
-        Scene scene = new Scene(new Shape(7, 3, usual.mostCpus(), usual.memoryBytes(), usual.shardBudget()), SELECT);
-        scene.await(drain(scene, 0, 4));
-        scene.await(drain(scene, 0, 5));
-        scene.world.runFor(10_000);
+        Scene scene = racksOfThreeOneAndOne();
         assertThat(scene.await(scene.node(0).status()).ready()).isTrue();
+        assertThat(problems(scene)).singleElement().asString().contains("Only three nodes vote");
 
         for (int node : new int[] {0, 3, 6}) {
             scene.fleet.hosts().get(node).hold();
@@ -68,6 +65,26 @@ class RedundancyTest {
         }
         scene.world.runFor(3000);
         assertThat(scene.await(scene.ingest(1, 1, 10)).accepted()).isEqualTo(10);
+    }
+
+    @KnownBug("L24")
+    @Test
+    void andFiveNodesThereStillSurviveARestartWhileOneIsDown() {
+        Scene scene = racksOfThreeOneAndOne();
+        switchOff(scene, 2);
+        scene.machine(1).kill();
+        scene.world.runFor(5000);
+        assertThat(scene.await(scene.ingest(0, 1, 10)).accepted()).isEqualTo(10);
+    }
+
+    /** Nodes 0, 3 and 6 are in one rack, and the drains leave 1 and 2 alone in theirs. */
+    private static Scene racksOfThreeOneAndOne() {
+        Shape usual = Shape.ofNodes(7);
+        Scene scene = new Scene(new Shape(7, 3, usual.mostCpus(), usual.memoryBytes(), usual.shardBudget()), SELECT);
+        scene.await(drain(scene, 0, 4));
+        scene.await(drain(scene, 0, 5));
+        scene.world.runFor(10_000);
+        return scene;
     }
 
     private static void switchOff(Scene scene, int node) {

@@ -3,6 +3,7 @@ package dev.millrace.cluster.control;
 import dev.millrace.cluster.placement.Candidates;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.Redundancy;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -11,9 +12,6 @@ import java.util.Set;
 
 /** Decides which nodes are voters. */
 final class VoterChoice {
-
-    private static final int MOST_VOTERS = 5;
-
     private final ClusterView view;
     private final Reports reports;
 
@@ -39,10 +37,7 @@ final class VoterChoice {
         if (!awaited.isEmpty()) {
             return voters;
         }
-        int nodes = view.topology().active().size();
-        int count = nodes >= MOST_VOTERS && !view.topology().racks().areTooFewFor(MOST_VOTERS)
-                ? MOST_VOTERS
-                : Math.min(nodes, 3);
+        int count = Redundancy.voters(view);
 
         List<Member> next = new ArrayList<>(members);
         while (next.size() > count) {

@@ -9,12 +9,21 @@ import org.jspecify.annotations.Nullable;
 /** Judges whether the working nodes are enough to survive the loss of one. */
 public final class Redundancy {
     private static final int MOST_NAMED = 10;
+    private static final int MOST_VOTERS = 5;
 
     private Redundancy() {}
 
     /** How many replicas a shard should have. */
     public static int copies(ClusterView view) {
         return Math.min(ClusterView.COPIES, view.topology().active().size());
+    }
+
+    /** How many nodes should vote. */
+    public static int voters(ClusterView view) {
+        int nodes = view.topology().active().size();
+        return nodes >= MOST_VOTERS && !view.topology().racks().areTooFewFor(MOST_VOTERS)
+                ? MOST_VOTERS
+                : Math.min(nodes, 3);
     }
 
     /** Null if the cluster can do without the member. */
@@ -56,6 +65,11 @@ public final class Redundancy {
         if (working < Math.min(ClusterView.COPIES, known)) {
             problems.add("There is no fault tolerance: the working nodes are " + working + " of " + known
                     + ", and it takes " + ClusterView.COPIES + ". Bring a node back, or add one.");
+        }
+        if (view.topology().active().size() >= MOST_VOTERS && voters(view) < MOST_VOTERS) {
+            problems.add(
+                    "Only three nodes vote, since five would give one rack most votes. So a voter that restarts while another is down"
+                            + " stops the cluster. Add a node to one of the small racks.");
         }
         return problems;
     }
