@@ -141,15 +141,19 @@ final class BacklogsTest {
             long stamp = start + number * PERIOD_MS;
             String text = "{\"ts\":" + stamp + "}\n" + (addsFreshRows ? "{\"kw\":1,\"ts\":" + desk.now() + "}" : "");
             Bytes rows = Bytes.of(text.getBytes(StandardCharsets.UTF_8));
+            send(number, rows, Math.max(roundTripMs, stamp + ageMs - desk.now()));
+        }
+
+        private void send(long number, Bytes rows, long waitMs) {
             ProducerNumber numbered = id == null ? null : new ProducerNumber(id, number);
             desk.world.after(
-                    Math.max(roundTripMs, stamp + ageMs - desk.now()),
+                    waitMs,
                     () -> desk.fleet.call(
                             "ingest",
                             entry,
                             node -> node.ingest("s", RecordFormat.NDJSON, rows, numbered),
                             ack -> send(number + 1),
-                            error -> desk.world.after(100, () -> send(number))));
+                            error -> send(number, rows, 100 + roundTripMs)));
         }
     }
 }
