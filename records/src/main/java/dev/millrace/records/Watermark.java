@@ -42,6 +42,11 @@ public record Watermark(int column, boolean followsData, long delayMs, long maxA
         return Math.max(0, time - delayMs);
     }
 
+    /** Whether it follows old data. A replay is sent one request at a time, so its watermark waits for a request that is held up. */
+    public boolean isReplay(long watermark, long clock) {
+        return followsData && watermark < behind(clock) - maxJumpMs;
+    }
+
     /** For a row that was accepted at this time, under this watermark. */
     public boolean isLate(long stamp, long acceptedAt, long watermark) {
         return stamp < watermark || stamp > acceptedAt + maxAheadMs;

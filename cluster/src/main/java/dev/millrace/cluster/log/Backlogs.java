@@ -5,6 +5,7 @@ import dev.millrace.cluster.view.Spells;
 import dev.millrace.cluster.view.Stranded.Sender;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.Stamps;
+import dev.millrace.records.Watermark;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.LongSummaryStatistics;
 
@@ -37,18 +38,27 @@ final class Backlogs {
         while (!standings.isEmpty() && standings.values().iterator().next().heardAt < acceptedAt - FORGOTTEN_AFTER_MS) {
             standings.removeFirst();
         }
-        return gainsGround(sender, stamps, acceptedAt) || stamps.neededHold(acceptedAt, watermark, BACKLOG_MS);
+        return gainsGround(sender, stamps, acceptedAt, watermark)
+                || stamps.neededHold(acceptedAt, watermark, BACKLOG_MS);
     }
 
-    private boolean gainsGround(Sender sender, Stamps stamps, long acceptedAt) {
+    private boolean gainsGround(Sender sender, Stamps stamps, long acceptedAt, long watermark) {
         Spells spells = view.spells(sender.streamId());
         Holds holds = spells.holds();
         if (holds.lastUntil() == 0 || acceptedAt >= Math.max(holds.lastUntil(), spells.markedBefore())) {
             return false;
         }
-        long spellMs = acceptedAt - holds.clockAt(holds.lastUntil() - 1);
+        long from = holds.clockAt(holds.lastUntil() - 1);
+        Watermark rule = stamps.rule();
+        long heldAt = rule.followsData() ? view.watermarks(sender.streamId()).at(from) : rule.behind(from);
+        if (rule.isReplay(heldAt, from)) {
+            return false;
+        }
+        // Data may always run behind the clock. A row is overdue if it is further behind than the stream was then, or
+        // is now.
+        long usualMs = Math.min(rule.behind(from) - heldAt, rule.behind(acceptedAt) - watermark);
         LongSummaryStatistics behindMs = stamps.behindMs(acceptedAt)
-                .filter(ms -> ms > 0 && ms <= spellMs)
+                .filter(ms -> ms > usualMs && ms <= rule.behind(acceptedAt) - heldAt)
                 .summaryStatistics();
         Standing standing = standings.getAndMoveToLast(sender);
         if (behindMs.getCount() > 0 && (standing == null || standing.delayedBefore != spells.delayedBefore())) {

@@ -141,7 +141,8 @@ public final class HoldRule {
     /** Unless it is a replay by this clock, marks the stream's timers, and its open windows on measured time. */
     private void mark(StreamInfo stream, long clock, long until, boolean tellsOfLoss) {
         Watermark rule = stream.schema().watermark();
-        if (until > view.spells(stream.id()).markedBefore() && (rule == null || !isReplay(stream.id(), rule, clock))) {
+        if (until > view.spells(stream.id()).markedBefore()
+                && (rule == null || !rule.isReplay(view.watermarks(stream.id()).at(view.time()), clock))) {
             make.accept(new Change.WindowsMarked(stream.id(), view.time(), until));
             if (rule != null && tellsOfLoss) {
                 make.accept(new Change.WindowsLost(stream.id(), view.time(), until));
@@ -183,10 +184,5 @@ public final class HoldRule {
                 && time > view.spells(stream.id()).markedBefore()) {
             mark(stream, view.time(), Lane.WHOLE_SECONDS.epochEnd(time), isThird);
         }
-    }
-
-    /** A replay is sent one request at a time, so its watermark waits for a request that is held up. */
-    private boolean isReplay(int streamId, Watermark rule, long clock) {
-        return rule.followsData() && view.watermarks(streamId).at(view.time()) < rule.behind(clock) - rule.maxJumpMs();
     }
 }

@@ -82,7 +82,7 @@ final class Watermarks {
             if (view.spells(streamId).delayedBefore() > time) {
                 clock.noteDelay(time);
             }
-            if (clock.tick(clockAt(streamId, time - 1))) {
+            if (!isHeld(streamId, time - 1) && clock.tick(clockAt(streamId, time - 1))) {
                 make.accept(new Change.WatermarkMoved(streamId, time, clock.watermark()));
             }
             if (!clock.awaitsClock()) {
@@ -91,6 +91,15 @@ final class Watermarks {
         }
         ahead.forEach((streamId, runs) -> tellOfUnbelieved(streamId, runs, time, make));
         ahead.clear();
+    }
+
+    /** Live data may run well behind the clock, so to stop the clock is not enough. */
+    private boolean isHeld(int streamId, long time) {
+        long clock = clockAt(streamId, time);
+        return clock < time
+                && view.follows(Edition.FIFTH)
+                && !Objects.requireNonNull(ruleOf(streamId))
+                        .isReplay(clockOf(streamId).watermark(), clock);
     }
 
     private void tellOfUnbelieved(int streamId, List<StampSummary.Run> runs, long time, Consumer<Change> make) {

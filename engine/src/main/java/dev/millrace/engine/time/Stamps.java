@@ -64,6 +64,10 @@ public final class Stamps {
                         .toArray());
     }
 
+    public Watermark rule() {
+        return rule;
+    }
+
     public long bytes() {
         return (long) Long.BYTES * stamps.length;
     }
@@ -81,7 +85,7 @@ public final class Stamps {
         return rule.followsData() ? OptionalLong.empty() : behindMs(acceptedAt).min();
     }
 
-    /** How far each row is behind where a watermark on the clock would be with no hold. One that follows live data is about there too. */
+    /** How far each row is behind where a watermark on the clock would be with no hold. */
     public LongStream behindMs(long acceptedAt) {
         return Arrays.stream(stamps)
                 .filter(stamp -> !rule.isLate(stamp, acceptedAt, 0))

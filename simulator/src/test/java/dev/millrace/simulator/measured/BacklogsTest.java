@@ -96,6 +96,23 @@ final class BacklogsTest {
         assertThat(desk.view(0).spells(0).markedBefore()).isLessThan(desk.now() - 20_000);
     }
 
+    @ParameterizedTest
+    @CsvSource({"10000, 6000", "900000, 6000", "10000, 25000"})
+    void norWhenLiveDataThatIsAlwaysBehindTheClockWaitsInOneNode(long ageMs, long outageMs) {
+        define(true);
+        start -= ageMs;
+        new Gateway("quick", 0, 0, ageMs).send(0);
+        new Gateway("slow", 1, 200, ageMs).send(0);
+        desk.world.runFor(15_000);
+        Host entry = desk.fleet.hosts().get(1);
+        entry.machine().pause();
+        desk.world.runFor(outageMs);
+        entry.machine().resume();
+        desk.world.runFor(60_000);
+
+        assertWholeOrMarked(ageMs);
+    }
+
     private void begin(boolean followsData) {
         define(followsData);
         new Gateway("quick", 0, 0, 0).send(0);
@@ -115,12 +132,16 @@ final class BacklogsTest {
     }
 
     private void assertWholeOrMarked() {
+        assertWholeOrMarked(0);
+    }
+
+    private void assertWholeOrMarked(long ageMs) {
         List<ResultLine.Window> windows = Desk.only(ResultLine.Window.class, desk.follow(new Cursor("q", start)));
         assertThat(windows)
                 .filteredOn(window -> !window.gap() && Desk.valuesOf(window).get(0) != 4)
                 .extracting(window -> window.end() - start)
                 .isEmpty();
-        assertThat(windows).last().matches(window -> !window.gap() && window.end() > desk.now() - 5_000);
+        assertThat(windows).last().matches(window -> !window.gap() && window.end() > desk.now() - ageMs - 5_000);
     }
 
     private final class Gateway {
