@@ -22,9 +22,12 @@ Such a list went in one tick, and held up results for 2.8 s with 100,000. Cut up
 From the fifth edition `MixedList` reorders it. Whatever a later tick could refuse goes in the tick of the check, and each plain name's statements go together. The reply keeps the request's order.
 If the reordered list would be refused, the request goes whole as before, so its refusal is the same. The tests are in `BulkWorkTest` and `SequencerStateTest`.
 
+**The first fix gave false alerts.** An independent tester dropped 3,000 queries, changed their table from kW to W, and created them again. The rows went in the first tick, and the old queries lived on beside them for a second.
+No order is right for that, so only a list of queries and streams that are created or dropped is now cut up (`BulkWorkTest.oneThatChangesWhat...`).
+
 On one real node with four cores and 100,000 queries, another stream's worst ack fell from 1.7 to 0.15 s when all were dropped and one created. With all created again it fell from 4.1 to 1.0 s. Each is one run.
 
 **Cost.** Such a request takes twice as long. Every other definition but rows waits meanwhile, drops too. A query that is replaced under another name overlaps with its successor.
 
 **Still open.** A list that drops a stream and its queries and creates them all again goes in one tick (`BulkWorkTest.aListThatMakesAStream...`). The old stream must outlast its last query, and
-the new one must precede its first, so instalments would need two live streams of one name. A list of `CREATE OR REPLACE` is not cut up either. Results are late, and right.
+the new one must precede its first, so instalments would need two live streams of one name. Nor is a list of `CREATE OR REPLACE` cut up, or one that writes rows or alters a stream. Results are late, and right.

@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Single requests that drop thousands of things, or close thousands of windows. */
 final class BulkWorkTest {
@@ -109,6 +110,21 @@ final class BulkWorkTest {
         Catalog catalog = ((Node) scene.node(0)).view().catalog();
         assertThat(catalog.liveQueryCount()).isEqualTo(QUERIES + 1);
         assertThat(catalog.liveStreams()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UPSERT INTO limits VALUES (1, 5000)", "ALTER STREAM s ADD COLUMN more INT"})
+    void oneThatChangesWhatItsQueriesReadTakesOneTick(String change) {
+        String creates = repeat("CREATE QUERY p%d AS SELECT least FROM s JOIN limits USING (id)", QUERIES);
+        scene.sql(0, "CREATE TABLE limits (id BIGINT PRIMARY KEY, least INT);" + creates);
+
+        List<StatementResult> results =
+                scene.await(scene.node(0).sql(repeat("DROP QUERY p%d", QUERIES) + ";" + change + ";" + creates, null));
+
+        assertThat(results.subList(0, QUERIES).stream()
+                        .map(StatementResult::endsAt)
+                        .distinct())
+                .containsExactly(results.get(2 * QUERIES).startsAt());
     }
 
     /** The old stream must outlast its last query, and each name's next query must begin as its last one ends. */

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * A request that drops queries among other statements, and is too long for one tick. It goes in {@link Instalments}, in this order:
  *
  * <ol>
- *   <li>In the tick of its check, whatever a later tick might refuse, or others depend on: streams, rows, replacements, orders to
- *       alarms, and queries that read others or are read.
+ *   <li>In the tick of its check, whatever a later tick might refuse, or others depend on: new streams, replacements,
+ *       and queries that read others or are read.
  *   <li>The other queries' statements. All those of one name share a tick, so a name that is dropped and created has no gap.
  *   <li>Those of them that are lone drops, so that a query ends no sooner than its successor under another name begins.
  *   <li>A DROP STREAM that may depend on those, with all that follows it.
@@ -55,7 +55,21 @@ final class MixedList {
         return submission instanceof Submission.Definitions request
                 && request.statements().size() >= DropList.LEAST_STATEMENTS
                 && request.statements().stream().anyMatch(MixedList::isDrop)
+                && request.statements().stream().allMatch(MixedList::leavesOthersAlone)
                 && !DropList.isLong(submission);
+    }
+
+    /** Old queries outlive the first tick, so it must change nothing that they read, such as a table's rows or a stream's columns. */
+    private static boolean leavesOthersAlone(Definition definition) {
+        return isDrop(definition)
+                || definition instanceof Definition.OfPurge
+                || definition instanceof Definition.OfGuard
+                || definition instanceof Definition.OfQuery
+                || definition instanceof Definition.OfRepeat
+                || definition instanceof Definition.OfJoin
+                || definition instanceof Definition.OfDerived
+                || definition instanceof Definition.OfStream
+                || definition instanceof Definition.OfStreamDrop;
     }
 
     /** Null if it cannot be cut up, or too little of it. */
@@ -219,8 +233,6 @@ final class MixedList {
             return derived.plan().inputs().stream().map(input -> input.query()).toList();
         } else if (definition instanceof Definition.OfRepeat repeat) {
             return List.of(repeat.statement().name());
-        } else if (definition instanceof Definition.OfAction action) {
-            return List.of(action.statement().name());
         }
         return isDrop(definition) || definition instanceof Definition.OfPurge
                 ? List.of(DropList.nameIn(definition))
