@@ -19,5 +19,9 @@ A search that meets a move begins again, or it could say that a copy is gone. `D
 | Append the live records to the active segment | They would expire with it, up to a whole retention late |
 | Rename a new file over the old | A reader's cached position could then name another batch |
 
-**Cost.** A copy carries its stream's id, and its label some 4 bytes more. A node's syncs wait while it writes a segment again, which is up to 56 MiB once a second until all are done. A crash in the middle
-can leave one segment's live records twice. Records that an earlier format stored name no stream, and go by the first rule alone.
+**The first compactor wrote a whole segment at once,** as the active one. An independent tester gave the nodes disks of 125 MB/s: 90 of a bystander's 300 requests took over 300 ms, and its windows were marked. A crash in the middle also left
+half a copy that nothing deleted, on a disk that then had no room to try again. The copy is now a draft that grows by a piece at a time, with rests three times as long between, and a start deletes it
+(`DiskRoomTest.noSyncWaits...`, `LabelledLogTest.aRewriteThatIsCutShort...`).
+
+**Cost.** A copy carries its stream's id, and its label some 4 bytes more. While a node compacts, a sync may wait for one piece of 1 MiB. A crash just between keeping the new segment and
+deleting the old leaves its live records twice. Records that an earlier format stored name no stream, and go by the first rule alone.

@@ -12,6 +12,9 @@ import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.world.FakeDisk;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -121,6 +124,34 @@ final class DiskRoomTest {
             offset = scene.await(scene.node(0).read(other, offset)).nextOffset();
         }
         assertThat(offset).isEqualTo(3 * (MEGABYTE.lines().count() - 1));
+    }
+
+    @Test
+    void noSyncWaitsForMoreThanAPieceOfThatWork() {
+        create("other", YEAR);
+        create("r", YEAR);
+        for (int round = 0; round < 20; round++) {
+            ingest(0, round % 2 == 0 ? "r" : "other", MEGABYTE, null);
+        }
+        scene.world.runFor(30_000);
+        FakeDisk disk = scene.machine(0).disk();
+        long before = disk.usedBytes("batches/");
+
+        scene.sql(0, "DROP STREAM r");
+        long[] last = {before};
+        List<Long> growths = new ArrayList<>();
+        scene.world.runUntil(
+                () -> {
+                    long bytes = disk.usedBytes("batches/");
+                    growths.add(bytes - last[0]);
+                    last[0] = bytes;
+                    return bytes < before * 3 / 4;
+                },
+                10_000);
+
+        assertThat(last[0]).isLessThan(before * 3 / 4);
+        assertThat(Collections.max(growths)).isLessThan(3L * MIB);
+        assertThat(growths).filteredOn(bytes -> bytes > MIB / 2).hasSizeGreaterThan(5);
     }
 
     private void create(String stream, String retention) {

@@ -114,15 +114,16 @@ final class BatchSegments {
         });
     }
 
-    /** One {@link Compactor#step}, on the first shelf that has use for it. */
-    void compact(Horizon horizon, int[] liveIds, DiskAccount account) {
+    /** One {@link Compactor#step}, on the first shelf that has use for it. Returns whether any had. */
+    boolean compact(Horizon horizon, int[] liveIds, DiskAccount account) {
         for (Map.Entry<Long, LabelledLog> shelf : byRetention.entrySet()) {
             if (compactors
                     .computeIfAbsent(shelf.getKey(), absent -> new Compactor(shelf.getValue()))
                     .step(horizon, liveIds, account)) {
-                return;
+                return true;
             }
         }
+        return false;
     }
 
     @Nullable

@@ -1,8 +1,10 @@
 package dev.millrace.cluster.log;
 
+import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.DiskAccount;
 import dev.millrace.cluster.runtime.DiskUse;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.WorkQueue;
@@ -23,8 +25,13 @@ final class BatchStore {
     /** What a waiting copy costs besides its rows. */
     private static final int COPY_OVERHEAD_BYTES = 256;
 
+    private static final int RESTS_PER_STEP = 3;
+    private static final long LONGEST_REST_MS = 1000;
+
     private record Write(Copy copy, Consumer<Copy.Verdict> then) {}
 
+    private final Clock clock;
+    private final Loop loop;
     private final DiskAccount account;
     private final BatchSegments segments;
     private final WorkQueue writer;
@@ -34,8 +41,11 @@ final class BatchStore {
 
     private List<Write> waiting = new ArrayList<>();
     private boolean syncing;
+    private boolean compacting;
 
     BatchStore(Environment environment) {
+        clock = environment.clock();
+        loop = environment.loop();
         account = environment.diskAccount();
         segments = new BatchSegments(environment.disk());
         writer = environment.newIoQueue();
@@ -91,18 +101,36 @@ final class BatchStore {
         if (writer.size() <= 1) {
             Horizon horizon = Horizon.of(view);
             Map<Long, Long> inUseSince = BatchSegments.inUseSince(view.catalog().liveStreams());
-            int[] liveIds = view.catalog().liveStreams().stream()
-                    .mapToInt(StreamInfo::id)
-                    .sorted()
-                    .toArray();
-            changeDisk(
-                    () -> {
-                        segments.deleteExpired(horizon, inUseSince);
-                        segments.compact(horizon, liveIds, account);
-                    },
-                    () -> {});
+            changeDisk(() -> segments.deleteExpired(horizon, inUseSince), () -> {});
+        }
+        if (!compacting) {
+            compact(view);
         }
         scrubber.step();
+    }
+
+    /** Goes on until there is nothing to do. It rests after each step for longer than that took, so it gives way on a busy disk. */
+    private void compact(ClusterView view) {
+        compacting = true;
+        Horizon horizon = Horizon.of(view);
+        int[] liveIds = view.catalog().liveStreams().stream()
+                .mapToInt(StreamInfo::id)
+                .sorted()
+                .toArray();
+        long beganMs = clock.steadyMs();
+        writer.submit(
+                () -> {
+                    boolean didAny = segments.compact(horizon, liveIds, account);
+                    account.measureFree();
+                    return didAny;
+                },
+                didAny -> {
+                    compacting = didAny;
+                    if (didAny) {
+                        long tookMs = Math.max(1, clock.steadyMs() - beganMs);
+                        loop.schedule(Math.min(LONGEST_REST_MS, RESTS_PER_STEP * tookMs), () -> compact(view));
+                    }
+                });
     }
 
     private void syncWaiting() {

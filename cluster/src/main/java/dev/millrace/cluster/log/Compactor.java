@@ -6,6 +6,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Frees the room that dropped streams take on one shelf, by writing again the segments that they share with live ones. It belongs to the
@@ -19,13 +21,16 @@ final class Compactor {
     /** The active segment is not sealed early for less. */
     private static final long LEAST_ACTIVE_BYTES = 256 << 10;
 
-    private static final int INDEXES_IN_A_STEP = 8;
+    private static final long PIECE_BYTES = 1 << 20;
 
     /** It holds until another stream in the segment's range is dropped. */
     private record Finding(int liveStreams, LabelledLog.Share share) {}
 
+    private record Job(LabelledLog.Rewrite rewrite, long bytes) {}
+
     private final LabelledLog shelf;
-    private Map<Integer, Finding> findings = new HashMap<>();
+    private final Map<Integer, Finding> findings = new HashMap<>();
+    private @Nullable Job job;
 
     Compactor(LabelledLog shelf) {
         this.shelf = shelf;
@@ -36,12 +41,15 @@ final class Compactor {
     }
 
     /**
-     * Writes one segment at most, since copies wait meanwhile. Returns whether it did.
+     * Does a little, since copies wait meanwhile. Returns whether it found anything to do.
      *
      * @param liveIds in rising order
      */
     boolean step(Horizon horizon, int[] liveIds, DiskAccount account) {
         Predicate<Label> isDropped = label -> mayHaveDropped(label, horizon, liveIds);
+        if (job != null) {
+            return goOn(job, isDropped, account);
+        }
         LabelledLog.Share active = shelf.shareOfActive(isDropped);
         if (active.matchingBytes() >= LEAST_ACTIVE_BYTES && isWorthIt(active)) {
             shelf.sealIfFirst(first -> true);
@@ -49,34 +57,38 @@ final class Compactor {
         List<LabelledLog.Summary> mixed = shelf.sealedSegments().stream()
                 .filter(summary -> isDropped.test(summary.label()))
                 .toList();
-        review(mixed, liveIds, isDropped);
+        findings.keySet()
+                .retainAll(mixed.stream().map(LabelledLog.Summary::segment).collect(Collectors.toSet()));
         for (LabelledLog.Summary summary : mixed) {
+            int live = countIn(summary.label(), liveIds);
             Finding finding = findings.get(summary.segment());
-            if (finding != null && isWorthIt(finding.share())) {
-                if (finding.share().otherBytes() == 0) {
-                    shelf.delete(List.of(summary));
-                } else if (account.trySave(
-                        finding.share().otherBytes(), () -> shelf.rewriteWithout(summary, isDropped))) {
-                    return true;
-                }
+            if (finding == null || finding.liveStreams() != live) {
+                findings.put(summary.segment(), new Finding(live, shelf.shareOf(summary, isDropped)));
+                return true;
+            }
+            long keptBytes = finding.share().otherBytes();
+            if (keptBytes == 0) {
+                shelf.delete(List.of(summary));
+                return true;
+            } else if (isWorthIt(finding.share()) && account.hasRoomToSave(keptBytes)) {
+                job = new Job(shelf.beginRewrite(summary), keptBytes);
+                return true;
             }
         }
         return false;
     }
 
-    private void review(List<LabelledLog.Summary> mixed, int[] liveIds, Predicate<Label> isDropped) {
-        Map<Integer, Finding> current = new HashMap<>();
-        int reads = 0;
-        for (LabelledLog.Summary summary : mixed) {
-            int live = countIn(summary.label(), liveIds);
-            Finding known = findings.get(summary.segment());
-            if (known != null && known.liveStreams() == live) {
-                current.put(summary.segment(), known);
-            } else if (reads++ < INDEXES_IN_A_STEP) {
-                current.put(summary.segment(), new Finding(live, shelf.shareOf(summary, isDropped)));
-            }
+    /** It gives back what it has written if others take the room for the rest. */
+    private boolean goOn(Job current, Predicate<Label> isDropped, DiskAccount account) {
+        LabelledLog.Rewrite rewrite = current.rewrite();
+        boolean fits = account.hasRoomToSave(current.bytes() - rewrite.copiedBytes());
+        if (!fits) {
+            rewrite.abandon();
         }
-        findings = current;
+        if (!fits || rewrite.step(PIECE_BYTES, isDropped)) {
+            job = null;
+        }
+        return fits;
     }
 
     private static boolean isWorthIt(LabelledLog.Share share) {

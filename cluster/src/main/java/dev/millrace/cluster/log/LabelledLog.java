@@ -10,11 +10,12 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -53,6 +54,77 @@ final class LabelledLog {
 
     /** What a segment's records take: those whose labels match some test, and the rest. */
     record Share(long matchingBytes, long otherBytes) {}
+
+    /**
+     * Replaces a sealed segment with a new one that lacks some of its records, a piece at a time. The rest stay apart from newer ones, so they
+     * expire when they would have. It belongs to the writer, which may append between two pieces.
+     */
+    final class Rewrite {
+        private final Summary source;
+        private final RecordLog.Draft draft;
+        private final List<Entry> copied = new ArrayList<>();
+        private long nextPosition;
+        private long copiedBytes;
+        private boolean hasMetDamage;
+
+        private Rewrite(Summary source, RecordLog.Draft draft) {
+            this.source = source;
+            this.draft = draft;
+            nextPosition = RecordLog.position(source.segment(), 0);
+        }
+
+        long copiedBytes() {
+            return copiedBytes;
+        }
+
+        /** Reads on for about so many bytes, and syncs what it copies. Returns whether the rewrite is over. */
+        boolean step(long bytes, Predicate<Label> isUnwanted) {
+            if (!sealed.contains(source)) {
+                abandon();
+                return true;
+            }
+            long from = nextPosition;
+            boolean intact = scanFrom(from, (entry, content) -> {
+                if (entry.position() - from >= bytes) {
+                    nextPosition = entry.position();
+                    return false;
+                }
+                if (!isUnwanted.test(entry.label())) {
+                    copied.add(new Entry(entry.label(), draft.append(LABELS.encode(entry.label()), content)));
+                    copiedBytes += content.length();
+                }
+                return true;
+            });
+            hasMetDamage |= !intact;
+            if (nextPosition == from) {
+                finish();
+            } else {
+                draft.sync();
+            }
+            return nextPosition == from;
+        }
+
+        void abandon() {
+            draft.discard();
+        }
+
+        private void finish() {
+            Bytes index = Codec.of(Index.class).encode(new Index(copied));
+            Summary summary = summarize(draft.segment(), copied, draft.append(LABELS.encode(Label.NOTHING), index));
+            draft.keep();
+            synchronized (LabelledLog.this) {
+                sealed = Stream.concat(sealed.stream(), Stream.of(summary))
+                        .sorted(Comparator.comparingInt(Summary::segment))
+                        .toList();
+                rewrites++;
+            }
+            delete(List.of(source));
+            if (hasMetDamage) {
+                // Only now would an audit miss the records.
+                onDamage.run();
+            }
+        }
+    }
 
     private final RecordLog log;
     private final SealedFile summaryFile;
@@ -155,39 +227,24 @@ final class LabelledLog {
             return shareOf(indexed, summary.indexPosition(), matches);
         }
         long[] bytes = new long[2];
-        if (!scan(
-                summary.segment(),
-                (entry, content) -> bytes[matches.test(entry.label()) ? 0 : 1] += content.length())) {
+        boolean intact = scanFrom(RecordLog.position(summary.segment(), 0), (entry, content) -> {
+            bytes[matches.test(entry.label()) ? 0 : 1] += content.length();
+            return true;
+        });
+        if (!intact) {
             onDamage.run();
         }
         return new Share(bytes[0], bytes[1]);
     }
 
-    /**
-     * Replaces a sealed segment with a new one that lacks some of its records. The rest stay apart from newer ones, so they expire when they
-     * would have. A crash may leave them twice.
-     */
-    void rewriteWithout(Summary summary, Predicate<Label> isUnwanted) {
+    Rewrite beginRewrite(Summary source) {
         sealIfFirst(label -> true);
-        boolean intact = scan(summary.segment(), (entry, content) -> {
-            if (!isUnwanted.test(entry.label())) {
-                unsynced.add(new Entry(entry.label(), log.append(LABELS.encode(entry.label()), content)));
-            }
-        });
-        commit();
-        sealIfFirst(label -> true);
-        synchronized (this) {
-            rewrites++;
-        }
-        if (!intact) {
-            onDamage.run();
-        }
-        delete(List.of(summary));
+        return new Rewrite(source, log.beginDraft());
     }
 
     /**
      * Visits the records whose labels match, in the order of writing, until the visitor returns false. If some are {@linkplain
-     * #rewriteWithout written again} meanwhile, it begins again.
+     * Rewrite written again} meanwhile, it begins again.
      *
      * @param matches must also hold for any label that takes in one that matches
      */
@@ -311,17 +368,14 @@ final class LabelledLog {
     }
 
     private boolean scan(int segment, List<Entry> into) {
-        return scan(segment, (entry, content) -> into.add(entry));
+        return scanFrom(RecordLog.position(segment, 0), (entry, content) -> into.add(entry));
     }
 
-    private boolean scan(int segment, BiConsumer<Entry, Bytes> visitor) {
-        return log.scan(segment, (position, record) -> {
+    private boolean scanFrom(long start, BiPredicate<Entry, Bytes> visitor) {
+        return log.scanFrom(start, (position, record) -> {
             ByteReader in = new ByteReader(record);
             Label label = LABELS.read(in);
-            if (!label.equals(Label.NOTHING)) {
-                visitor.accept(new Entry(label, position), in.getRaw(in.remaining()));
-            }
-            return true;
+            return label.equals(Label.NOTHING) || visitor.test(new Entry(label, position), in.getRaw(in.remaining()));
         });
     }
 

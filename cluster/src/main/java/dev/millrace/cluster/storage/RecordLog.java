@@ -21,11 +21,58 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecordLog implements AutoCloseable {
     private static final String SUFFIX = ".log";
+    private static final String DRAFT_SUFFIX = ".draft";
     private static final int SCAN_READ_AHEAD_BYTES = 128 << 10;
 
     public interface Visitor {
         /** Returns whether to go on. The content may be a view of a larger array. */
         boolean visit(long position, Bytes content);
+    }
+
+    /** A segment that is written beside the active one, and is no part of the log until it is kept. Opening the log deletes any other. */
+    public final class Draft {
+        private final int segment;
+        private final String path;
+        private final Disk.File file;
+        private int bytes;
+
+        private Draft(int segment) {
+            this.segment = segment;
+            path = pathOf(segment) + DRAFT_SUFFIX;
+            file = disk.open(path);
+        }
+
+        public int segment() {
+            return segment;
+        }
+
+        /** Gives the position that the record will have. */
+        public long append(Bytes first, Bytes second) {
+            long position = position(segment, bytes);
+            Bytes[] parts = {first, second};
+            RecordHeader header = new RecordHeader(Pieces.length(parts), 0, version, Pieces.checksum(parts));
+            bytes = Math.addExact(bytes, RecordHeader.BYTES + header.length());
+            file.append(header.encode(position), first, second);
+            return position;
+        }
+
+        public void sync() {
+            file.sync();
+        }
+
+        public void keep() {
+            sync();
+            file.close();
+            disk.rename(path, pathOf(segment));
+            synchronized (segments) {
+                segments.add(segment);
+            }
+        }
+
+        public void discard() {
+            file.close();
+            disk.delete(path);
+        }
     }
 
     private final Disk disk;
@@ -57,6 +104,8 @@ public final class RecordLog implements AutoCloseable {
         for (String name : disk.list(folder)) {
             if (name.endsWith(SUFFIX)) {
                 segments.add(Integer.parseInt(name, 0, name.length() - SUFFIX.length(), 10));
+            } else if (name.endsWith(DRAFT_SUFFIX)) {
+                disk.delete(folder + "/" + name);
             }
         }
         activeSegment = segments.isEmpty() ? 1 : segments.last();
@@ -125,6 +174,14 @@ public final class RecordLog implements AutoCloseable {
         synchronized (segments) {
             segments.add(activeSegment);
         }
+    }
+
+    /** It takes the number of the active segment, which must hold nothing of use. */
+    public Draft beginDraft() {
+        int segment = activeSegment;
+        roll();
+        delete(segment);
+        return new Draft(segment);
     }
 
     public int activeSegment() {

@@ -9,6 +9,7 @@ import dev.millrace.simulator.world.Machine;
 import dev.millrace.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -78,7 +79,7 @@ class LabelledLogTest {
 
     @Test
     void recordsThatAreWrittenAgainExpireWhenTheyWouldHave() {
-        archive.rewriteWithout(archive.sealedSegments().get(0), label -> label.latestTime() % 2 == 0);
+        rewrite(archive.sealedSegments().get(0), label -> label.latestTime() % 2 == 0);
         archive = open();
         assertThat(readable()).startsWith(1, 3, 5, 7, 8).hasSize(RECORDS - 4);
 
@@ -93,7 +94,7 @@ class LabelledLogTest {
         List<Bytes> found = new ArrayList<>();
         archive.search(label -> label.overlaps(0, 9, 9), entry -> {
             if (archive.sealedSegments().contains(second)) {
-                archive.rewriteWithout(second, label -> label.latestTime() == 8);
+                rewrite(second, label -> label.latestTime() == 8);
             }
             Bytes content = archive.read(entry);
             return content == null || !found.add(content);
@@ -106,9 +107,44 @@ class LabelledLogTest {
     @Test
     void damageThatIsMetInWritingAgainIsReported() {
         machine.disk().corrupt("archive/0000000002");
-        archive.rewriteWithout(archive.sealedSegments().get(1), label -> false);
+        rewrite(archive.sealedSegments().get(1), label -> false);
 
         assertThat(damageReports).isOne();
+    }
+
+    @Test
+    void aRewriteThatIsCutShortLeavesNothingBehind() {
+        LabelledLog.Rewrite rewrite =
+                archive.beginRewrite(archive.sealedSegments().get(0));
+        long before = machine.disk().usedBytes();
+        assertThat(rewrite.step(1, label -> false)).isFalse();
+        assertThat(machine.disk().usedBytes()).isGreaterThan(before);
+
+        archive = open();
+
+        assertThat(machine.disk().usedBytes()).isEqualTo(before);
+        assertThat(readable()).hasSize(RECORDS);
+        assertThat(damageReports).isZero();
+    }
+
+    @Test
+    void norDoesOneWhoseSegmentExpires() {
+        LabelledLog.Rewrite rewrite =
+                archive.beginRewrite(archive.sealedSegments().get(0));
+        rewrite.step(1, label -> false);
+        archive.deleteSegments(label -> label.latestTime() < RECORDS_IN_SEGMENT);
+
+        assertThat(rewrite.step(1, label -> false)).isTrue();
+        assertThat(disk.list("archive")).noneMatch(name -> name.endsWith(".draft"));
+        assertThat(readable()).hasSize(RECORDS - RECORDS_IN_SEGMENT);
+        assertThat(damageReports).isZero();
+    }
+
+    /** One record at a time. */
+    private void rewrite(LabelledLog.Summary segment, Predicate<Label> isUnwanted) {
+        LabelledLog.Rewrite rewrite = archive.beginRewrite(segment);
+        assertThat(IntStream.range(0, RECORDS_IN_SEGMENT).anyMatch(step -> rewrite.step(1, isUnwanted)))
+                .isTrue();
     }
 
     private LabelledLog open() {
