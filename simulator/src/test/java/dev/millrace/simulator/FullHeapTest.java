@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.tables.TableVersion;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
@@ -52,6 +53,26 @@ class FullHeapTest {
         leaveFree(60);
         sendTwoLongTexts(scene, MIB);
         assertOnlyItIsStopped(scene);
+    }
+
+    /** The load fills the spare room of the table's store before it needs a larger one. */
+    @Test
+    @OwnHeap(mib = 640)
+    void aTableThatFindsNoMemoryToGrowWaitsAndThenHasEveryRow() {
+        Scene scene = sceneWith(4096, COUNT);
+        scene.sql(0, LargeStateTest.WIDE);
+        scene.await(LargeStateTest.load(scene, 0, LargeStateTest.keys(0, 40_000)));
+        scene.world.runFor(2000);
+        leaveFree(60);
+        scene.await(LargeStateTest.load(scene, 0, LargeStateTest.keys(40_000, 60_000)));
+        scene.world.runFor(3000);
+        assertThat(status(scene).problems()).anyMatch(problem -> problem.contains("has no room for a change"));
+
+        ballast.clear();
+        scene.world.runFor(5000);
+        assertThat(status(scene).problems()).isEmpty();
+        TableVersion copy = scene.await(scene.node(0).table("t"));
+        assertThat(copy.table().rowCountAt(copy.time())).isEqualTo(60_000);
     }
 
     @Test

@@ -23,8 +23,7 @@ import org.junit.jupiter.api.Test;
 /** Whatever a cluster accepts, it can hand to a node that has nothing. */
 class LargeStateTest {
     private static final int PIECE_BYTES = 1_200_000;
-    private static final String WIDE =
-            "CREATE TABLE t (k BIGINT PRIMARY KEY" + each(0, 250, n -> ", c" + n + " DOUBLE") + ")";
+    static final String WIDE = "CREATE TABLE t (k BIGINT PRIMARY KEY" + each(0, 250, n -> ", c" + n + " DOUBLE") + ")";
 
     @Test
     void aVoterGetsItsSnapshotAndAnotherNodeItsViewInPieces() {
@@ -215,11 +214,11 @@ class LargeStateTest {
         return scene.machine(node).memory().share(MemoryUse.TABLES);
     }
 
-    private static CompletableFuture<Ack> load(Scene scene, int node, String csv) {
+    static CompletableFuture<Ack> load(Scene scene, int node, String csv) {
         return scene.node(node).ingest("t", RecordFormat.CSV, Bytes.of(csv.getBytes(StandardCharsets.UTF_8)), null);
     }
 
-    private static String keys(int from, int to) {
+    static String keys(int from, int to) {
         return "k\n" + each(from, to, k -> k + "\n");
     }
 

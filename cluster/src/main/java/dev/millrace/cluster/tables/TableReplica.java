@@ -3,6 +3,7 @@ package dev.millrace.cluster.tables;
 import dev.millrace.cluster.log.BatchSource;
 import dev.millrace.cluster.log.TickHistory;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.LargeArrays;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableReplica {
     private static final long RETRY_MS = 200;
+
+    /** Each try that fails costs a full collection. */
+    private static final long NO_MEMORY_RETRY_MS = 2000;
+
     private static final long REPORT_AFTER_MS = 10_000;
     private static final int PEERS_TO_ASK = 5;
 
@@ -77,6 +83,9 @@ final class TableReplica {
 
     /** What the next step would add, if the heap has no room for that. */
     private long unfitBytes;
+
+    /** The last step found no memory, and may have left some of its rows in the table's store. */
+    private boolean isBrokenOff;
 
     TableReplica(Context node, TableInfo info) {
         this.node = node;
@@ -133,9 +142,10 @@ final class TableReplica {
 
     @Nullable
     String problem() {
-        if (unfitBytes > 0) {
-            return node.environment().address() + " has no room for a change of " + (unfitBytes >> 20)
-                    + " MiB to table " + stream.name().written() + "; drop the table, or give the nodes more memory";
+        if (unfitBytes > 0 || isBrokenOff) {
+            return node.environment().address() + " has no room for a change of "
+                    + (Math.max(unfitBytes, growingBytes) >> 20) + " MiB to table "
+                    + stream.name().written() + "; drop the table, or give the nodes more memory";
         }
         if (saver.lacksRoom() && !isDropped()) {
             return node.environment().address() + " has no room on its disk to save table "
@@ -216,6 +226,7 @@ final class TableReplica {
     private void restore(TableFiles.SavedTable saved) {
         table = saved.table();
         unfitBytes = 0;
+        isBrokenOff = false;
         moveTo(saved.through());
         resume();
     }
@@ -263,7 +274,7 @@ final class TableReplica {
         }
         long horizon = Math.min(view.cut().time(), through.time()) - (isJoinedToResults() ? JoinTimes.MOST_LAG_MS : 0);
         boolean frees = table.wouldShrinkFrom(horizon) || (isPressed() && table.couldShrinkFrom(horizon));
-        if (step.isEmpty() && !frees) {
+        if (step.isEmpty() && !frees && !isBrokenOff) {
             moveTo(step.through());
             return;
         }
@@ -275,7 +286,7 @@ final class TableReplica {
             return;
         }
         growingBytes = bytes;
-        step.load(node.batches(), loaded -> apply(loaded, horizon, frees), this::onLogFailed);
+        step.load(node.batches(), loaded -> apply(loaded, step.rowCount(), horizon, frees), this::onLogFailed);
     }
 
     /**
@@ -297,10 +308,20 @@ final class TableReplica {
         return node.environment().memory().share(MemoryUse.TABLES);
     }
 
-    private void apply(TableStep.Loaded loaded, long horizon, boolean frees) {
+    private void apply(TableStep.Loaded loaded, long rows, long horizon, boolean frees) {
         Table before = table;
         growingBytes += loaded.bytes();
-        writer.submit(() -> applied(before.forgettingBefore(horizon, frees), loaded.changes()), changed -> {
+        // A store may grow twice in one step. The next try makes one that is large enough at once.
+        Supplier<Table> start = isBrokenOff
+                ? () -> before.forgettingBefore(horizon, false).rebuilt(Math.toIntExact(rows))
+                : () -> before.forgettingBefore(horizon, frees);
+        Supplier<Table> change = () -> applied(start.get(), loaded.changes());
+        writer.<@Nullable Table>submit(() -> LargeArrays.tryToMake("a table's change", change), changed -> {
+            isBrokenOff = changed == null;
+            if (changed == null) {
+                node.environment().loop().schedule(NO_MEMORY_RETRY_MS, this::resume);
+                return;
+            }
             leanBytes = frees ? changed.retainedBytes() : leanBytes;
             table = changed;
             if (loaded.changes().isEmpty()) {

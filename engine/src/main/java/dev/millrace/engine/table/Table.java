@@ -217,8 +217,11 @@ public final class Table {
                 : new Table(schema, store, versions.plus(since, store.size(), store.liveRows()), horizon);
     }
 
-    /** The same table in a new store, without the rows that were replaced by the horizon. Readers keep the old one. */
-    private Table rebuilt(int moreRows) {
+    /**
+     * The same table in a new store, without the rows that were replaced by the horizon. Readers keep the old one. It is also the way on
+     * from a change that was broken off, whose rows are in the old store.
+     */
+    public Table rebuilt(int moreRows) {
         Table[] table = {withRoomFor(store.size() - garbage() + moreRows, schema, horizon)};
         forEachBlock((batch, since) -> table[0] = table[0].with(since, batch, TableCursor.EVERY_ROW, batch.rowCount()));
         return table[0];
