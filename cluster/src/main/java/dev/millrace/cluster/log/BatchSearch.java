@@ -5,12 +5,14 @@ import dev.millrace.cluster.log.Batches.FetchBatch;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.Redundancy;
 import dev.millrace.cluster.view.TickBatch;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Looks for a batch on the other nodes: where it should be, by way of a node that can reach those, and at last everywhere. */
 final class BatchSearch {
@@ -23,6 +25,11 @@ final class BatchSearch {
 
     private static final int MOST_RELAYS = 4;
 
+    /** Whoever still needs a batch asks again well within this. */
+    private static final long MISSED_FOR_MS = 15_000;
+
+    private record Miss(TickBatch batch, String stream, long time) {}
+
     /** Asks the receiver to fetch it from these nodes, which the sender cannot reach. */
     record RelayBatch(FetchBatch request, long timeoutMs, List<String> sources) {}
 
@@ -32,6 +39,8 @@ final class BatchSearch {
 
     /** Where on the ring relays are looked for. It stays while one of them delivers. */
     private int firstRelay;
+
+    private @Nullable Miss lastMiss;
 
     BatchSearch(Messenger messenger, ClusterView view) {
         this.messenger = messenger;
@@ -50,6 +59,31 @@ final class BatchSearch {
     }
 
     void find(TickBatch batch, Consumer<Fetched> then) {
+        String stream = view.catalog().stream(batch.streamId()).name().written();
+        search(batch, fetched -> {
+            if (fetched instanceof Fetched.Unreachable) {
+                lastMiss = new Miss(batch, stream, view.time());
+            } else if (lastMiss != null && lastMiss.batch.id().equals(batch.id())) {
+                lastMiss = null;
+            }
+            then.accept(fetched);
+        });
+    }
+
+    /** Null unless a search has lately failed, and a holder is down. */
+    @Nullable
+    String problem() {
+        if (lastMiss == null || view.time() - lastMiss.time > MISSED_FOR_MS) {
+            return null;
+        }
+        String advice = Redundancy.adviceOnSilent(Placement.likelySourcesOf(lastMiss.batch, view), view);
+        return advice == null
+                ? null
+                : "it can reach no copy of some records of stream " + lastMiss.stream + ", such as at offset "
+                        + lastMiss.batch.firstOffset() + ", so any results that need them wait. " + advice;
+    }
+
+    private void search(TickBatch batch, Consumer<Fetched> then) {
         FetchBatch request = new FetchBatch(
                 batch.id(), view.catalog().stream(batch.streamId()).retentionMs());
         long timeoutMs = TIMEOUT_MS + batch.rowCount() / ROWS_PER_EXTRA_MS;

@@ -160,6 +160,7 @@ public final class Log {
     /** What an operator should know of, a sentence each. */
     public List<String> problems() {
         List<String> problems = new ArrayList<>(auditor.problems());
+        problems.addAll(batches.problems());
         problems.addAll(history.problems());
         if (store.isFull()) {
             problems.add(address + " takes no records: its disk is nearly full");
