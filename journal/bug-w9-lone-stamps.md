@@ -32,6 +32,9 @@ raise early after every real hole. A watermark on the clock needs none of this, 
 ends a replay: until the pause is over, the two logs are the same bytes. One needs the last windows closed and unmarked, and the other needs them open. A closed window is final,
 and no line may follow `progress`, so it cannot be marked afterwards. The producer sees `"late"` in its reply, and a small `max_jump` keeps such a stamp from being believed.
 
+A second look for a way out found none. The logs need not differ even after the pause, since a replay that has ended may be followed by late rows. Marking the windows that a pause closes would mark the last ones of sound
+replays. Moving the watermark only as far as the open windows need would keep `progress`, silences and holds from reaching the row that was sent for them.
+
 **An independent review found four more ways.**
 
 | Way | Fix |

@@ -7,6 +7,7 @@ import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.WindowClock;
+import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
@@ -119,7 +120,14 @@ public record KeptResults(
     private static boolean goesOn(QueryInfo life, QueryInfo next, ClusterView view) {
         return life.ending() != QueryInfo.Ending.DROPPED
                 || (view.catalog().stop(life.id()) == null
-                        && next.givesEndsAfter() <= next.clock().endAt(Math.min(view.time(), next.endsAt()), view));
+                        && hasPassed(life, next, next.clock().endAt(Math.min(view.time(), next.endsAt()), view)));
+    }
+
+    /** After a life on the data, the next may begin a little past the watermark. */
+    private static boolean hasPassed(QueryInfo life, QueryInfo next, long reached) {
+        return next.givesEndsAfter() <= reached
+                || (life.clock() instanceof WindowClock.OfData
+                        && WindowGrid.of(life.registration().plan()).firstEndAfter(reached) > next.givesEndsAfter());
     }
 
     private static boolean haveSameColumns(QueryInfo one, QueryInfo other) {

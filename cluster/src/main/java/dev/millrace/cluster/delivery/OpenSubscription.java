@@ -190,6 +190,10 @@ final class OpenSubscription implements Subscription {
         progress.onLivesChanged();
     }
 
+    void onLifeBegun(Track track) {
+        progress.onLifeBegun(track);
+    }
+
     /** Once a dropped query is forgotten, its name may be used on a clock that progress is far ahead of. */
     void checkNotPassed(QueryInfo life, long firstEndAfter) {
         if (life.measured() != null && firstEndAfter < progress.time()) {

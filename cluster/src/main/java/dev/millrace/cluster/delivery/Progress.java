@@ -3,9 +3,12 @@ package dev.millrace.cluster.delivery;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.engine.time.WindowGrid;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,9 @@ final class Progress {
 
     /** Those of the readers of results, by id, since a plan is costly to decode. */
     private final Map<Long, WindowGrid> grids = new HashMap<>();
+
+    /** Those that have gone on to a later life since the last line. */
+    private final Set<Track> begun = new LinkedHashSet<>();
 
     private long time;
     private long logTime;
@@ -45,6 +51,11 @@ final class Progress {
         clocks = null;
     }
 
+    void onLifeBegun(Track track) {
+        onLivesChanged();
+        begun.add(track);
+    }
+
     /** The first line. It names the queries that begin later than it, which would else resume too early. */
     ResultLine opening() {
         if (!isMeasured()) {
@@ -52,11 +63,7 @@ final class Progress {
         }
         openedMeasured = true;
         logTime = clocks().logTimeAt(tracks.stream().mapToLong(Track::after).reduce(view.time(), Math::min));
-        List<Cursor> ahead = tracks.stream()
-                .map(Track::resumption)
-                .filter(cursor -> Objects.requireNonNull(cursor.after()) > time)
-                .toList();
-        return new ResultLine.Progress(time, logTime, ahead);
+        return new ResultLine.Progress(time, logTime, aheadAmong(tracks.stream()));
     }
 
     /** A sign of life that says no more than the opening. */
@@ -68,7 +75,15 @@ final class Progress {
     ResultLine reach(long place) {
         time = Math.max(time, clocks().endAt(place));
         logTime = Math.max(logTime, clocks().logTimeAt(place));
-        return new ResultLine.Progress(time, isMeasured() ? logTime : null, List.of());
+        List<Cursor> ahead = aheadAmong(begun.stream().filter(track -> track.life().measured() != null));
+        begun.clear();
+        return new ResultLine.Progress(time, isMeasured() ? logTime : null, ahead);
+    }
+
+    private List<Cursor> aheadAmong(Stream<Track> some) {
+        return some.map(Track::resumption)
+                .filter(cursor -> Objects.requireNonNull(cursor.after()) > time)
+                .toList();
     }
 
     private Clocks clocks() {

@@ -61,7 +61,7 @@ public sealed interface ResultLine
      * No later window ends at or before {@code time}.
      *
      * @param logTime only where a query is on measured time: all that the log had closed by then has been sent
-     * @param ahead in such a subscription's first line, the queries that begin later than {@code time}
+     * @param ahead the queries that begin later than {@code time}, in such a subscription's first line or the first after a name went on to its next query
      */
     record Progress(long time, @Nullable Long logTime, List<Cursor> ahead) implements ResultLine {
         public Progress(long time) {

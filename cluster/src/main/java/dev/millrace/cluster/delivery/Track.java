@@ -72,7 +72,16 @@ final class Track {
 
     /** A cursor that gives what this track has yet to give. */
     Cursor resumption() {
-        return new Cursor(nameOf(life), life.measured() == null ? after : clientAfter);
+        if (life.measured() == null) {
+            return new Cursor(nameOf(life), after);
+        }
+        return new Cursor(nameOf(life), followsADrop() ? Math.max(clientAfter, life.givesEndsAfter()) : clientAfter);
+    }
+
+    /** If so, a cursor from before this life's start would hear of that drop. */
+    private boolean followsADrop() {
+        return subscription.view().catalog().rememberedLives(life.name()).stream()
+                .anyMatch(each -> each.id() < life.id() && each.ending() == QueryInfo.Ending.DROPPED);
     }
 
     /** Those that are yet to finish, in order. Between a DROP and the next CREATE, it is the last. */
@@ -186,7 +195,7 @@ final class Track {
             life = lives.firstEntry().getValue();
             // A page may have taken the old life far past its end, which says nothing about this one.
             beginLife();
-            subscription.onLivesChanged();
+            subscription.onLifeBegun(this);
             subscription.checkNotPassed(life, afterEnd);
             stop = null;
             stopped &= sameQuery;

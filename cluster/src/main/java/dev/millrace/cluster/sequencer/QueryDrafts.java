@@ -10,6 +10,7 @@ import dev.millrace.cluster.view.Measured;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.cluster.view.WindowClock;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.sharing.Exprs;
@@ -412,10 +413,24 @@ final class QueryDrafts {
                     "the dropped query " + create.name().written() + " was on another clock, so these windows could not"
                             + " follow its own; use another name until its results expire");
         }
+        if (previous != null && previous.clock() instanceof WindowClock.OfData && view.follows(Edition.FIFTH)) {
+            measured = setApart(measured, registration);
+        }
         return (registration.isAlarm() && previous != null && view.follows(Edition.THIRD)
                         ? judgingAfter(measured.givesAfter(), query)
                         : query)
                 .onMeasuredTime(measured);
+    }
+
+    /**
+     * A watermark on the data may stand still through a DROP and a CREATE. If the new query begins a millisecond later, a cursor tells which
+     * of the two it is in. No window is given up for that, and before any data a cursor is 0, which only means the start.
+     */
+    private static Measured setApart(Measured start, RegisteredQuery registration) {
+        long later = start.givesAfter() + 1;
+        return start.givesAfter() > 0 && WindowGrid.of(registration.plan()).firstEndAfter(start.givesAfter()) > later
+                ? new Measured(start.clock(), later)
+                : start;
     }
 
     /** Nobody is given an alarm's results that end by then, so it must take those windows for partial ones, which change nothing. */

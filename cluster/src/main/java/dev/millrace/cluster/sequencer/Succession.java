@@ -4,6 +4,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.MissedRows;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.WindowClock;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.Limits;
 import dev.millrace.sql.plan.Cadence;
@@ -34,7 +35,9 @@ record Succession(WindowGrid leaving, WindowGrid coming, QueryInfo query, QueryI
 
     boolean isDue(ClusterView view) {
         long time = query.clock().endAt(view.time(), view);
-        return areLevelAt(view.time(), view) && isDueAt(time, time, view);
+        // A query may begin ahead of its clock, and so may its subscribers' cursors.
+        boolean hasBegun = time >= query.givesEndsAfter() || !view.follows(Edition.FIFTH);
+        return hasBegun && areLevelAt(view.time(), view) && isDueAt(time, time, view);
     }
 
     /** The first end at which it was due, if the clock has passed both that and a later window's since the last tick. */
