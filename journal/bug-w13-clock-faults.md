@@ -36,5 +36,6 @@ The cost: one `RowOnTime` for each stream. A stream whose only producer's clock 
 ## What is left
 
 - Clocks that are fast by less than the delay make only some rows late. The nodes get the same bytes as with right clocks, a longer shutdown and one straggler, which must mark nothing.
+  Comparing a stream's youngest rows before and after the jump would not tell either. Gateways that are set to send less often during the same shutdown age every row alike, and each straggler would then bring `lost` lines for good.
 - With no jump, the first 5 s of late rows mark nothing. Marking at once let one straggler give `lost` lines under right clocks.
 - A change of leader can lose up to 200 ms unmarked. That is a stall too short to count.

@@ -75,7 +75,8 @@ final class Progress {
     ResultLine reach(long place) {
         time = Math.max(time, clocks().endAt(place));
         logTime = Math.max(logTime, clocks().logTimeAt(place));
-        List<Cursor> ahead = aheadAmong(begun.stream().filter(track -> track.life().measured() != null));
+        List<Cursor> ahead =
+                aheadAmong(begun.stream().filter(track -> track.life().measured() != null));
         begun.clear();
         return new ResultLine.Progress(time, isMeasured() ? logTime : null, ahead);
     }

@@ -82,7 +82,8 @@ final class SmallWrongValuesTest {
         desk.send(HISTORY + 500, HISTORY + 3_000);
         desk.sql("DROP QUERY q");
         desk.sql(countPer("2 s"));
-        assertThat(desk.world.runUntil(() -> desk.view(0).catalog().findLives("q").size() == 1, 300_000))
+        assertThat(desk.world.runUntil(
+                        () -> desk.view(0).catalog().findLives("q").size() == 1, 300_000))
                 .isTrue();
         desk.world.runFor(1_000);
 
