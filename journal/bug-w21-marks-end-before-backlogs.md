@@ -9,6 +9,8 @@ in a mixed request, or in a slow producer's last 2 s.
 **Fix.** While a stream is held or marked, `Backlogs` follows each producer's rows that were measured since the hold began and are behind the clock's watermark. Each 0.1 s that they gain is a sign.
 It goes by each request's mean, and by the oldest row of each half second, so that the slowest of several sources under one name counts.
 
+From the fifth edition such signs also lengthen a stall's mark on windows on `accepted_at`, in which the backlog lands.
+
 **Data that always runs behind the clock** was not held at all, as a test of that fix showed. A hold stopped only the clock, which such a watermark is far from. With stamps 10 s old, a pause of one node
 for 6 s left 7 windows short and unmarked. From the fifth edition a hold stops the watermark itself, unless the data is a replay. A backlog is then measured against the stream's own lag.
 So history that is newer than `max_jump` waits in a hold too, and its rows take memory meanwhile.
@@ -18,7 +20,7 @@ So history that is newer than `max_jump` waits in a hold too, and its rows take 
 | Any late row that was stamped inside the spell | The spell grows with it, so one steady straggler would mark its stream for good |
 | A producer's first late request | So would many meters that each send one |
 
-**Limits.** A producer that gains less than 0.1 s in 2.5 s looks like a straggler. Windows on `accepted_at` are not marked for the backlog that lands in them after the first 3 s.
+**Limits.** A producer that gains less than 0.1 s in 2.5 s looks like a straggler. On a stream with no watermark, nothing tells a backlog from a real burst.
 
 **Test.** `BacklogsTest`.
 

@@ -61,9 +61,9 @@ final class Backlogs {
                 .filter(ms -> ms > usualMs && ms <= rule.behind(acceptedAt) - heldAt)
                 .summaryStatistics();
         Standing standing = standings.getAndMoveToLast(sender);
-        if (behindMs.getCount() > 0 && (standing == null || standing.delayedBefore != spells.delayedBefore())) {
+        if (behindMs.getCount() > 0 && (standing == null || standing.stalledFrom != spells.stalledFrom())) {
             if (standing != null || standings.size() < MOST_FOLLOWED) {
-                standings.put(sender, new Standing(acceptedAt, behindMs, spells.delayedBefore()));
+                standings.put(sender, new Standing(acceptedAt, behindMs, spells.stalledFrom()));
             }
             return false;
         }
@@ -75,8 +75,8 @@ final class Backlogs {
      * or the oldest row of a round of requests.
      */
     private static final class Standing {
-        /** The end of the stream's last stall, since another sets the producer back. */
-        final long delayedBefore;
+        /** Of the stream's last stall, since another sets the producer back. */
+        final long stalledFrom;
 
         long heardAt;
         private long leastMeanMs;
@@ -84,8 +84,8 @@ final class Backlogs {
         private long roundFrom;
         private long oldestMs;
 
-        Standing(long acceptedAt, LongSummaryStatistics behindMs, long delayedBefore) {
-            this.delayedBefore = delayedBefore;
+        Standing(long acceptedAt, LongSummaryStatistics behindMs, long stalledFrom) {
+            this.stalledFrom = stalledFrom;
             heardAt = roundFrom = acceptedAt;
             leastMeanMs = (long) behindMs.getAverage();
             leastOldestMs = Long.MAX_VALUE;

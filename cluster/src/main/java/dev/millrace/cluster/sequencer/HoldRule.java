@@ -66,7 +66,10 @@ public final class HoldRule {
         }
         for (Envelope envelope : proposal.envelopes()) {
             if (envelope.submission() instanceof Submission.HeldUp sign) {
-                streamsOf(sign).forEach(stream -> cover(stream, time, sign.retryAfterMs(), false, isThird));
+                for (StreamInfo stream : streamsOf(sign)) {
+                    cover(stream, time, sign.retryAfterMs(), false, isThird);
+                    lengthenDelay(stream, time);
+                }
             } else if (envelope.submission() instanceof Submission.Stalled stalled) {
                 for (StreamInfo stream : streamsOf(stalled.sign())) {
                     cover(stream, time, stalled.sign().retryAfterMs(), false, isThird);
@@ -123,6 +126,18 @@ public final class HoldRule {
     private void markDelay(StreamInfo stream, long until) {
         if (takesRecords(stream) && until > view.spells(stream.id()).delayedBefore()) {
             make.accept(new Change.RowsDelayed(stream.id(), new Gap(view.sealedThrough(), until)));
+        }
+    }
+
+    /** A lesser sign begins no mark, but shows that the rows of a stall are still landing. */
+    private void lengthenDelay(StreamInfo stream, long time) {
+        Spells spells = view.spells(stream.id());
+        long until = until(time, 0);
+        if (view.follows(Edition.FIFTH)
+                && takesRecords(stream)
+                && time < spells.delayedBefore()
+                && until > spells.delayedBefore()) {
+            make.accept(new Change.RowsDelayed(stream.id(), new Gap(spells.stalledFrom(), until)));
         }
     }
 

@@ -39,6 +39,11 @@ public final class Spells {
         return lastDelay == null ? 0 : lastDelay.to();
     }
 
+    /** The start of the last {@link Change.RowsDelayed}, or 0. Each sign of a stall moves it, and the landing of a backlog does not. */
+    public long stalledFrom() {
+        return lastDelay == null ? 0 : lastDelay.from();
+    }
+
     long onTimeAt() {
         return onTimeAt;
     }

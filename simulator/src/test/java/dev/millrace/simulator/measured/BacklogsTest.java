@@ -113,6 +113,33 @@ final class BacklogsTest {
         assertWholeOrMarked(ageMs);
     }
 
+    @Test
+    void windowsByArrivalAreMarkedWhileTheBacklogLandsInThem() {
+        begin(false);
+        desk.sql(count("arrived", "TUMBLE(s, accepted_at, INTERVAL '2 s')"));
+        new Gateway("slow", 1, 200, 0).send(0);
+        pauseAll(15_000);
+        desk.world.runFor(40_000);
+
+        List<ResultLine.Window> windows = Desk.only(ResultLine.Window.class, desk.follow(new Cursor("arrived", 0L)));
+        assertThat(windows)
+                .filteredOn(window -> Desk.valuesOf(window).get(0) > 10)
+                .hasSizeGreaterThan(3)
+                .allMatch(ResultLine.Window::gap);
+        assertThat(windows).last().matches(window -> !window.gap());
+    }
+
+    @Test
+    void aSecondStallSetsTheGatewayBackAndEndsNoMark() {
+        begin(false);
+        new Gateway("slow", 1, 300, 0).send(0);
+        pauseAll(25_000);
+        pauseAll(8_000);
+        desk.world.runFor(90_000);
+
+        assertWholeOrMarked();
+    }
+
     private void begin(boolean followsData) {
         define(followsData);
         new Gateway("quick", 0, 0, 0).send(0);
