@@ -26,7 +26,7 @@ def backup(site):
         for node in cluster.nodes:
             shutil.copytree(node.data_dir, site.folder / node.data_dir.name)
         cluster.start()
-        Target(cluster.urls).supply("steady", b'{"n": -1}')
+        abandoned_end = end_of(Target(cluster.urls).supply("steady", b'{"n": -1}'))
         cluster.stop()
         for node in cluster.nodes:
             shutil.rmtree(node.data_dir)
@@ -34,7 +34,12 @@ def backup(site):
         cluster.start()
         for url in cluster.urls:
             yield equal(f"the restored log on {url}", read_back(url), before)
-            yield equal(f"the restored results on {url}", results(url, "seconds", api.now()), load.heard)
+            lines = results(url, "seconds", api.now() + 1000)
+            yield equal(f"the restored results on {url}", [line for line in lines if "rows" in line], load.heard)
+            yield unless(
+                any(_tells_of_loss(line, abandoned_end) for line in lines),
+                lambda: f"the loss at {abandoned_end} is in no line on {url}: {lines}",
+            )
         yield equal("the next offset", Target(cluster.urls).ingest("steady", b"{}").body["first_offset"], len(before))
 
 
