@@ -11,6 +11,8 @@ In both, the mark rode only on a change.
 - A delayed window that would break a hold makes it stand still, if the delay could explain the verdict. No key is kept from changing, so a greedy producer still cannot blind an alarm.
 - A hold on windows that a mark has touched gives a `lost` line if it breaks. So does one on records that began while rows were held up, or that would have been over had its timer not stood still.
 
+An independent tester then put the stall in the event's first window. The key was held back, so its hold began late and unmarked, and broke untold. A hold whose first window follows a marked one now counts as touched.
+
 **Tests.** `WindowAlarmTest`, `AlarmTest`, and every seed: `SerialAlarm` works out these lines, and `Final` demands them. The promise check allows them on its alarm with a hold, within that hold's length of a delay.
 
 **Ways not taken.** A `lost` line from every alarm in each second of a delay would be complete, but one refusal would then bring thousands, and they would mean nothing.

@@ -4,9 +4,12 @@
 
 **Cause.** The verdict was tried only on the furthest that a gap could have bent the values, and both ends are outside any band. Sums and extremes were also bent only one at a time.
 
-**Fix.** From the fifth edition, `Turns` finds by halving where each comparison turns and where each sum or difference passes zero, and tries the verdict on the way. Sums and extremes are also bent together.
-It searches only for a key that would change or is on hold. The test is the table in `WindowAlarmTest`.
+**Fix.** From the fifth edition, `Turns` judges each comparison by itself at both ends, and a key changes only if those that stay the same decide its verdict. An equality, or a difference under `ABS` and the like,
+counts as turning if it crosses its bound or zero. Sums and extremes are also bent together. The tests are the table in `WindowAlarmTest`, and its test of the work.
+
+**The first fix searched between the ends,** by halving, and an independent tester found two faults in it. A count was rounded and a sum was not, so `COUNT(*) >= 10 AND SUM(v) / COUNT(*) < 207` missed a real sag.
+And it took 0.8 ms for each key, so `MIN(v) < 207 OR MAX(v) > 253` fell minutes behind with 20,000 meters. No value between the ends is tried now.
 
 **Ways not taken.** A ladder of factors misses a narrow band, such as `COUNT(*) <> 5`. Trying the rule's constants misses `ABS(SUM(kw) / 7 - 100) > 0.01`.
 
-**Cost.** Up to about 200 more evaluations for each comparison that turns, for such a key in a window with a gap. A rule that needs over 2,000 tries is taken to be explained by the gap.
+**Cost.** In a window with a gap, a key that would change takes up to eight evaluations for each comparison. Halves that overlap, as in `SUM(kw) < 80 OR SUM(kw) > 70`, are held back like a band.

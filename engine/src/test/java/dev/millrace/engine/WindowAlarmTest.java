@@ -8,6 +8,7 @@ import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.window.WindowLimits;
 import dev.millrace.testkit.KnownBug;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -51,6 +52,17 @@ class WindowAlarmTest {
             MIN(v) NOT BETWEEN -2 AND -1     => false => false
             SUM(v) < 80 OR MAX(v) < 50       => false => false
             AVG(v) NOT BETWEEN 50 AND 60     => true  => true
+            MIN(v) < 30 OR MAX(v) > 50       => true  => true
+            SUM(v) - 100 > -50               => true  => false
+            ABS(SUM(v) / COUNT(*) - 50) > 10 => true  => false
+            NOT (SUM(v) >= 80 AND SUM(v) < 90) => false => false
+            COUNT(*) >= 2 AND SUM(v) / COUNT(*) < 30.1  => true => false
+            SUM(v) / COUNT(*) < 30.1 OR SUM(v) > 70     => true => false
+            SUM(v) >= 30 * COUNT(*) AND SUM(v) >= 60    => true => false
+            COUNT(*) >= 2 AND 2 * COUNT(*) FILTER (WHERE v < 30) = COUNT(*) => true => false
+            SUM(k) * 1.0 / COUNT(*) = 1 OR SUM(v) > 70  => true => false
+            SUM(v) / COUNT(*) < 31 AND COUNT(*) <> 5    => false => false
+            COUNT(*) >= 2 AND SUM(v) NOT BETWEEN 70 AND 71 => false => false
             """)
     void aWindowWithAGapIsJudgedUnlessTheGapCouldExplainTheVerdict(
             String condition, boolean within, boolean fromBefore) {
@@ -114,6 +126,28 @@ class WindowAlarmTest {
                 .send(7000, row(1, 1.0));
         assertThat(rig.changesBy(20_000)).isEmpty();
         assertThat(rig.lost()).containsExactly(new Gap(4000, 5000));
+    }
+
+    @Test
+    void aGapAddsLittleToTheWorkOfJudgingABand() {
+        int keys = 1000;
+        AlarmRig rig = new AlarmRig(COLUMNS, TENS + "MIN(v) < 207 OR MAX(v) > 253").gap(11_000, 13_000);
+        rig.shard().limitWork(3000L * keys, query -> false);
+        rig.send(15_000, IntStream.range(0, keys).mapToObj(k -> row(k, 200.0)).toArray(Object[][]::new));
+        assertThat(rig.changesBy(20_000)).hasSize(keys);
+    }
+
+    /** The event's first window is held back, short or empty. */
+    @ParameterizedTest
+    @CsvSource({"MAX(v) < 50, 9", "SUM(v) NOT BETWEEN 30 AND 70, 9", "SUM(v) > 10, 9", "AVG(v) > 5, "})
+    void soIsOneThatAGapMadeBeginLate(String condition, Double first) {
+        AlarmRig rig = new AlarmRig(COLUMNS, TENS + condition + " FOR 20 SECONDS").gap(11_000, 13_000);
+        if (first != null) {
+            rig.send(15_000, row(1, first));
+        }
+        rig.restartAt(20_000).send(25_000, row(1, 20.0)).restartAt(30_000).send(35_000, row(1, 20.0));
+        assertThat(rig.changesBy(60_000)).isEmpty();
+        assertThat(rig.lost()).containsExactly(new Gap(40_000, 50_000));
     }
 
     /** The three readings were sent a second apart. */

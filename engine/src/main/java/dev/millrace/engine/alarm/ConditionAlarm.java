@@ -55,7 +55,7 @@ abstract class ConditionAlarm implements Alarm {
         boolean raiseHasGap;
         boolean heldBack;
 
-        /** On records: whether the hold's first reading came while the cluster held rows up, and so may have waited. */
+        /** Whether the hold might have begun sooner: its first record came while rows were held up, or its first window followed a marked one. */
         boolean beganLate;
 
         /** Of its key and values, as last counted. */

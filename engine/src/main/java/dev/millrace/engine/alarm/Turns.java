@@ -5,96 +5,113 @@ import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Operator;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
-import java.util.function.DoublePredicate;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
 /**
- * Where a rule's verdict can turn as a window's values are bent from what they are, at an extent of 0, to the furthest, at 1. It is
- * where a comparison turns, or a sum or difference passes zero. So even the narrowest band is found, whatever arithmetic leads to it.
+ * Whether a condition is TRUE all the way from a window's values to the furthest that a gap could have bent them. Both ends may be
+ * outside a band, so each comparison is judged by itself: one that is the same at both ends is taken to be so between them.
  */
 final class Turns {
-    private static final int HALVINGS = 52;
-
-    /** A rule that needs more tries than this for one key is taken to turn. */
-    private static final int MOST_TRIES = 2_000;
-
-    /** Inner ones first, since an outer one may turn on both sides of them. */
-    private final List<Expr> tests = new ArrayList<>();
-
-    private final IntPredicate isBent;
-
-    /** @param isBent tells the columns that a gap can bend */
-    Turns(List<Expr> conditions, IntPredicate isBent) {
-        this.isBent = isBent;
-        conditions.forEach(this::addTestsIn);
+    enum Holds {
+        NEVER,
+        SOMETIMES,
+        ALWAYS
     }
 
-    /** Whether {@code differs} holds at some extent. {@code meets} tells at which a condition is TRUE. */
-    boolean anyExtent(DoublePredicate differs, Function<Expr, DoublePredicate> meets) {
-        NavigableSet<Double> extents = new TreeSet<>(List.of(0.0, 1.0));
-        int tries = 0;
-        for (Expr test : tests) {
-            DoublePredicate holds = meets.apply(test);
-            List<Double> known = List.copyOf(extents);
-            for (int next = 1; next < known.size(); next++) {
-                double low = known.get(next - 1);
-                double high = known.get(next);
-                boolean atHigh = holds.test(high);
-                boolean turns = holds.test(low) != atHigh;
-                for (int halving = 0; turns && halving < HALVINGS; halving++) {
-                    double middle = (low + high) / 2;
-                    if (differs.test(middle)) {
-                        return true;
-                    } else if (holds.test(middle) == atHigh) {
-                        high = middle;
-                    } else {
-                        low = middle;
-                    }
-                }
-                extents.add(high);
-                tries += turns ? HALVINGS : 1;
-                if (tries > MOST_TRIES) {
-                    return true;
-                }
-            }
+    private final boolean needsAll;
+
+    /** Empty for a single comparison. */
+    private final List<Turns> parts = new ArrayList<>();
+
+    private final Expr condition;
+
+    /** Where one of these turns, a single comparison may turn and turn back. */
+    private final List<Expr> crossings = new ArrayList<>();
+
+    /** {@code isBent} tells the columns that a gap can bend. */
+    Turns(Expr condition, IntPredicate isBent) {
+        this(condition, false, isBent);
+    }
+
+    private Turns(Expr given, boolean isNegated, IntPredicate isBent) {
+        Expr bare = given;
+        boolean negated = isNegated;
+        while (bare instanceof Expr.Call call && call.operator() == Operator.NOT) {
+            bare = call.operands().get(0);
+            negated = !negated;
         }
-        return false;
+        condition = negated ? new Expr.Call(Operator.NOT, List.of(bare), ColumnType.BOOLEAN) : bare;
+        if (bare instanceof Expr.Call call && (call.operator() == Operator.AND || call.operator() == Operator.OR)) {
+            needsAll = (call.operator() == Operator.AND) != negated;
+            for (Expr operand : call.operands()) {
+                parts.add(new Turns(operand, negated, isBent));
+            }
+        } else {
+            needsAll = true;
+            addCrossings(bare, false, isBent);
+        }
     }
 
-    /** Returns whether it reads a column that is bent. */
-    private boolean addTestsIn(Expr expr) {
+    /** The predicates tell whether a condition is TRUE at each end. */
+    Holds between(Predicate<Expr> asItIs, Predicate<Expr> whenBent) {
+        if (parts.isEmpty()) {
+            boolean holds = asItIs.test(condition);
+            boolean turns = holds != whenBent.test(condition)
+                    || crossings.stream().anyMatch(crossing -> asItIs.test(crossing) != whenBent.test(crossing));
+            return turns ? Holds.SOMETIMES : holds ? Holds.ALWAYS : Holds.NEVER;
+        }
+        Holds decisive = needsAll ? Holds.NEVER : Holds.ALWAYS;
+        Holds all = needsAll ? Holds.ALWAYS : Holds.NEVER;
+        for (Turns part : parts) {
+            Holds own = part.between(asItIs, whenBent);
+            if (own == decisive) {
+                return decisive;
+            }
+            all = own == Holds.SOMETIMES ? own : all;
+        }
+        return all;
+    }
+
+    /**
+     * Returns whether it reads a column that is bent.
+     *
+     * @param isFolded it is under an operator, such as ABS, that may give the same for two different values
+     */
+    private boolean addCrossings(Expr expr, boolean isFolded, IntPredicate isBent) {
         if (!(expr instanceof Expr.Call call)) {
             return expr instanceof Expr.Input input && isBent.test(input.index());
         }
+        List<Expr> operands = call.operands();
+        boolean folds = switch (call.operator()) {
+            case ABS, POWER, CASE, FUNCTION -> true;
+            case MULTIPLY -> operands.stream().allMatch(Expr.Call.class::isInstance);
+            default -> false;
+        };
         boolean readsBent = false;
-        for (Expr operand : call.operands()) {
-            readsBent |= addTestsIn(operand);
+        for (Expr operand : operands) {
+            readsBent |= addCrossings(operand, isFolded || folds, isBent);
         }
-        if (readsBent) {
-            List<Expr> operands = call.operands();
-            switch (call.operator()) {
-                case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, IN, NULLIF ->
-                    operands.subList(1, operands.size()).forEach(bound -> addTests(operands.get(0), bound));
-                case ADD, SUBTRACT ->
-                    addTests(
-                            call,
-                            call.type() == ColumnType.DOUBLE
-                                    ? new Expr.DoubleLiteral(0)
-                                    : new Expr.LongLiteral(0, call.type()));
-                default -> {}
-            }
+        boolean hasCrossings = switch (call.operator()) {
+            case EQUAL, NOT_EQUAL, IN -> true;
+            case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, ADD, SUBTRACT -> isFolded;
+            default -> false;
+        };
+        if (readsBent && hasCrossings && call.type() != ColumnType.BOOLEAN) {
+            addCrossing(
+                    call,
+                    call.type() == ColumnType.DOUBLE
+                            ? new Expr.DoubleLiteral(0)
+                            : new Expr.LongLiteral(0, call.type()));
+        } else if (readsBent && hasCrossings) {
+            operands.subList(1, operands.size()).forEach(bound -> addCrossing(operands.get(0), bound));
         }
         return readsBent;
     }
 
-    /** Between the two tests' turns, the value is at the bound. */
-    private void addTests(Expr value, Expr bound) {
+    private void addCrossing(Expr value, Expr bound) {
         if (value.type() != ColumnType.VARCHAR && value.type() != ColumnType.BOOLEAN) {
-            tests.add(new Expr.Call(Operator.LESS, List.of(value, bound), ColumnType.BOOLEAN));
-            tests.add(new Expr.Call(Operator.GREATER, List.of(value, bound), ColumnType.BOOLEAN));
+            crossings.add(new Expr.Call(Operator.LESS, List.of(value, bound), ColumnType.BOOLEAN));
         }
     }
 }

@@ -13,12 +13,14 @@ import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.AlarmRule;
+import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,8 @@ final class WindowAlarm extends ConditionAlarm {
     private final Readings buffer;
     private final WindowGrid grid;
     private final WindowReading shape;
+    private final Turns raiseTurns;
+    private final Turns clearTurns;
     private final long completeFrom;
     private final @Nullable KeyFilter filter;
 
@@ -71,9 +75,6 @@ final class WindowAlarm extends ConditionAlarm {
     /** The keys of the block in hand that the filter shuts out, once that has been asked. */
     private @Nullable Set<Key> shutOut;
 
-    /** Made for the first window with a gap. */
-    private @Nullable Turns turns;
-
     WindowAlarm(
             QueryPlan.Alarm plan,
             RegisteredQuery query,
@@ -93,6 +94,8 @@ final class WindowAlarm extends ConditionAlarm {
         this.buffer = buffer;
         grid = WindowGrid.of(plan);
         shape = new WindowReading(windows, rule.keyCount());
+        raiseTurns = new Turns(rule.raise().condition(), shape::isBent);
+        clearTurns = new Turns(rule.clear().condition(), shape::isBent);
         completeFrom = query.completeFrom();
         raiseCounts = shape.reads(rule.raise().condition(), Part.COUNT);
         clearCounts = shape.reads(rule.clear().condition(), Part.COUNT);
@@ -279,31 +282,37 @@ final class WindowAlarm extends ConditionAlarm {
         boolean isFifth = log.rules().appliesToClose(Edition.FIFTH, end);
         boolean wouldBreak = isFifth && (onArrival || onResults) && state.onHold && !awaited;
         boolean surplus = log.outages().endOfGapAt(start) > start || (wouldBreak && delays.overlap(start, end));
-        BooleanSupplier isExplained = (isFifth && (awaited || state.onHold))
-                ? () -> shape.gapCouldExplain(
-                        readings, row, surplus, verdict, turns(), test -> judge.meets(test, readings, row))
-                : () -> shape.gapCouldExplain(readings, row, surplus, verdict);
+        BooleanSupplier isExplained = () -> (isFifth && awaited)
+                ? !isSure(state, readings, row, surplus)
+                : shape.gapCouldExplain(readings, row, surplus, verdict);
         // A mere delay keeps no key from changing, since a greedy producer can cause one.
         boolean doubtful =
                 (gap || (marked && wouldBreak)) && (empty || (onResults && wouldBreak) || judge.uncounted(isExplained));
+        boolean followsMark = state.heldBack || (onArrival && marks.overlap(start - grid.slideMs(), end));
         state.heldBack = doubtful && awaited;
         state.holdHasGap = marked || (state.onHold && state.holdHasGap);
         if (!doubtful) {
-            if (wouldBreak && state.holdHasGap) {
+            if (wouldBreak && (state.holdHasGap || state.beganLate)) {
                 noteMiss();
             }
+            boolean wasOnHold = state.onHold;
             step(state, awaited, readings, row);
+            if (isFifth && !wasOnHold && state.onHold) {
+                state.beganLate = followsMark;
+            }
         } else if (state.onHold) {
             state.pausedMs += end - state.latest;
             state.latest = end;
         }
     }
 
-    private Turns turns() {
-        if (turns == null) {
-            turns = new Turns(List.of(rule.raise().condition(), rule.clear().condition()), shape::isBent);
-        }
-        return turns;
+    /** Whether the key's awaited verdict stands, whatever a gap did to the window. */
+    private boolean isSure(KeyState state, Readings readings, int row, boolean surplus) {
+        Predicate<Expr> meets = condition -> judge.meets(condition, readings, row);
+        return state.isRaised()
+                ? shape.stays(raiseTurns, Turns.Holds.NEVER, readings, row, surplus, meets)
+                        && shape.stays(clearTurns, Turns.Holds.ALWAYS, readings, row, surplus, meets)
+                : shape.stays(raiseTurns, Turns.Holds.ALWAYS, readings, row, surplus, meets);
     }
 
     /** Forgets a quiet key, and lets a raised one sleep, once empty windows can do nothing more to it. */

@@ -9,15 +9,10 @@ import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.TableLookup;
-import java.math.BigDecimal;
-import java.math.MathContext;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.DoublePredicate;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** What each column of a window's reading is: so what it holds with no rows, and how a gap could have bent it. */
 final class WindowReading {
@@ -42,11 +37,9 @@ final class WindowReading {
     }
 
     /** Past any threshold, yet with room for the rule's arithmetic. */
-    private static final int MOST_DOUBLINGS = 24;
+    private static final long MANY_TIMES = 1L << 24;
 
     private static final long FAR = 1L << 44;
-    private static final int DOUBLINGS_TO_FAR = 88;
-    private static final MathContext DIGITS = new MathContext(12);
 
     private final List<Part> parts;
     private final int keyCount;
@@ -75,12 +68,6 @@ final class WindowReading {
         }
     }
 
-    /** Whether a gap can bend the column. */
-    boolean isBent(int column) {
-        Part part = parts.get(column);
-        return part == Part.COUNT || part == Part.SUM || part == Part.MAX || part == Part.MIN;
-    }
-
     /**
      * Whether a gap could explain a verdict on this row. It tries the verdict on the furthest that the gap could have bent the
      * values, which needs no knowledge of the condition's form. Counts and sums are bent alike, so their ratios stand.
@@ -89,81 +76,77 @@ final class WindowReading {
      */
     boolean gapCouldExplain(Readings readings, int row, boolean surplus, BooleanSupplier verdict) {
         boolean found = verdict.getAsBoolean();
-        return bends(surplus)
-                .filter(bend -> bend != Bend.MORE_AND_WIDER)
-                .anyMatch(bend -> whenBent(bend, 1, readings, row, keyCount, verdict) != found);
+        for (Bend bend : Bend.values()) {
+            if (isPossible(bend, surplus)
+                    && bend != Bend.MORE_AND_WIDER
+                    && whenBent(bend, readings, row, keyCount, verdict) != found) {
+                return true;
+            }
+        }
+        return false;
     }
 
-    /** The same for every way, and for values short of the furthest, where the inside of a band is. */
-    boolean gapCouldExplain(
-            Readings readings, int row, boolean surplus, BooleanSupplier verdict, Turns turns, Predicate<Expr> meets) {
-        boolean found = verdict.getAsBoolean();
-        Function<Bend, DoublePredicate> differs =
-                bend -> extent -> whenBent(bend, extent, readings, row, keyCount, verdict) != found;
-        return bends(surplus).anyMatch(bend -> differs.apply(bend).test(1))
-                || bends(surplus)
-                        .anyMatch(bend -> turns.anyExtent(
-                                differs.apply(bend),
-                                test -> extent ->
-                                        whenBent(bend, extent, readings, row, keyCount, () -> meets.test(test))));
+    /** Whether the condition stays so in every way that a gap could have bent this row, however far. */
+    boolean stays(
+            Turns condition, Turns.Holds wanted, Readings readings, int row, boolean surplus, Predicate<Expr> meets) {
+        for (Bend bend : Bend.values()) {
+            Predicate<Expr> whenBent = part -> whenBent(bend, readings, row, keyCount, () -> meets.test(part));
+            if (isPossible(bend, surplus) && condition.between(meets, whenBent) != wanted) {
+                return false;
+            }
+        }
+        return true;
     }
 
-    private static Stream<Bend> bends(boolean surplus) {
-        return Stream.of(Bend.values()).filter(bend -> surplus || bend != Bend.FEWER_ROWS);
+    /** Whether a gap can bend the column. */
+    boolean isBent(int column) {
+        Part part = parts.get(column);
+        return part == Part.COUNT || part == Part.SUM || part == Part.MAX || part == Part.MIN;
     }
 
-    /** Bends the columns from this one on, takes the verdict, and puts them back. The extent is from 0 to 1. */
-    private boolean whenBent(
-            Bend bend, double extent, Readings readings, int row, int column, BooleanSupplier verdict) {
-        if (column == parts.size() || extent == 0) {
+    private static boolean isPossible(Bend bend, boolean surplus) {
+        return surplus || bend != Bend.FEWER_ROWS;
+    }
+
+    /** Bends the columns from this one on, takes the verdict, and puts them back. */
+    private boolean whenBent(Bend bend, Readings readings, int row, int column, BooleanSupplier verdict) {
+        if (column == parts.size()) {
             return verdict.getAsBoolean();
         }
         ColumnVector values = readings.batch.column(column);
         if (values.type == ColumnType.DOUBLE) {
             double real = values.doubles[row];
-            double bent = bent(real, parts.get(column), bend, extent);
-            values.doubles[row] = bent == real || extent == 1 ? bent : rounded(bent);
-            boolean found = whenBent(bend, extent, readings, row, column + 1, verdict);
+            values.doubles[row] = bent(real, parts.get(column), bend);
+            boolean found = whenBent(bend, readings, row, column + 1, verdict);
             values.doubles[row] = real;
             return found;
         }
         if (values.type == ColumnType.VARCHAR) {
-            return whenBent(bend, extent, readings, row, column + 1, verdict);
+            return whenBent(bend, readings, row, column + 1, verdict);
         }
         long real = values.longs[row];
-        double bent = bent((double) real, parts.get(column), bend, extent);
+        double bent = bent((double) real, parts.get(column), bend);
         if (bent != (double) real) {
-            values.longs[row] = values.type == ColumnType.BOOLEAN ? (bent > 0 ? 1 : 0) : Math.round(bent);
+            values.longs[row] = values.type == ColumnType.BOOLEAN ? (bent > 0 ? 1 : 0) : (long) bent;
         }
-        boolean found = whenBent(bend, extent, readings, row, column + 1, verdict);
+        boolean found = whenBent(bend, readings, row, column + 1, verdict);
         values.longs[row] = real;
         return found;
     }
 
     /** More rows take a sum further from zero, as they do where its values have one sign. */
-    private static double bent(double value, Part part, Bend bend, double extent) {
+    private static double bent(double value, Part part, Bend bend) {
         if (part == Part.COUNT || part == Part.SUM) {
             return switch (bend) {
-                case MORE_ROWS, MORE_AND_WIDER -> (value == 0 ? 1 : value) * twoToThe(MOST_DOUBLINGS * extent);
-                case FEWER_ROWS -> extent == 1 ? 0 : value * (1 - extent);
+                case MORE_ROWS, MORE_AND_WIDER -> (value == 0 ? 1 : value) * MANY_TIMES;
+                case FEWER_ROWS -> 0;
                 case WIDER_VALUES -> value;
             };
         }
         if ((bend == Bend.WIDER_VALUES || bend == Bend.MORE_AND_WIDER) && (part == Part.MAX || part == Part.MIN)) {
-            double share = twoToThe(DOUBLINGS_TO_FAR * (extent - 1));
-            return value + (part == Part.MAX ? 1 : -1) * (Math.abs(value) + FAR) * share;
+            return value + (part == Part.MAX ? 1 : -1) * (Math.abs(value) + FAR);
         }
         return value;
-    }
-
-    /** The same on every machine, and exact for a whole number. */
-    private static double twoToThe(double power) {
-        return StrictMath.pow(2, power);
-    }
-
-    /** To a few digits less than it has, so that a search can meet a constant exactly. */
-    private static double rounded(double value) {
-        return Double.isFinite(value) ? new BigDecimal(value).round(DIGITS).doubleValue() : value;
     }
 
     private static Part partOf(Expr output, QueryPlan.Windowed windows) {

@@ -145,7 +145,7 @@ final class SerialAlarm {
             dropShutOut(end, end);
             missed.retainAll(Set.copyOf(keys.values()));
             for (KeyState state : missed) {
-                missedChange |= state.timing && state.sawGap && !marked;
+                missedChange |= state.timing && (state.sawGap || state.beganLate) && !marked;
                 state.timing &= marked;
                 state.sawGap |= marked;
             }
@@ -290,7 +290,10 @@ final class SerialAlarm {
         } else if (isAwaited(reading, state)) {
             if (!state.timing) {
                 startTiming(state, now);
-                state.beganLate = Marked.holdsRowsUp(history, life, now + 1);
+                QuerySpec.Window window = life.spec().window();
+                state.beganLate = window == null
+                        ? Marked.holdsRowsUp(history, life, now + 1)
+                        : history.isMarkedIn(life.spec().stream(), now - window.sizeMs() - window.slideMs(), now);
             }
             state.reported = reading.reported();
             if (running || holdMs(state) == 0) {
@@ -300,7 +303,7 @@ final class SerialAlarm {
             missedChange |= state.timing
                     && (life.spec().window() == null
                             ? state.beganLate || now - state.since > holdMs(state)
-                            : state.sawGap);
+                            : state.sawGap || state.beganLate);
             state.timing = false;
         }
     }
