@@ -13,7 +13,9 @@ From the fifth edition such signs also lengthen a stall's mark on windows on `ac
 
 **Data that always runs behind the clock** was not held at all, as a test of that fix showed. A hold stopped only the clock, which such a watermark is far from. With stamps 10 s old, a pause of one node
 for 6 s left 7 windows short and unmarked. From the fifth edition a hold stops the watermark itself, unless the data is a replay. A backlog is then measured against the stream's own lag.
-So history that is newer than `max_jump` waits in a hold too, and its rows take memory meanwhile.
+That froze a backfill of the last day too. An independent tester paused one node for 8 s, and the windows that piled up stopped the query for good.
+So a held watermark now trails the data by what live data could have gained in the hold (`BacklogsTest.aHoldDoesNotPileUpTheWindowsOfABackfill`). Letting it go with marks was rejected, since a mark covers every window
+that starts before the present, which is all the rest of the backfill.
 
 | Rejected | Why |
 |---|---|

@@ -82,7 +82,8 @@ final class Watermarks {
             if (view.spells(streamId).delayedBefore() > time) {
                 clock.noteDelay(time);
             }
-            if (!isHeld(streamId, time - 1) && clock.tick(clockAt(streamId, time - 1))) {
+            long clockTime = clockAt(streamId, time - 1);
+            if (isHeld(streamId, time - 1) ? clock.tickHeld(clockTime, time - 1) : clock.tick(clockTime)) {
                 make.accept(new Change.WatermarkMoved(streamId, time, clock.watermark()));
             }
             if (!clock.awaitsClock()) {

@@ -24,6 +24,7 @@ public final class DataClock {
     static final int WITNESSES = 100;
     static final int SPARSE_WITNESSES = 3;
     private static final long NOTHING = -1;
+    private static final long HELD_SLACK_MS = 10_000;
 
     public record Saved(long watermark, long newest, int jumpedRows, long jumpedTo) {}
 
@@ -123,8 +124,21 @@ public final class DataClock {
             newest = Math.max(newest, outliers.most());
             outliers = Outliers.NONE;
         }
+        return moveTo(Math.min(newest, acceptedAt));
+    }
+
+    /**
+     * In place of {@link #tick}, while rows that were sent since {@code heldAt} may be waiting. Live data gains on those by no more than
+     * the time that passes, and a step or two. Data that runs faster is a backfill, whose windows must not all stay open.
+     */
+    public boolean tickHeld(long heldAt, long now) {
+        long leadMs = now - heldAt + HELD_SLACK_MS + (habits == null ? 0 : 2 * habits.stride());
+        return moveTo(Math.min(newest - leadMs, heldAt));
+    }
+
+    private boolean moveTo(long stamp) {
         long before = watermark;
-        watermark = Math.max(watermark, rule.behind(Math.min(newest, acceptedAt)));
+        watermark = Math.max(watermark, rule.behind(stamp));
         return watermark > before;
     }
 

@@ -13,6 +13,7 @@ import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -138,6 +139,25 @@ final class BacklogsTest {
         desk.world.runFor(90_000);
 
         assertWholeOrMarked();
+    }
+
+    /** Each request is a minute of data, so a hold that stopped this watermark would keep hours of windows open. */
+    @Test
+    void aHoldDoesNotPileUpTheWindowsOfABackfill() {
+        define(true);
+        long stamp = start - 20 * 3_600_000;
+        for (int request = 0; request < 200; request++, stamp += 60_000) {
+            if (request == 50) {
+                desk.fleet.hosts().get(2).machine().pause();
+            }
+            Bytes rows = Bytes.of(("{\"ts\":" + stamp + "}\n").repeat(20).getBytes(StandardCharsets.UTF_8));
+            desk.await(Objects.requireNonNull(desk.fleet.hosts().get(0).node())
+                    .ingest("s", RecordFormat.NDJSON, rows, new ProducerNumber("backfill", request)));
+            desk.world.runFor(50);
+            assertThat(stamp - desk.view(0).watermarks(0).at(desk.view(0).time()))
+                    .isLessThan(5 * 60_000);
+        }
+        assertThat(desk.view(0).spells(0).holds().lastUntil()).isGreaterThan(desk.now());
     }
 
     private void begin(boolean followsData) {
