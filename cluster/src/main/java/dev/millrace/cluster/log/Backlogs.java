@@ -8,6 +8,8 @@ import dev.millrace.engine.time.Stamps;
 import dev.millrace.records.Watermark;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Finds the producers that are still catching up from a spell in which the cluster held up their rows. Their newer rows wait behind the
@@ -24,7 +26,11 @@ final class Backlogs {
     private static final long FORGOTTEN_AFTER_MS = 10_000;
     private static final int MOST_FOLLOWED = 8192;
 
+    /** The last of a spell. It was over by this node's first request after it. */
+    private record Stall(long from, long overBy) {}
+
     private final ClusterView view;
+    private final Map<Integer, Stall> stalls = new TreeMap<>();
 
     /** The least recent first. */
     private final Object2ObjectLinkedOpenHashMap<Sender, Standing> standings = new Object2ObjectLinkedOpenHashMap<>();
@@ -46,8 +52,13 @@ final class Backlogs {
         Spells spells = view.spells(sender.streamId());
         Holds holds = spells.holds();
         if (holds.lastUntil() == 0 || acceptedAt >= Math.max(holds.lastUntil(), spells.markedBefore())) {
+            stalls.remove(sender.streamId());
             return false;
         }
+        Stall stall = stalls.merge(
+                sender.streamId(),
+                new Stall(spells.stalledFrom(), acceptedAt),
+                (old, seen) -> old.from == seen.from ? old : seen);
         long from = holds.clockAt(holds.lastUntil() - 1);
         Watermark rule = stamps.rule();
         long heldAt = rule.followsData() ? view.watermarks(sender.streamId()).at(from) : rule.behind(from);
@@ -62,7 +73,9 @@ final class Backlogs {
                 .summaryStatistics();
         Standing standing = standings.getAndMoveToLast(sender);
         if (behindMs.getCount() > 0 && (standing == null || standing.stalledFrom != spells.stalledFrom())) {
-            if (standing != null || standings.size() < MOST_FOLLOWED) {
+            // Whoever has only rows from after the stall was not delayed by it. Such producers could follow each other for ever.
+            long measuredAt = rule.behind(acceptedAt) - behindMs.getMax() + usualMs;
+            if (standing != null || (measuredAt <= stall.overBy && standings.size() < MOST_FOLLOWED)) {
                 standings.put(sender, new Standing(acceptedAt, behindMs, spells.stalledFrom()));
             }
             return false;

@@ -59,6 +59,21 @@ final class BacklogsTest {
     }
 
     @Test
+    void metersThatUploadOldReadingsInTurnKeepNoMarkGoing() {
+        begin(false);
+        int[] uploads = {0};
+        desk.world.every(1_500, () -> {
+            String meter = "meter" + uploads[0]++;
+            sendOnce(new ProducerNumber(meter, 0), desk.now() - 12_000);
+            desk.world.after(100, () -> sendOnce(new ProducerNumber(meter, 1), desk.now() - 6_000));
+        });
+        pauseAll(25_000);
+        desk.world.runFor(45_000);
+
+        assertThat(desk.view(0).spells(0).markedBefore()).isLessThan(desk.now() - 20_000);
+    }
+
+    @Test
     void norWhenTheyCannotBeToldApart() {
         define(false);
         new Gateway(null, 1, 50, 0).send(0);
@@ -169,6 +184,16 @@ final class BacklogsTest {
         desk = new Desk(
                 (followsData ? ON_DATA : ON_CLOCK) + count("q", "TUMBLE(s, ts, INTERVAL '1 s') WHERE kw IS NULL"));
         start = desk.now() - desk.now() % 1_000 + 2_000;
+    }
+
+    private void sendOnce(ProducerNumber number, long stamp) {
+        Bytes row = Bytes.of(("{\"kw\":1,\"ts\":" + stamp + "}").getBytes(StandardCharsets.UTF_8));
+        desk.fleet.call(
+                "ingest",
+                desk.fleet.hosts().get(0),
+                node -> node.ingest("s", RecordFormat.NDJSON, row, number),
+                ack -> {},
+                error -> {});
     }
 
     private void pauseAll(long outageMs) {
