@@ -21,9 +21,10 @@ each member has served. A leader that has never heard from the node marks those,
 | How it showed | Found by | Cause | Fix |
 |---|---|---|---|
 | A draining node was killed before its gateway's next request. 29 windows were short, with no mark | A third tester | The node forgot its producers at the order | It forgets them only when it is stopped in order, and the leader says that it is drained. Its last report says so |
-| A node came back and died again before its gateway had retried. Nothing was marked from then on | Reading the code, then a test | The new start's empty report replaced the old one's, in the view too | A start inherits the view's streams for 5 minutes. The leader first takes out those whose producers it has seen elsewhere |
+| A node came back and died again before its gateway had retried. Nothing was marked from then on | Reading the code, then a test | The new start's empty report replaced the old one's, in the view too | A start inherits the view's producers for 5 minutes. The leader first takes out those that it has seen elsewhere |
 | A gateway that sent every 10 minutes was not waited for | The same | Producers were kept for 5 minutes | One is expected for twice its pause between requests, if that is longer |
 | A gateway was moved to a node, which crashed. Its window was short and its alarm raised, with no mark | An independent tester of the core | Its old node's memory of it counted as a failover | Reports date each producer's last request, and only a later one elsewhere counts |
+| After a restart of all, a node's death marked a stream for good, though its producer had failed over | An independent tester of marks | The view had only streams, so what a start inherited had no names | The view has the producers' hashes, and the log what is added and removed (`SendersChanged`) |
 
 Forgetting at the moment that a node is drained was rejected. A small cluster drains within a second, so the same crash would hide the same rows.
 
@@ -35,4 +36,4 @@ A producer's first request shows no period. If it sends no second within 5 minut
 
 After a node has died for good, a stream that it served for a producer with no id stays marked until an operator declares the node lost. That holds for a drained node that is killed, too.
 It also holds if a producer knew several nodes, but sent its very last request there. `HeldUpRowsTest` had that as a case with no wait, and now lets the producer fail over.
-A node that dies within 5 minutes of a restart is waited for 23 s, where 7 s might have done.
+For 5 minutes after a restart, that includes a producer that had finished just before. Each producer costs the log a few bytes when it comes to a node, and when it is forgotten.

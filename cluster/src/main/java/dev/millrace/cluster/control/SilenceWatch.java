@@ -16,9 +16,11 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -59,7 +61,7 @@ final class SilenceWatch {
     private final Map<String, Long> untoldMs = new TreeMap<>();
 
     /** By member id, what its last report said that the view does not. */
-    private final Map<Integer, Change.StreamsServed> unrecorded = new TreeMap<>();
+    private final Map<Integer, Change.SendersChanged> unrecorded = new TreeMap<>();
 
     private long lookedAt;
     private long reportPeriodMs;
@@ -96,11 +98,16 @@ final class SilenceWatch {
     }
 
     private void noteServed(Member member, List<Sender> senders) {
-        List<Integer> streamIds =
-                senders.stream().map(Sender::streamId).distinct().sorted().toList();
-        if (!streamIds.equals(view.streamsServedBy(member))) {
-            unrecorded.put(member.id(), new Change.StreamsServed(member.id(), streamIds));
+        Set<Sender> known = view.sendersOf(member);
+        Set<Sender> now = new LinkedHashSet<>(senders);
+        if (!now.equals(known)) {
+            unrecorded.put(
+                    member.id(), new Change.SendersChanged(member.id(), without(now, known), without(known, now)));
         }
+    }
+
+    private static List<Sender> without(Set<Sender> all, Set<Sender> some) {
+        return all.stream().filter(sender -> !some.contains(sender)).toList();
     }
 
     /** For each proposal. The previous tick's time is 0 if there was none. */
@@ -217,16 +224,11 @@ final class SilenceWatch {
             known = Optional.of(new Stranded(
                     absent.id(),
                     isKnown ? 0 : time + ANY_STREAM_MS,
-                    last == null ? unnamedSendersOf(absent) : last.senders()));
+                    last == null ? List.copyOf(view.sendersOf(absent)) : last.senders()));
         }
         return known.map(each ->
                         new Stranded(each.memberId(), each.anyStreamUntil(), unseenElsewhere(absent, each.senders())))
                 .filter(each -> !each.isOverAt(time));
-    }
-
-    /** Who they were is lost with the last leader, so none can be seen to have gone elsewhere. */
-    private List<Sender> unnamedSendersOf(Member absent) {
-        return view.streamsServedBy(absent).stream().map(Sender::anyOf).toList();
     }
 
     /** A start that has yet to see itself admitted knows nothing of the last one's producers. */
@@ -249,7 +251,9 @@ final class SilenceWatch {
             NodeReport report = isSilent(other) ? null : reports.of(other);
             for (Sighting sighting : report == null ? List.<Sighting>of() : report.sightings()) {
                 int producer = sighting.sender().producer();
-                if (producer != Sender.UNNAMED && sighting.at() >= unseenSince.get(producer)) {
+                if (producer != Sender.UNNAMED
+                        && !sighting.isInherited()
+                        && sighting.at() >= unseenSince.get(producer)) {
                     unseenSince.remove(producer);
                 }
             }

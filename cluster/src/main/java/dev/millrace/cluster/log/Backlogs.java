@@ -73,7 +73,8 @@ final class Backlogs {
                 .summaryStatistics();
         Standing standing = standings.getAndMoveToLast(sender);
         if (behindMs.getCount() > 0 && (standing == null || standing.stalledFrom != spells.stalledFrom())) {
-            // Whoever has only rows from after the stall was not delayed by it. Such producers could follow each other for ever.
+            // Whoever has only rows from after the stall was not delayed by it. Such producers could follow each other
+            // for ever.
             long measuredAt = rule.behind(acceptedAt) - behindMs.getMax() + usualMs;
             if (standing != null || (measuredAt <= stall.overBy && standings.size() < MOST_FOLLOWED)) {
                 standings.put(sender, new Standing(acceptedAt, behindMs, spells.stalledFrom()));

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +51,7 @@ public final class TimedProducers {
     private final Map<Unresolved, Long> unresolvedAtMs = new LinkedHashMap<>();
 
     /** For the producers of this node's last start, which may have yet to find it back. Null until it is admitted. */
-    private @Nullable List<Sender> inherited;
+    private @Nullable List<Sighting> inherited;
 
     private long admittedAtMs;
     private OptionalLong drainsSinceMs = OptionalLong.empty();
@@ -100,16 +101,21 @@ public final class TimedProducers {
                 .removeIf(each -> noteIfKnown(each.getKey().streamName, each.getKey().producer)
                         || nowMs - each.getValue() > Ticks.SUBMIT_WITHIN_MS);
         return Stream.concat(
-                        inherited == null ? Stream.empty() : inherited.stream().map(sender -> new Sighting(sender, 0)),
+                        inherited == null ? Stream.empty() : inherited.stream(),
                         habits.entrySet().stream()
                                 .filter(each -> each.getValue().isExpectedAt(nowMs))
-                                .map(each -> new Sighting(each.getKey(), each.getValue().viewTime)))
+                                .map(each -> new Sighting(each.getKey(), each.getValue().viewTime, false)))
                 .toList();
     }
 
     private void follow(Member self, long nowMs) {
         if (inherited == null) {
-            inherited = view.streamsServedBy(self).stream().map(Sender::anyOf).toList();
+            Set<Sender> known = view.sendersOf(self);
+            inherited = known.stream()
+                    .map(sender -> known.size() > 2 * MOST_NAMED ? Sender.anyOf(sender.streamId()) : sender)
+                    .distinct()
+                    .map(sender -> new Sighting(sender, view.time(), true))
+                    .toList();
             admittedAtMs = nowMs;
         } else if (nowMs - admittedAtMs > REMEMBERED_MS) {
             inherited = List.of();

@@ -33,8 +33,8 @@ public record NodeReport(
         Testimony testimony,
         Health health) {
 
-    /** A sender, and the time of the view at its last request. That is 0 if it came to an earlier start. */
-    public record Sighting(Stranded.Sender sender, long at) {}
+    /** A sender, and the time of the view at its last request. If that came to an earlier start, it is the time of this one. */
+    public record Sighting(Stranded.Sender sender, long at, boolean isInherited) {}
 
     public List<Stranded.Sender> senders() {
         return sightings.stream().map(Sighting::sender).distinct().toList();

@@ -73,7 +73,8 @@ public sealed interface Change
                 Change.StampsUnbelieved,
                 Change.RowsMissed,
                 Change.RowOnTime,
-                Change.StreamsServed {
+                Change.StreamsServed,
+                Change.SendersChanged {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -144,8 +145,11 @@ public sealed interface Change
     /** The stream has had a row on time, which shows that no jump before this tick put the clocks ahead. */
     record RowOnTime(int streamId, long time) implements Change {}
 
-    /** The streams that have lately had rows through the member, for a leader that has never heard from it. */
+    /** What data format 4 has in place of {@link SendersChanged}. It names no producer. */
     record StreamsServed(int memberId, List<Integer> streamIds) implements Change {}
+
+    /** Of those that a member expects rows from, for its next start and for a leader that has never heard from it. */
+    record SendersChanged(int memberId, List<Stranded.Sender> added, List<Stranded.Sender> removed) implements Change {}
 
     /** Only in a snapshot. These queries were created after such rows. */
     record RowsMissed(long[] queryIds, List<MissedRows.Stretch> stamps) implements Change {}

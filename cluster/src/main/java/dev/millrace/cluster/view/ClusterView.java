@@ -11,9 +11,11 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +50,7 @@ public final class ClusterView {
     private final Map<Integer, WatermarkTrail> trails = new TreeMap<>();
     private final Map<Integer, Spells> spells = new TreeMap<>();
     private final Map<Integer, Change.DeclaredLost> declarations = new TreeMap<>();
-    private final Map<Integer, Change.StreamsServed> served = new TreeMap<>();
+    private final Map<Integer, Set<Stranded.Sender>> senders = new TreeMap<>();
     private NamedLosses losses = new NamedLosses();
     private long checksum;
     private List<String> voters = List.of();
@@ -98,9 +100,9 @@ public final class ClusterView {
         return purges;
     }
 
-    public List<Integer> streamsServedBy(Member member) {
-        Change.StreamsServed streams = served.get(member.id());
-        return streams == null ? List.of() : streams.streamIds();
+    /** See {@link Change.SendersChanged}. */
+    public Set<Stranded.Sender> sendersOf(Member member) {
+        return Collections.unmodifiableSet(senders.getOrDefault(member.id(), Set.of()));
     }
 
     public MissedRows missedRows() {
@@ -417,7 +419,15 @@ public final class ClusterView {
         } else if (change instanceof Change.RowOnTime row) {
             spells.computeIfAbsent(row.streamId(), id -> new Spells()).apply(row);
         } else if (change instanceof Change.StreamsServed streams) {
-            served.put(streams.memberId(), streams);
+            senders.put(
+                    streams.memberId(),
+                    new LinkedHashSet<>(streams.streamIds().stream()
+                            .map(Stranded.Sender::anyOf)
+                            .toList()));
+        } else if (change instanceof Change.SendersChanged changed) {
+            Set<Stranded.Sender> own = senders.computeIfAbsent(changed.memberId(), id -> new LinkedHashSet<>());
+            changed.removed().forEach(own::remove);
+            own.addAll(changed.added());
         } else if (change instanceof Change.RowsDelayed delayed) {
             spells.computeIfAbsent(delayed.streamId(), id -> new Spells()).apply(delayed);
         } else if (change instanceof Change.NewRules changed) {
@@ -516,7 +526,7 @@ public final class ClusterView {
         tokens.all().forEach(token -> changes.add(new Change.TokenChanged(token)));
         members.forEach(member -> changes.add(new Change.MemberChanged(member)));
         changes.addAll(declarations.values());
-        changes.addAll(served.values());
+        senders.forEach((id, own) -> changes.add(new Change.SendersChanged(id, List.copyOf(own), List.of())));
         changes.addAll(losses.toChanges());
         changes.add(new Change.Chained(checksum));
         changes.addAll(shardMap.toChanges());
@@ -562,7 +572,7 @@ public final class ClusterView {
         spells.clear();
         members.clear();
         declarations.clear();
-        served.clear();
+        senders.clear();
         losses = new NamedLosses();
         checksum = 0;
         membersByAddress.clear();

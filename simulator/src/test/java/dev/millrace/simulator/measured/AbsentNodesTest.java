@@ -182,6 +182,40 @@ final class AbsentNodesTest {
         assertThat(isMarkedNow()).isFalse();
     }
 
+    @Test
+    void aProducerThatFailsOverIsNotWaitedForThoughAllNodesHaveJustRestarted() {
+        desk.world.runFor(301_000);
+        sendAsGateway(leaving, 0);
+        desk.world.runFor(1_000);
+        leaving.release();
+        desk.fleet.hosts().forEach(host -> host.machine().kill());
+        desk.world.runFor(30_000);
+        leaving.hold();
+        leaving.machine().kill();
+        sendAsGateway(desk.fleet.hosts().get(0), 1);
+        desk.world.runFor(45_000);
+
+        assertThat(spells().markedBefore()).isLessThan(desk.now() - 45_000);
+    }
+
+    @Test
+    void whatAnotherNodeHasInheritedShowsNoFailover() {
+        desk.world.runFor(301_000);
+        sendAsGateway(desk.fleet.hosts().get(0), 0);
+        sendAsGateway(leaving, 1);
+        desk.world.runFor(1_000);
+        desk.fleet.hosts().forEach(host -> host.machine().kill());
+        leaving.release();
+        desk.world.runFor(30_000);
+        desk.fleet.hosts().get(0).machine().kill();
+        desk.world.runFor(15_000);
+        leaving.hold();
+        leaving.machine().kill();
+        desk.world.runFor(45_000);
+
+        assertThat(isMarkedNow()).isTrue();
+    }
+
     private void drain() {
         setStanding(Member.Standing.DRAINING);
         desk.world.runFor(20_000);
