@@ -9,6 +9,11 @@
   <artifactId>millrace-simulator</artifactId>
   <description>Whole clusters on one thread from a seed</description>
 
+  <properties>
+    <!-- Its tests share no port or file, and in one JVM they are the longest part of a build. Under 20 cores there is still one. -->
+    <forkCount>0.1C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.millrace</groupId>
