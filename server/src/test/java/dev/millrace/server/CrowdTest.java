@@ -21,9 +21,10 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Thousands of producers with small requests, at a node that has one core. It needs Linux's {@code taskset}. */
+/** Thousands of producers with small requests, or of subscribers, at a node that has one core. It needs Linux's {@code taskset}. */
 class CrowdTest {
     private static final int CONNECTIONS = 8000;
+    private static final int DEAF_READERS = 2000;
     private static final long LOAD_MS = 6000;
     private static final byte[] RECORDS = post("/v1/streams/s/records", "k\n" + "12345\n".repeat(200));
 
@@ -50,9 +51,7 @@ class CrowdTest {
     @KnownBug("D1")
     @Test
     void whatIsAcceptedIsAcknowledgedWithinTheBound() throws Exception {
-        List<String> command = new ArrayList<>(List.of("taskset", "-c", firstCore()));
-        command.addAll(NodeProcessTest.commandFor(scratch, address, "-Xmx1g"));
-        Process node = new ProcessBuilder(command).inheritIO().start();
+        Process node = startNode();
         try (Selector selector = Selector.open()) {
             while (!isCreated()) {
                 Thread.sleep(100);
@@ -67,6 +66,46 @@ class CrowdTest {
         } finally {
             node.destroyForcibly().waitFor();
         }
+    }
+
+    @KnownBug(value = "D3", seconds = 100)
+    @Test
+    void subscribersThatNeverReadHoldUpNoOtherStream() throws Exception {
+        Process node = startNode();
+        List<SocketChannel> readers = new ArrayList<>();
+        try {
+            while (!isCreated()) {
+                Thread.sleep(100);
+            }
+            assertThat(isTaken(post("/v1/sql", "CREATE STREAM other (k INT); CREATE QUERY q AS SELECT k FROM s")))
+                    .isTrue();
+            for (int body = 0; body < 10; body++) {
+                awaitTaken(post("/v1/streams/s/records", "k\n" + "12345\n".repeat(5000)));
+            }
+            long worstMs = 0;
+            while (readers.size() < DEAF_READERS) {
+                SocketChannel reader = SocketChannel.open(address.httpSocket());
+                readers.add(reader);
+                reader.write(ByteBuffer.wrap(post("/v1/subscribe", "{\"queries\":[{\"name\":\"q\",\"after\":0}]}")));
+                if (readers.size() % (DEAF_READERS / 2) == 0) {
+                    long sentAtMs = nowMs();
+                    awaitTaken(post("/v1/streams/other/records", "k\n1\n"));
+                    worstMs = Math.max(worstMs, nowMs() - sentAtMs);
+                }
+            }
+            assertThat(worstMs).isLessThan(300);
+        } finally {
+            node.destroyForcibly().waitFor();
+            for (SocketChannel reader : readers) {
+                reader.close();
+            }
+        }
+    }
+
+    private Process startNode() throws IOException {
+        List<String> command = new ArrayList<>(List.of("taskset", "-c", firstCore()));
+        command.addAll(NodeProcessTest.commandFor(scratch, address, "-Xmx1g"));
+        return new ProcessBuilder(command).inheritIO().start();
     }
 
     /** Each sends again 100 ms after its answer. The first half of the run warms the node up. */
@@ -99,8 +138,18 @@ class CrowdTest {
     }
 
     private boolean isCreated() {
+        return isTaken(post("/v1/sql", "CREATE STREAM s (k INT)"));
+    }
+
+    private void awaitTaken(byte[] request) throws InterruptedException {
+        while (!isTaken(request)) {
+            Thread.sleep(20);
+        }
+    }
+
+    private boolean isTaken(byte[] request) {
         try (SocketChannel socket = SocketChannel.open(address.httpSocket())) {
-            socket.write(ByteBuffer.wrap(post("/v1/sql", "CREATE STREAM s (k INT)")));
+            socket.write(ByteBuffer.wrap(request));
             return isAccepted(socket);
         } catch (IOException notYetListening) {
             return false;
