@@ -30,4 +30,4 @@ looked into, and may be a stall.
 
 ## What was tried, and the test
 
-Only the change of priority, which did not help. Only the soak shows this, and it should be run next with cores for each node.
+Only the change of priority, which did not help. `CrowdTest.subscribersThatNeverRead...` shows it on one core, where 2,000 such subscribers held another stream's ack for 1.5 s. The soak should be run next with cores for each node.
