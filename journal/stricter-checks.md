@@ -114,3 +114,5 @@ A model that had written neither change read these two beside what they replaced
 | `Final`: `lost` lines | Stricter | They were ignored. Each must now be the serial alarm's next result, and none may be skipped. Their `from` is not checked |
 | `Marked`, `SerialAlarm`: holds that a delay touched | As strict | Both still demand equality, and the serial alarm now runs on while a hold is open. It restates the engine's new rule, so it shows that the rule is kept, and not that the rule tells of every miss |
 | `losses_have_a_cause` and `only_gaps_mark_windows`: the alarm with a `FOR` | **Looser** | A `lost` line or a mark passes whenever a listed hold overlaps the last 250 ms. Nothing asks that a key's hold broke there, though the check has the rows to know, and nothing demands the line where one did. Only the simulator holds that rule |
+
+The last was then made strict: the serial run must break a key's hold in that very line, and that hold must have stood still or met a listed one. `test_a_loss_of_an_alarm_needs_a_hold_that_broke_there_in_a_delay` forges three lines that passed before.

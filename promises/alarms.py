@@ -98,7 +98,14 @@ class Held:
         )
 
     def lines(self, rows, starts_at, witness):
-        lines = _Lines(witness)
+        return self._run(rows, witness)[0].by_end()
+
+    def broken_holds(self, rows, witness):
+        """By the end of the line whose records broke them, when each began."""
+        return self._run(rows, witness)[1]
+
+    def _run(self, rows, witness):
+        lines, broken = _Lines(witness), defaultdict(list)
         for key, group in _by_key(rows):
             is_raised, since, latest = False, None, None
             for row in group:
@@ -106,6 +113,8 @@ class Held:
                     lines.by_timer(key, _change(self, key, "raised", at, since, request=latest), row)
                     is_raised, since = True, None
                 if row is None or not row["flag"]:
+                    if row and since is not None:
+                        broken[_time(row) + 1].append(since)
                     since = None
                 elif not is_raised:
                     since, latest = since or _time(row), row["request"]
@@ -115,7 +124,7 @@ class Held:
                 if row and is_raised and row["flag"] is False:
                     lines.by_record(row, _change(self, key, "cleared", _time(row), _time(row), request=row["request"]))
                     is_raised = False
-        return lines.by_end()
+        return lines, broken
 
 
 @dataclass(frozen=True)

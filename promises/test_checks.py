@@ -410,6 +410,20 @@ class ChecksTest(unittest.TestCase):
                 _marked_before_a_hold(lead, *calls)(events)
                 self.assertEqual("only_gaps_mark_windows" not in violated(events), excused)
 
+    def test_a_loss_of_an_alarm_needs_a_hold_that_broke_there_in_a_delay(self):
+        for what, breaks, held, end, excused in (
+            ("it broke in a delay", True, (1000, 4000), 1026, True),
+            ("nothing broke", False, (1000, 4000), 1026, False),
+            ("it broke in another line", True, (1000, 4000), 1030, False),
+            ("the delay was over before it began", True, (900, 1000), 1026, False),
+        ):
+            with self.subTest(what):
+                events = sound_history()
+                events["request"][1].rows[0]["flag"] = not breaks
+                lost = _adding("line", content={"query": "h", "lost": {"from": end - 1, "to": end}})
+                _all(_held(*held), lost)(events)
+                self.assertEqual("losses_have_a_cause" not in violated(events), excused)
+
     def test_a_stall_after_an_election_proves_no_gap_in_it(self):
         events = sound_history()
         _all(_ELECTION, _STALL, _window("long", 1100, 1600, gap=True), _window("short", 1250, 1510))(events)

@@ -51,6 +51,7 @@ class Evidence:
         self.ticks = Ticks(events, self.logs)
         self.expectations = Expectations(self)
         self.expected = cache(self.expectations.lines)
+        self.broken_holds = cache(self.expectations.broken_holds)
 
     def _lives(self):
         """`lag` is how far a life's own clock is behind the log's, and `last_end` is that clock's time at its DROP."""

@@ -29,8 +29,7 @@ class Expectations:
         lives = self._evidence.lives[name]
         first = lives[0]
         if first.template in ALARMS:
-            witness = _Witness(self._evidence.ticks, self._told[name], self._marked)
-            return ALARMS[first.template].lines(self._seen_by(first), first.starts_at, witness)
+            return ALARMS[first.template].lines(self._seen_by(first), first.starts_at, self._witness_of(name))
         if first.stream == self._evidence.run.replay_stream:
             return serial.windows(QUERIES[first.template], self._seen_by(first), 0, self._replay_watermark, 0)
         replacements = [event for event in self._evidence.events["replacement"] if event.name == name]
@@ -38,6 +37,14 @@ class Expectations:
         for life, after, through in _reigns([first, *replacements]) if replacements else _spans(self._evidence, lives):
             lines |= serial.windows(QUERIES[life.template], self._seen_by(life), after, through, life.starts_at)
         return lines
+
+    def broken_holds(self, name):
+        """Of an alarm with a `FOR`."""
+        first = self._evidence.lives[name][0]
+        return ALARMS[first.template].broken_holds(self._seen_by(first), self._witness_of(name))
+
+    def _witness_of(self, name):
+        return _Witness(self._evidence.ticks, self._told[name], self._marked)
 
     def _seen_by(self, life):
         ends_at = getattr(life, "ends_at", math.inf)

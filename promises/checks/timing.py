@@ -101,12 +101,15 @@ def _has_timers(evidence, line):
 
 
 def _may_have_missed(evidence, line, end):
-    """A `FOR` hold that is broken here may have begun, or stood still, while rows were held up."""
+    """The serial run breaks a `FOR` hold in just this line, and that hold had stood still, or met a delay."""
     alarm = ALARMS.get(evidence.lives[line["query"]][0].template)
     if not isinstance(alarm, Held):
         return False
-    start = end - 1 - alarm.hold
-    return bool(overlapping(evidence.holds.spans, start, end)) or evidence.holds.may_not_have_waited(start, end)
+    holds = evidence.holds
+    return any(
+        end - 1 - since > alarm.hold or overlapping(holds.spans, since, end) or holds.may_not_have_waited(since, end)
+        for since in evidence.broken_holds(line["query"]).get(end, [])
+    )
 
 
 def _extent(evidence, line):
