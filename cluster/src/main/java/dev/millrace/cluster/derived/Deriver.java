@@ -32,6 +32,14 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Each outcome is handled.
 final class Deriver {
     private static final int PIECE_BYTES = 1 << 20;
+    private static final int LEAST_PIECE_BYTES = 384 << 10;
+
+    /** A piece that takes twice as long is sent again, by this node or by one that steps in. */
+    private static final long PIECE_MS = 750;
+
+    /** So short a time says nothing of the links' room. */
+    private static final long PROMPT_MS = 100;
+
     private static final long LEAST_RETRY_MS = 20;
     private static final long TICK_WAIT_MS = 5;
 
@@ -62,6 +70,7 @@ final class Deriver {
     private long cutThrough;
     private long cutAtMs;
     private long piecesSent;
+    private int pieceBytes = PIECE_BYTES;
     private Marks marks = Marks.NONE;
     private @Nullable String failure;
     private boolean busy;
@@ -156,13 +165,14 @@ final class Deriver {
         long through = alignment.through();
         cutThrough = through;
         String ending = failure;
+        int mostBytes = pieceBytes;
         Map<Long, Long> closeTimes = tables.date(ready, place);
         host.queue()
                 .<Runnable>submit(
                         () -> {
                             try {
                                 rows.noteClosed(closeTimes);
-                                DerivedRows.Piece piece = rows.cut(ready, through, PIECE_BYTES);
+                                DerivedRows.Piece piece = rows.cut(ready, through, mostBytes);
                                 return () -> send(piece, piece.to().through() == through ? ending : null);
                             } catch (MillraceException tooMuch) {
                                 return () -> end(tooMuch);
@@ -214,9 +224,17 @@ final class Deriver {
                         reply);
     }
 
+    /** What would take {@link #PIECE_MS} at the pace of this piece. */
+    private int sizeAfter(DerivedRows.Piece piece) {
+        long tookMs = host.environment().clock().steadyMs() - cutAtMs;
+        long bytes = tookMs < PROMPT_MS ? PIECE_BYTES : piece.rows().bytes().length() * PIECE_MS / tookMs;
+        return (int) Math.max(LEAST_PIECE_BYTES, Math.min(PIECE_BYTES, bytes));
+    }
+
     private void onReply(DerivedRows.Piece piece, @Nullable String ending, @Nullable MillraceException error) {
         if (error == null && ending == null) {
             moveTo(piece.to());
+            pieceBytes = sizeAfter(piece);
             marks = marks.endingAfter(place.through());
             busy = false;
             piece.spent().forEach(window -> inputs.get(window.input()).release(window));

@@ -55,6 +55,11 @@ public final class Derivers implements Ticks.Listener {
         Place place;
 
         long movedAtMs;
+
+        /** A new one gets its own time before any node steps in. Two would send the same rows over links that may be full. */
+        String primary = "";
+
+        long primarySinceMs;
     }
 
     private final Environment environment;
@@ -125,7 +130,12 @@ public final class Derivers implements Ticks.Listener {
             if (isReplica || isOrphan) {
                 Duty duty = Objects.requireNonNullElseGet(former.remove(stream.streamId()), Duty::new);
                 duties.put(stream.streamId(), duty);
-                boolean isPrimary = view.topology().primaryOf(first.shard()).equals(environment.address());
+                String primary = view.topology().primaryOf(first.shard());
+                if (!primary.equals(duty.primary)) {
+                    duty.primary = primary;
+                    duty.primarySinceMs = environment.clock().steadyMs();
+                }
+                boolean isPrimary = primary.equals(environment.address());
                 // A node that is down cannot say what it has failed to write.
                 duty.reports = isOrphan ? isFirstUp() : isPrimary;
                 review(stream, duty, !isPrimary, isReplica);
@@ -148,7 +158,7 @@ public final class Derivers implements Ticks.Listener {
         duty.isStandIn = isStandIn;
         if (isReplica
                 && (duty.deriver == null || duty.deriver.isClosed())
-                && (!isStandIn || nowMs - duty.movedAtMs > STEP_IN_AFTER_MS)) {
+                && (!isStandIn || nowMs - Math.max(duty.movedAtMs, duty.primarySinceMs) > STEP_IN_AFTER_MS)) {
             duty.deriver = new Deriver(hosts.get(stream.streamId() % hosts.size()), stream);
         }
     }
