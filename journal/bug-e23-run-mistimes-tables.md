@@ -9,6 +9,7 @@ An independent tester of the clients found the first three, and one of the core 
 | A table that was joined after results was read at the window's end, where a cluster reads it as the window closes | A derived stream's clock was the window's end | Its rows carry the time of closing, as on a cluster |
 | A record with the same `accepted_at` as a change joined the new row, and on a cluster the old | A cluster's change holds from the next millisecond | So does one here, if the records have `accepted_at` |
 | By reading: in a long run of records with no time, those past a 4 MiB part's end arrived with a later record, or at the start | Parts are sorted side by side, and knew nothing of the one above | A part that begins with no time is sorted again once that is known |
+| An independent tester replayed a cluster's log that had a large request out of stamp order, and half its rows were late | An instant was cut into pieces of 1 MiB, and the watermark moved after each | It moves after the instant's last piece (`theRowsOfOneLargeRequestMayBeInAnyOrder`) |
 
 The first fix of the tie asked whether any stream had `accepted_at`. An independent tester changed a result by adding an unrelated log, so only those that join the table count now. A change still had one time for all of them, so
 a file with no `accepted_at` followed the log's rule if both joined that table. Each kind now has its own `RunTables` (`twoStreamsThatJoinOneTableEachKeepTheirOwnRuleForATie`).

@@ -113,6 +113,19 @@ class RunTimesTest {
         assertThat(lastColumn(HOURLY_BILL, readings, "1,1,\n")).containsExactly("2", "2", "" + (2 + timeless), "1");
     }
 
+    @Test
+    void theRowsOfOneLargeRequestMayBeInAnyOrder() throws IOException {
+        long hour = 1_600_002_000_000L;
+        int meters = 3000;
+        String sql = SOURCES.formatted(", WATERMARK FOR ts AS ts")
+                + "CREATE QUERY q AS SELECT COUNT(*) AS n FROM TUMBLE(r, ts, INTERVAL '15' MINUTE) GROUP BY window_end";
+        String readings = IntStream.range(0, 60 * meters)
+                .mapToObj(row -> "2026-03-01T00:00:00Z," + (hour + row % 60 * 60_000L) + "," + row / 60 + "\n")
+                .collect(Collectors.joining("", "accepted_at,ts,k\n", ""));
+
+        assertThat(lastColumn(sql, readings, "1,1,\n")).hasSize(4).containsOnly("" + 15 * meters);
+    }
+
     private List<String> lastColumn(String sql, String readings, String prices) throws IOException {
         return run(sql, readings, prices, "--as=csv")
                 .lines()

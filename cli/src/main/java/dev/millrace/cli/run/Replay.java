@@ -105,7 +105,9 @@ final class Replay {
         lanes.values().forEach(lane -> folds.add(lane.foldFor(acceptedAt)));
         StreamClock stream = streams.get(tick.source().id());
         graph.fold(stream.accept(tick, acceptedAt), (stream.isLog ? asLogged : byStamps).now(), folds);
-        if (stream.tick(acceptedAt)) {
+        // On a cluster, one watermark judges all the rows of an instant.
+        boolean isCutShort = tick.goesOn() && !stream.isInStampOrder();
+        if (!isCutShort && stream.tick(acceptedAt)) {
             announce(stream, acceptedAt + 1);
         }
         if (!derived.isEmpty() && lanes.values().stream().allMatch(lane -> lane.advancedTo() > notedAt)) {

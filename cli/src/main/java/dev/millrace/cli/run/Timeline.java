@@ -19,8 +19,12 @@ import org.jspecify.annotations.Nullable;
 
 /** All the files' rows in order of arrival, by a merge sort through a scratch file. A file that is in order is one run. */
 final class Timeline implements AutoCloseable {
-    /** Rows of one stream that arrive from {@code first} through {@code last}, and are accepted together at the last. */
-    record Tick(Script.Source source, long first, long last, EncodedRows rows) {}
+    /**
+     * Rows of one stream that arrive from {@code first} through {@code last}, and are accepted together at the last.
+     *
+     * @param goesOn the next has more rows of that stream and instant
+     */
+    record Tick(Script.Source source, long first, long last, EncodedRows rows, boolean goesOn) {}
 
     /** What the files showed of one stream's times. */
     static final class Span {
@@ -103,7 +107,7 @@ final class Timeline implements AutoCloseable {
                 runs.add(run);
             }
         }
-        return new Tick(source, first, last, rows.finish());
+        return new Tick(source, first, last, rows.finish(), isNext(source, last));
     }
 
     @Override
