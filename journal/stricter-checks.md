@@ -116,3 +116,6 @@ A model that had written neither change read these two beside what they replaced
 | `losses_have_a_cause` and `only_gaps_mark_windows`: the alarm with a `FOR` | **Looser** | A `lost` line or a mark passes whenever a listed hold overlaps the last 250 ms. Nothing asks that a key's hold broke there, though the check has the rows to know, and nothing demands the line where one did. Only the simulator holds that rule |
 
 The last was then made strict: the serial run must break a key's hold in that very line, and that hold must have stood still or met a listed one. `test_a_loss_of_an_alarm_needs_a_hold_that_broke_there_in_a_delay` forges three lines that passed before.
+
+A real run then failed for timers' marks up to 200 ms before a listed hold, while clients waited 500 ms. The product had begun to mark timers from a stall's start, as the manual says, so they now have the excuse that windows have,
+on the same evidence (`test_so_does_a_timers_mark`).

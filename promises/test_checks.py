@@ -410,6 +410,13 @@ class ChecksTest(unittest.TestCase):
                 _marked_before_a_hold(lead, *calls)(events)
                 self.assertEqual("only_gaps_mark_windows" not in violated(events), excused)
 
+    def test_so_does_a_timers_mark(self):
+        for waits, excused in ((True, True), (False, False)):
+            events = sound_history()
+            events["line"][4].content["gap"] = True
+            _all(_held(1400, 4500), _adding("pulse", node="n", sent=1200, got=1900 if waits else 1201, status=200))(events)
+            self.assertEqual("only_gaps_mark_windows" not in violated(events), excused)
+
     def test_a_loss_of_an_alarm_needs_a_hold_that_broke_there_in_a_delay(self):
         for what, breaks, held, end, excused in (
             ("it broke in a delay", True, (1000, 4000), 1026, True),

@@ -107,7 +107,10 @@ def _may_have_missed(evidence, line, end):
         return False
     holds = evidence.holds
     return any(
-        end - 1 - since > alarm.hold or overlapping(holds.spans, since, end) or holds.may_not_have_waited(since, end)
+        end - 1 - since > alarm.hold
+        or overlapping(holds.spans, since, end)
+        or holds.may_have_begun_to_stall(since + 1)
+        or holds.may_not_have_waited(since, end)
         for since in evidence.broken_holds(line["query"]).get(end, [])
     )
 
@@ -143,7 +146,7 @@ def only_gaps_mark_windows(evidence):
             elif _has_timers(evidence, line):
                 end = line["window_end"]
                 kept = evidence.holds.covers(end - 1) or evidence.holds.may_not_have_waited(end, end)
-                kept = kept or _may_have_missed(evidence, line, end)
+                kept = kept or evidence.holds.may_have_begun_to_stall(end) or _may_have_missed(evidence, line, end)
             yield unless(kept, lambda: f"{line['query']} at {line['window_end']} is marked, with no gap in it")
 
 
