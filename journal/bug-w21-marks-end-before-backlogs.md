@@ -23,7 +23,10 @@ that starts before the present, which is all the rest of the backfill.
 | A producer's first late request | So would many meters that each send one |
 | Following every producer that is late in a spell | Landed first. An independent tester's meters uploaded their old readings in two requests each, and kept a stream marked for good after one pause. Now only one with rows from before the stall's end is followed |
 
-**Limits.** A producer that gains less than 0.1 s in 2.5 s looks like a straggler. On a stream with no watermark, nothing tells a backlog from a real burst.
+**Limits.** A producer that gains less than 0.1 s in 2.5 s looks like a straggler.
+
+**Open.** On a stream with no watermark there is no stamp to tell a backlog from a real burst. Its windows count truly what was accepted, but are not marked past the first 3 s
+(`BacklogsTest.soAreThoseOfAStreamWithNoWatermark`). Comparing each producer's rate before and after a stall has not been tried.
 
 **Test.** `BacklogsTest`.
 

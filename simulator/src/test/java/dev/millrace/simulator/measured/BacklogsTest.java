@@ -11,6 +11,7 @@ import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
+import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
@@ -132,6 +133,19 @@ final class BacklogsTest {
     @Test
     void windowsByArrivalAreMarkedWhileTheBacklogLandsInThem() {
         begin(false);
+        assertArrivalsAreMarked();
+    }
+
+    @KnownBug("W21")
+    @Test
+    void soAreThoseOfAStreamWithNoWatermark() {
+        desk = new Desk("CREATE STREAM s (ts TIMESTAMP, kw INT)");
+        start = desk.now() + 2_000;
+        new Gateway("quick", 0, 0, 0).send(0);
+        assertArrivalsAreMarked();
+    }
+
+    private void assertArrivalsAreMarked() {
         desk.sql(count("arrived", "TUMBLE(s, accepted_at, INTERVAL '2 s')"));
         new Gateway("slow", 1, 200, 0).send(0);
         pauseAll(15_000);
