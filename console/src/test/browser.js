@@ -38,8 +38,14 @@ export async function open(browser, test, url, prepare) {
   return page;
 }
 
-/** Waits until an element that matches has the text. */
-export const sees = (page, selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+/** Waits until an element that matches has the text. A failure says what the page showed instead. */
+export async function sees(page, selector, hasText) {
+  try {
+    await page.locator(selector, { hasText }).first().waitFor();
+  } catch (error) {
+    throw new Error(`${error.message}\nThe page shows: ${await page.innerText("body")}`, { cause: error });
+  }
+}
 
 /** Waits until the style that is in effect shows the warning, or does not. */
 export async function looksStale(page, wanted) {
