@@ -46,7 +46,7 @@ final class TextDictionary {
 
     /** The bytes must be UTF-8. */
     int codeOf(byte[] text, int from, int to) {
-        int hash = hashOf(text, from, to);
+        int hash = hashOf(SECRET, text, from, to);
         byte[] known = entries.view().array();
         int mask = slots.length - 1;
         for (int slot = hash & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
@@ -70,8 +70,8 @@ final class TextDictionary {
         return count++;
     }
 
-    static int hashOf(byte[] text, int from, int to) {
-        long hash = SECRET + to - from;
+    static int hashOf(long seed, byte[] text, int from, int to) {
+        long hash = seed + to - from;
         for (int at = from; at < to; at += Long.BYTES) {
             // The last word overlaps the one before it, so that it too is a single load.
             long mixed = hash ^ Words.at(text, Math.max(from, Math.min(at, to - Long.BYTES)), to);

@@ -24,6 +24,9 @@ public final class TextPool {
 
     private static final int RUN = 64;
 
+    /** It is fixed, since collisions make the pool grow, and its size decides when folds wait. Texts that collide cost no more than new ones. */
+    private static final long SEED = 0x2545F4914F6CDD1DL;
+
     /** Only written, so that the compiler keeps the reads that warm the cache. */
     long warmed;
 
@@ -81,7 +84,7 @@ public final class TextPool {
             array = text.array();
             starts[i] = text.offset();
             ends[i] = text.offset() + text.length();
-            places[i] = TextDictionary.hashOf(array, starts[i], Math.min(ends[i], starts[i] + LONGEST_TEXT))
+            places[i] = TextDictionary.hashOf(SEED, array, starts[i], Math.min(ends[i], starts[i] + LONGEST_TEXT))
                     & (placeCount() - 1);
         }
         return array;

@@ -32,6 +32,16 @@ class TextPoolTest {
         assertThat(repeats).isGreaterThan(10_000);
     }
 
+    /** Else the pool's size would differ between two runs of one simulated seed. */
+    @Test
+    void textsHaveTheSamePlacesInEveryProcess() {
+        String[] texts = new String[8];
+        Arrays.setAll(texts, at -> "meter " + at);
+
+        assertThat(Arrays.stream(decode(texts)).mapToInt(TextPool::placeOf).toArray())
+                .containsExactly(3, 3, 9, 13, 11, 11, 5, 9);
+    }
+
     private long[] decode(String[] texts) {
         ByteWriter out = new ByteWriter();
         Arrays.stream(texts).forEach(out::putText);
