@@ -54,10 +54,10 @@ final class Stacked implements Promise {
         long passed = 0;
         long lastEnd = 0;
         long owedThrough = owedThrough(query);
-        for (ResultLine line : query.heard().sessions.stream()
+        for (Session.Heard heard : query.heard().sessions.stream()
                 .flatMap(session -> session.lines.stream())
-                .map(Session.Heard::line)
                 .toList()) {
+            ResultLine line = heard.line();
             if (line instanceof ResultLine.Window window) {
                 long end = window.end();
                 require(end > passed, () -> layer.name() + " repeats the window at " + end);
@@ -74,6 +74,7 @@ final class Stacked implements Promise {
                         window.isPartial()
                                 || (window.gap()
                                         ? mayHaveMark(layer, end, history)
+                                                || wasOpenInADoubt(end, heard, history)
                                                 || holdsAny(layer, end, serial.unknownSteps)
                                                 || holdsAny(layer, end, serial.earlySteps)
                                                 || holdsAny(layer, end, serial.longSteps)
@@ -125,6 +126,13 @@ final class Stacked implements Promise {
             return history.droppedReaders.contains(layer.name())
                     && passed + Arrears.FORGIVEN_MS <= stopped.query().endsAt();
         }
+        if (why.contains("dropped while it was behind")) {
+            return history.droppedReaders.contains(layer.name())
+                    && stopped.query().isDropped()
+                    && history.stops.stream()
+                            .anyMatch(stop -> stop.queryId() == stopped.query().id()
+                                    && Final.hadItsGrace(stopped.query().endsAt(), stop, history));
+        }
         return (!history.stoppedOnFullDisks.isEmpty() && why.contains("filling the disks"))
                 || history.blamesAPurge(why);
     }
@@ -150,6 +158,11 @@ final class Stacked implements Promise {
             case LAG, INCREASE -> SerialLayers.holdsUnder(layer, 0, end, history::isMarkedIn);
             default -> SerialLayers.holdsUnder(layer, end - SerialLayers.reachOf(layer), end, history::isMarkedIn);
         };
+    }
+
+    /** A reader trails the log, and the end of a log that may be lost could have had rows for any window that was still open. */
+    private static boolean wasOpenInADoubt(long end, Session.Heard heard, History history) {
+        return history.hasDoubtIn(end, heard.at());
     }
 
     private static boolean holdsAny(Layer layer, long end, NavigableSet<Long> inputEnds) {
