@@ -14,6 +14,10 @@ A seat's number has 23 bits for the term, which 84 leaps would have overflowed. 
 
 **Tests.** `LostEndTest.aSubscriberWhoResumes...`, `noRestoreGivesOut...` and `votersThatWereNotRestored...` all fail without it.
 
+**What the fix laid bare.** On measured time a loss marks every window from the watermark to the present, since the lost stamps are unknown. An independent tester of marks then loaded a year-old history, and found it all marked, and
+its alarms blind, even for queries that were created after the restart. The mark was the shard's, and not the query's. From the fifth edition a query that begins after a loss is spared it, unless it replaces one
+(`LostEndTest.historyIsMarkedOnly...`). A checkpoint keeps the loss's time for that. Earlier queries keep the wide mark, which is true.
+
 **A wrong guess.** I first passed over only logs that were half a leap behind. A voter from an earlier restore of the same backup is only a few terms behind.
 
 **Not covered.** If the abandoned history had two losses of its own, its terms are higher still, and its voters must be emptied as the manual says. A copy with new times, or of whole volumes, looks like a shutdown.

@@ -1,5 +1,9 @@
 package dev.millrace.simulator;
 
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.records.text.RecordFormat;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -378,6 +382,43 @@ class LostEndTest {
         scene.world.runFor(500);
 
         assertThat(losses()).anyMatch(lost -> lost.from() < cursor && cursor < lost.to());
+    }
+
+    /** With a restart, the later queries' windows come from a checkpoint. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void historyIsMarkedOnlyForTheQueriesThatCouldHaveHadTheLostRecords(boolean restarts) {
+        scene.sql(0, "CREATE STREAM h (ts TIMESTAMP, kw INT, WATERMARK FOR ts AS ts)");
+        createOverHistory("before");
+        restore(backUp(3));
+        createOverHistory("later");
+        if (restarts) {
+            scene.world.runFor(25_000);
+            scene.fleet.hosts().forEach(host -> host.machine().kill());
+            scene.world.runFor(3000);
+            scene.awaitReady();
+            scene.world.runFor(10_000);
+        }
+        String csv = IntStream.rangeClosed(0, 4)
+                .mapToObj(hour -> (400_000L + hour) * 3_600_000 + "," + (hour % 2 == 0 ? 1 : 9) + "\n")
+                .collect(Collectors.joining("", "ts,kw\n", ""));
+        scene.await(scene.node(0).ingest("h", RecordFormat.CSV, Bytes.of(csv.getBytes(StandardCharsets.UTF_8)), null));
+
+        assertThat(windowsOf("before")).hasSize(4).allMatch(ResultLine.Window::gap);
+        assertThat(windowsOf("later")).hasSize(4).noneMatch(ResultLine.Window::gap);
+        assertThat(windowsOf("later_low")).hasSize(4).noneMatch(ResultLine.Window::gap);
+    }
+
+    private void createOverHistory(String name) {
+        scene.sql(0, """
+                CREATE QUERY %1$s AS SELECT SUM(kw) AS kw FROM TUMBLE(h, ts, INTERVAL '1' HOUR) GROUP BY window_end;
+                CREATE ALARM %1$s_low ON TUMBLE(h, ts, INTERVAL '1' HOUR) RAISE WHEN SUM(kw) < 5""".formatted(name));
+    }
+
+    private List<ResultLine.Window> windowsOf(String query) {
+        scene.subscribe(0, query);
+        scene.world.runFor(2000);
+        return scene.windows().filter(window -> window.query().name().written().equals(query)).toList();
     }
 
     /** Files from after the backup may have been left in the folders, and must not pass for new batches. */

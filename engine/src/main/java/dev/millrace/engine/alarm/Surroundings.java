@@ -15,7 +15,7 @@ import dev.millrace.engine.time.Stretches;
 public record Surroundings(
         Outages outages, Gaps gaps, Delays delays, MissedStamps missed, RuleChange rules, CloseTimes closeTimes) {
     Stretches gapsOf(long queryId) {
-        return (start, end) -> gaps.overlap(start, end) || missed.overlap(queryId, start, end);
+        return (start, end) -> gaps.of(queryId).overlap(start, end) || missed.overlap(queryId, start, end);
     }
 
     /** All that marks a result of this query. */

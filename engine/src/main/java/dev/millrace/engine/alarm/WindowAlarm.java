@@ -36,6 +36,7 @@ final class WindowAlarm extends ConditionAlarm {
     private static final long EMPTY_WINDOW_WORK = 150;
 
     private final Surroundings log;
+    private final long queryId;
     private final Stretches gaps;
     private final Stretches marks;
     private final Stretches delays;
@@ -85,7 +86,8 @@ final class WindowAlarm extends ConditionAlarm {
         super((AlarmRule.OnCondition) plan.rule(), new Changes(buffer.keys, plan.givesReasons()), judge);
         QueryPlan.Windowed windows = (QueryPlan.Windowed) plan.source();
         this.log = log;
-        gaps = log.gapsOf(query.id());
+        queryId = query.id();
+        gaps = log.gapsOf(queryId);
         marks = log.marksOf(query);
         delays = log.delaysOf(query);
         Watermark watermark = windows.timing().watermark();
@@ -181,11 +183,11 @@ final class WindowAlarm extends ConditionAlarm {
      */
     private long lastInDoubt(long end) {
         long through = grid.lastEndAtOrBefore(log.closeTimes().closingThrough());
-        if (through <= end || !log.gaps().overlap(grid.startOf(end), end)) {
+        if (through <= end || !log.gaps().of(queryId).overlap(grid.startOf(end), end)) {
             return end;
         }
         long last = Math.min(
-                through, grid.lastEndHolding(Math.min(through, log.gaps().endOfLastBefore(end)) - 1));
+                through, grid.lastEndHolding(Math.min(through, log.gaps().of(queryId).endOfLastBefore(end)) - 1));
         return filter == null || filter.isUnchanged(filteredAt, log.closeTimes().of(last)) ? last : end;
     }
 

@@ -14,6 +14,8 @@ final class MeasuredQuery {
 
     boolean shed;
 
+    boolean takesOver;
+
     /** How many rows it has given at its latest place. */
     private long rowsAtPlace;
 

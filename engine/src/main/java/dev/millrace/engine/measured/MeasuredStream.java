@@ -1,5 +1,6 @@
 package dev.millrace.engine.measured;
 
+import dev.millrace.engine.time.Gaps;
 import dev.millrace.engine.BlockBuilder;
 import dev.millrace.engine.FoldCost;
 import dev.millrace.engine.FollowedTable;
@@ -65,6 +66,15 @@ final class MeasuredStream {
             List<WaitingPanes.Saved> panes,
             Bytes inner) {}
 
+    /**
+     * Which marks are of no concern to a query that began after the last loss, since it could not have had those records.
+     *
+     * @param othersBefore the windows that start before this have marks for other causes, which do concern it
+     */
+    record LastLoss(int streamId, long acceptedAt, long othersBefore) {}
+
+    private static final long NO_LOSS = Long.MAX_VALUE;
+
     private final int streamId;
     private final Watermark rule;
     private final RuleChange rules;
@@ -116,9 +126,11 @@ final class MeasuredStream {
     private long lastClosedEnd;
     private long mergedEpochEnd;
     private long watermark;
+    private LastLoss lastLoss;
 
     MeasuredStream(int streamId, Watermark rule, RuleChange rules, Holds holds, ShardScope scope) {
         this.streamId = streamId;
+        lastLoss = new LastLoss(streamId, NO_LOSS, Long.MIN_VALUE + 1);
         this.rule = rule;
         this.holds = holds;
         limits = scope.limits();
@@ -165,6 +177,7 @@ final class MeasuredStream {
         long sizeMs = ((QueryPlan.Windowed) plan.source()).sizeMs();
         Cohort cohort = panes.cohortFor(query, plan.source());
         MeasuredQuery measured = new MeasuredQuery(query.id(), sizeMs, cohort);
+        measured.takesOver = query.takesOver();
         cohort.queries.add(measured);
         queries.put(query.id(), measured);
         inner.add(
@@ -214,10 +227,34 @@ final class MeasuredStream {
     void markLoss(Gap accepted) {
         long acceptedAt = accepted.from();
         markNow(acceptedAt, accepted.to() + rule.maxAheadMs());
+        if (rules.appliesToRecord(Edition.FIFTH, accepted.to())) {
+            note(new LastLoss(streamId, acceptedAt, lastLoss.othersBefore));
+        }
         // Release 0.2.0 told only of the start of a long loss.
         long lastAcceptedAt = rules.appliesToRecord(Edition.THIRD, accepted.to()) ? accepted.to() - 1 : acceptedAt;
         boolean joins = lastAcceptedAt > acceptedAt && !rule.followsData();
         tellOfLoss(acceptedAt, joins ? rule.behind(lastAcceptedAt) : watermark, lastAcceptedAt + rule.maxAheadMs());
+    }
+
+    LastLoss lastLoss() {
+        return lastLoss;
+    }
+
+    void note(LastLoss loss) {
+        lastLoss = loss;
+        if (loss.acceptedAt != NO_LOSS) {
+            Gaps others = new Gaps();
+            others.add(new Gap(Long.MIN_VALUE, loss.othersBefore));
+            inner.spareFromGaps(this::beganAfterLoss, others);
+        }
+    }
+
+    /** One that takes over gives windows that the lost records could have been in. */
+    private boolean beganAfterLoss(long queryId) {
+        MeasuredQuery query = queries.get(queryId);
+        return query != null
+                && !query.takesOver
+                && query.cohort.startsAt > lastLoss.acceptedAt;
     }
 
     void markMissed(long queryId, List<Gap> stamps) {
@@ -488,6 +525,9 @@ final class MeasuredStream {
             Map.Entry<Long, Long> mark = marks.pollFirstEntry();
             moveTo(mark.getKey());
             markNow(mark.getKey(), mark.getValue());
+            if (rules.appliesToRecord(Edition.FIFTH, mark.getKey())) {
+                note(new LastLoss(streamId, lastLoss.acceptedAt, Math.max(lastLoss.othersBefore, mark.getValue())));
+            }
             Optional.ofNullable(losses.remove(mark.getKey()))
                     .ifPresent(startsBefore -> tellOfLoss(mark.getKey(), watermark, startsBefore - 1));
         }

@@ -58,7 +58,7 @@ public final class TwoClockShard implements WindowShard {
     private static final int PARTS_OF_AN_OUTGROWTH = 8;
 
     private record Saved(
-            List<MeasuredStream.Saved> streams, @Appended List<Delays.Saved> delays) {}
+            List<MeasuredStream.Saved> streams, @Appended List<Delays.Saved> delays, @Appended List<MeasuredStream.LastLoss> losses) {}
 
     /** Something to do to an alarm, between the results that close by this edge and the rest. */
     private record Order(long queryId, long edge, Consumer<Shard> action) {}
@@ -382,7 +382,7 @@ public final class TwoClockShard implements WindowShard {
     public Bytes checkpoint() {
         endedStops.clear();
         Saved saved =
-                new Saved(streams.values().stream().map(MeasuredStream::save).toList(), onArrival.delays());
+                new Saved(streams.values().stream().map(MeasuredStream::save).toList(), onArrival.delays(), streams.values().stream().map(MeasuredStream::lastLoss).toList());
         long expectedBytes = (long) (savedShare * retainedBytes());
         ByteWriter out = new ByteWriter((int) Math.min(expectedBytes + expectedBytes / 8, Integer.MAX_VALUE / 2));
         Sections.write(out, section -> Codec.of(Saved.class).write(saved, section));
@@ -398,6 +398,9 @@ public final class TwoClockShard implements WindowShard {
         all.delays.forEach(delay -> onArrival.markDelay(delay.streamId(), delay.span()));
         for (MeasuredStream.Saved saved : all.streams) {
             Optional.ofNullable(streams.get(saved.streamId())).ifPresent(stream -> stream.restore(saved));
+        }
+        for (MeasuredStream.LastLoss loss : all.losses) {
+            Optional.ofNullable(streams.get(loss.streamId())).ifPresent(stream -> stream.note(loss));
         }
         onArrival.restore(in.getRaw(in.remaining()));
     }

@@ -1,5 +1,7 @@
 package dev.millrace.engine.time;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.LongPredicate;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -9,6 +11,19 @@ import java.util.TreeMap;
 /** The gaps that can still touch a window. Windows close in order, so of those that have begun only the last matters. */
 public final class Gaps implements Stretches {
     private final NavigableMap<Long, Gap> byStart = new TreeMap<>();
+
+    private LongPredicate isSpared = queryId -> false;
+    private @Nullable Gaps ofTheSpared;
+
+    /** The queries that pass the test have the other gaps in place of these. */
+    public void spare(LongPredicate queryIds, Gaps instead) {
+        isSpared = queryIds;
+        ofTheSpared = instead;
+    }
+
+    public Gaps of(long queryId) {
+        return ofTheSpared != null && isSpared.test(queryId) ? ofTheSpared : this;
+    }
 
     /** A gap may be added again. Those that overlap become one. */
     public void add(Gap gap) {

@@ -136,7 +136,7 @@ final class Results {
             return false;
         }
         long from = query.seesFrom();
-        return gaps.overlap(from, query.nextEnd)
+        return gaps.of(query.id).overlap(from, query.nextEnd)
                 || missed.overlap(query.id, from, query.nextEnd)
                 || (delays.reachPast(from)
                         && delays.overlap(query.fold.identity.example().streamId(), from, query.nextEnd));

@@ -1,5 +1,7 @@
 package dev.millrace.engine.window;
 
+import dev.millrace.engine.time.Gaps;
+import java.util.function.LongPredicate;
 import dev.millrace.engine.FoldCost;
 import dev.millrace.engine.FollowedTable;
 import dev.millrace.engine.KeyRange;
@@ -213,6 +215,11 @@ public final class Shard {
 
     public void markWindows(Gap span) {
         results.gaps.add(span);
+    }
+
+    /** See {@link Gaps#spare}. */
+    public void spareFromGaps(LongPredicate queryIds, Gaps instead) {
+        results.gaps.spare(queryIds, instead);
     }
 
     public void moveWatermark(int streamId, long time, long watermark) {
