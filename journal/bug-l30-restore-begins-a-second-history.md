@@ -18,6 +18,9 @@ A seat's number has 23 bits for the term, which 84 leaps would have overflowed. 
 its alarms blind, even for queries that were created after the restart. The mark was the shard's, and not the query's. From the fifth edition a query that begins after a loss is spared it, unless it replaces one
 (`LostEndTest.historyIsMarkedOnly...`). A checkpoint keeps the loss's time for that. Earlier queries keep the wide mark, which is true.
 
+Once losses were told in the simulator's runs, `MeasuredAlarmSimulationTest`'s seed 3 found a `lost` line that began before the window just given. The windows of a lost stretch are told as one, though the first few may have rows from before it.
+A result among them now parts the line. With `CUMULATE`, or among slices, a line may still reach back over a marked result.
+
 **A wrong guess.** I first passed over only logs that were half a leap behind. A voter from an earlier restore of the same backup is only a few terms behind.
 
 **Not covered.** If the abandoned history had two losses of its own, its terms are higher still, and its voters must be emptied as the manual says. A copy with new times, or of whole volumes, looks like a shutdown.

@@ -1,5 +1,6 @@
 package dev.millrace.engine.window;
 
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.wire.ByteReader;
@@ -76,12 +77,35 @@ final class LossNotices {
 
     boolean touches(StandingQuery query, long end) {
         Pending pending = byQuery.isEmpty() ? null : byQuery.get(query.id);
-        return pending != null && pending.nextEnd <= end;
+        return pending != null && (pending.nextEnd <= end || parts(pending, end));
+    }
+
+    /**
+     * Whether the window is among those that were to be told as one, and parts them, so that no notice covers a result. Where windows share a
+     * start, that does not show which have been told.
+     */
+    private boolean parts(Pending pending, long end) {
+        WindowGrid grid = pending.query.grid;
+        long start = grid.startOf(end);
+        return end < pending.nextEnd
+                && start >= pending.start
+                && results.rules.appliesToClose(Edition.FIFTH, end)
+                && grid.startOf(grid.lastEndAtOrBefore(end - 1)) < start
+                && start < grid.startOf(grid.firstEndAfter(end));
     }
 
     /** For a result that {@link #touches} a loss. Tells the empty windows before it, and says whether it needs the mark. */
     boolean passTo(StandingQuery query, long end) {
-        tell(byQuery.get(query.id), end - 1);
+        Pending joined = byQuery.get(query.id);
+        if (parts(joined, end)) {
+            WindowGrid grid = query.grid;
+            if (grid.startOf(end) > joined.start) {
+                results.addLoss(query, joined.start, grid.lastEndAtOrBefore(end - 1));
+            }
+            put(new Pending(query, grid.startOf(grid.firstEndAfter(end)), joined.nextEnd, joined.lastEnd));
+            return true;
+        }
+        tell(joined, end - 1);
         Pending pending = byQuery.get(query.id);
         if (pending == null || pending.nextEnd != end) {
             return false;
