@@ -19,7 +19,7 @@ its alarms blind, even for queries that were created after the restart. The mark
 (`LostEndTest.historyIsMarkedOnly...`). A checkpoint keeps the loss's time for that. Earlier queries keep the wide mark, which is true.
 
 Once losses were told in the simulator's runs, `MeasuredAlarmSimulationTest`'s seed 3 found a `lost` line that began before the window just given. The windows of a lost stretch are told as one, though the first few may have rows from before it.
-A result among them now parts the line. With `CUMULATE`, or among slices, a line may still reach back over a marked result.
+A result among them now parts the line. With `CUMULATE`, or among slices, a line may still reach back over a marked result. That is [L32](bug-l32-lost-line-covers-a-result.md).
 
 **A wrong guess.** I first passed over only logs that were half a leap behind. A voter from an earlier restore of the same backup is only a few terms behind.
 

@@ -1,9 +1,5 @@
 package dev.millrace.simulator;
 
-import dev.millrace.records.wire.Bytes;
-import dev.millrace.records.text.RecordFormat;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -16,13 +12,18 @@ import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.Ack;
 import dev.millrace.records.Name;
 import dev.millrace.records.ResultValues;
+import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.world.FakeDisk;
+import dev.millrace.testkit.KnownBug;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -409,6 +410,31 @@ class LostEndTest {
         assertThat(windowsOf("later_low")).hasSize(4).noneMatch(ResultLine.Window::gap);
     }
 
+    @Test
+    void noLostLineReachesBackOverAResult() {
+        assertNoLostLineCoversAResultOf("TUMBLE(s, accepted_at, INTERVAL '2' SECOND)");
+    }
+
+    @Test
+    @KnownBug("L32")
+    void norWhereWindowsShareTheirStart() {
+        assertNoLostLineCoversAResultOf("CUMULATE(s, accepted_at, INTERVAL '1' SECOND, INTERVAL '2' SECOND)");
+    }
+
+    /** Its first window in the lost stretch has a row from before it. */
+    private void assertNoLostLineCoversAResultOf(String windows) {
+        scene.sql(0, "CREATE QUERY n AS SELECT COUNT(*) AS n FROM " + windows + " GROUP BY window_end");
+        scene.world.runFor(4100 - scene.world.wallMs() % 2000);
+        scene.await(scene.ingest(0, 1, 1));
+        List<FakeDisk.Image> backup = backUp(3);
+        scene.world.runFor(5000);
+        restore(backup);
+
+        long lastEnd =
+                windowsOf("n").stream().mapToLong(ResultLine.Window::end).max().orElseThrow();
+        assertThat(losses()).isNotEmpty().allMatch(lost -> lost.from() >= lastEnd);
+    }
+
     private void createOverHistory(String name) {
         scene.sql(0, """
                 CREATE QUERY %1$s AS SELECT SUM(kw) AS kw FROM TUMBLE(h, ts, INTERVAL '1' HOUR) GROUP BY window_end;
@@ -418,7 +444,9 @@ class LostEndTest {
     private List<ResultLine.Window> windowsOf(String query) {
         scene.subscribe(0, query);
         scene.world.runFor(2000);
-        return scene.windows().filter(window -> window.query().name().written().equals(query)).toList();
+        return scene.windows()
+                .filter(window -> window.query().name().written().equals(query))
+                .toList();
     }
 
     /** Files from after the backup may have been left in the folders, and must not pass for new batches. */

@@ -187,7 +187,8 @@ final class WindowAlarm extends ConditionAlarm {
             return end;
         }
         long last = Math.min(
-                through, grid.lastEndHolding(Math.min(through, log.gaps().of(queryId).endOfLastBefore(end)) - 1));
+                through,
+                grid.lastEndHolding(Math.min(through, log.gaps().of(queryId).endOfLastBefore(end)) - 1));
         return filter == null || filter.isUnchanged(filteredAt, log.closeTimes().of(last)) ? last : end;
     }
 

@@ -1,6 +1,5 @@
 package dev.millrace.engine.measured;
 
-import dev.millrace.engine.time.Gaps;
 import dev.millrace.engine.BlockBuilder;
 import dev.millrace.engine.FoldCost;
 import dev.millrace.engine.FollowedTable;
@@ -17,6 +16,7 @@ import dev.millrace.engine.group.KeyBounds;
 import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.time.Gaps;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.engine.window.Room;
@@ -252,9 +252,7 @@ final class MeasuredStream {
     /** One that takes over gives windows that the lost records could have been in. */
     private boolean beganAfterLoss(long queryId) {
         MeasuredQuery query = queries.get(queryId);
-        return query != null
-                && !query.takesOver
-                && query.cohort.startsAt > lastLoss.acceptedAt;
+        return query != null && !query.takesOver && query.cohort.startsAt > lastLoss.acceptedAt;
     }
 
     void markMissed(long queryId, List<Gap> stamps) {

@@ -58,7 +58,9 @@ public final class TwoClockShard implements WindowShard {
     private static final int PARTS_OF_AN_OUTGROWTH = 8;
 
     private record Saved(
-            List<MeasuredStream.Saved> streams, @Appended List<Delays.Saved> delays, @Appended List<MeasuredStream.LastLoss> losses) {}
+            List<MeasuredStream.Saved> streams,
+            @Appended List<Delays.Saved> delays,
+            @Appended List<MeasuredStream.LastLoss> losses) {}
 
     /** Something to do to an alarm, between the results that close by this edge and the rest. */
     private record Order(long queryId, long edge, Consumer<Shard> action) {}
@@ -381,8 +383,10 @@ public final class TwoClockShard implements WindowShard {
     @Override
     public Bytes checkpoint() {
         endedStops.clear();
-        Saved saved =
-                new Saved(streams.values().stream().map(MeasuredStream::save).toList(), onArrival.delays(), streams.values().stream().map(MeasuredStream::lastLoss).toList());
+        Saved saved = new Saved(
+                streams.values().stream().map(MeasuredStream::save).toList(),
+                onArrival.delays(),
+                streams.values().stream().map(MeasuredStream::lastLoss).toList());
         long expectedBytes = (long) (savedShare * retainedBytes());
         ByteWriter out = new ByteWriter((int) Math.min(expectedBytes + expectedBytes / 8, Integer.MAX_VALUE / 2));
         Sections.write(out, section -> Codec.of(Saved.class).write(saved, section));

@@ -1,12 +1,12 @@
 package dev.millrace.engine.time;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.LongPredicate;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** The gaps that can still touch a window. Windows close in order, so of those that have begun only the last matters. */
 public final class Gaps implements Stretches {

@@ -1,7 +1,5 @@
 package dev.millrace.engine.window;
 
-import dev.millrace.engine.time.Gaps;
-import java.util.function.LongPredicate;
 import dev.millrace.engine.FoldCost;
 import dev.millrace.engine.FollowedTable;
 import dev.millrace.engine.KeyRange;
@@ -20,6 +18,7 @@ import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.engine.time.Delays;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.time.Gaps;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.Invariants;
@@ -41,6 +40,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
