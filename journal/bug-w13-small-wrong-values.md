@@ -12,7 +12,7 @@ This was first held to need a new API, since starting the new query a millisecon
 
 - `after` gives the new start to a subscriber, in its first line or in the first `progress` after the `ends_at`.
 - A replacement waits until the clock has reached the start of the query that it replaces.
-- A `SELECT` still covers the dropped query's windows, if none of them could end in that millisecond.
+- A `SELECT` still covers the dropped query's windows. At first it did so only if none of them could end in that millisecond, and an independent tester lost them with stamps that end in .999.
 
 The cost: a program that reads `after` only in the first line may be told the same `ends_at` again when it resumes, until the data moves. No window of the new query comes between the two.
 

@@ -7,7 +7,6 @@ import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.WindowClock;
-import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
@@ -119,15 +118,21 @@ public record KeptResults(
     /** One that was stopped would fail the read, and a clock that has yet to pass the dropped one's could not prove it whole. */
     private static boolean goesOn(QueryInfo life, QueryInfo next, ClusterView view) {
         return life.ending() != QueryInfo.Ending.DROPPED
-                || (view.catalog().stop(life.id()) == null
-                        && hasPassed(life, next, next.clock().endAt(Math.min(view.time(), next.endsAt()), view)));
+                || (view.catalog().stop(life.id()) == null && hasPassed(life, next, view));
     }
 
-    /** After a life on the data, the next may begin a little past the watermark. */
-    private static boolean hasPassed(QueryInfo life, QueryInfo next, long reached) {
-        return next.givesEndsAfter() <= reached
+    /** Each life that follows one on the data may begin a millisecond further past the watermark, where no window was given. */
+    private static boolean hasPassed(QueryInfo life, QueryInfo next, ClusterView view) {
+        long reached = next.clock().endAt(Math.min(view.time(), next.endsAt()), view);
+        long aheadMs = next.givesEndsAfter() - reached;
+        return aheadMs <= 0
                 || (life.clock() instanceof WindowClock.OfData
-                        && WindowGrid.of(life.registration().plan()).firstEndAfter(reached) > next.givesEndsAfter());
+                        && (life.clock().equals(next.clock())
+                                || (aheadMs
+                                                <= view.catalog()
+                                                        .rememberedLives(life.name())
+                                                        .size()
+                                        && life.clock().endAt(life.endsAt(), view) <= reached)));
     }
 
     private static boolean haveSameColumns(QueryInfo one, QueryInfo other) {

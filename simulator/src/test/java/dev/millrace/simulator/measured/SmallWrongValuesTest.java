@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Corners in which a value is slightly wrong. */
@@ -110,15 +111,26 @@ final class SmallWrongValuesTest {
                 .containsExactly(ReportedTimeFaultsTest.seen(HISTORY + 3_000, HISTORY + 4_000, 21));
     }
 
-    @Test
-    void aSelectStillCoversTheDroppedQuerysWindows() {
-        Desk desk = new Desk(ON_DATA + countPer("1 s"));
-        desk.send(HISTORY + 500, HISTORY + 3_000);
-        desk.sql("DROP QUERY q");
-        desk.sql(countPer("1 s"));
+    @ParameterizedTest
+    @CsvSource({"3000, 's, ts'", "4999, 's, ts'", "3000, 'other, window_end'", "4999, 'other, window_end'"})
+    void aSelectStillCoversTheDroppedQueriesWindows(long newest, String source) {
+        String create = count("q", "TUMBLE(" + source + ", INTERVAL '%d s')");
+        Desk desk = new Desk(ON_DATA + count("other", "TUMBLE(s, ts, INTERVAL '1 s')") + create.formatted(1));
+        desk.send(HISTORY + 500, HISTORY + newest);
+        desk.world.runFor(2_000);
+        for (int life = 0; life < 3; life++) {
+            desk.sql("DROP QUERY q");
+            desk.sql(create.formatted(2));
+            assertThat(keptAfter(desk)).isZero();
+        }
+        desk.send(HISTORY + 9_000);
+        desk.world.runFor(2_000);
 
-        assertThat(desk.await(desk.nextNode().keptResults(Name.unquoted("q"))).keptAfter())
-                .isZero();
+        assertThat(keptAfter(desk)).isZero();
+    }
+
+    private static long keptAfter(Desk desk) {
+        return desk.await(desk.nextNode().keptResults(Name.unquoted("q"))).keptAfter();
     }
 
     /** Gives the cursor to go on from, by the manual's rule. */
