@@ -13,3 +13,7 @@ And it took 0.8 ms for each key, so `MIN(v) < 207 OR MAX(v) > 253` fell minutes 
 **Ways not taken.** A ladder of factors misses a narrow band, such as `COUNT(*) <> 5`. Trying the rule's constants misses `ABS(SUM(kw) / 7 - 100) > 0.01`.
 
 **Cost.** In a window with a gap, a key that would change takes up to eight evaluations for each comparison. Halves that overlap, as in `SUM(kw) < 80 OR SUM(kw) > 70`, are held back like a band.
+
+**Conditions inside conditions.** The next tester found that a band in `CASE` or `GREATEST` missed a real sag, since any inner crossing counted, and that one in `COALESCE` was still raised. An inner condition is now judged like an outer one, and only the branches that can be reached count.
+
+**Still open.** A band that a function makes, such as `ABS(LN(SUM(kw) / 40)) > 0.3`, is raised by a gap, with a mark (`WindowAlarmTest.aGapRaisesNoBandThat...`). Taking every function to turn held real events back.

@@ -53,6 +53,13 @@ class WindowAlarmTest {
             SUM(v) < 80 OR MAX(v) < 50       => false => false
             AVG(v) NOT BETWEEN 50 AND 60     => true  => true
             MIN(v) < 30 OR MAX(v) > 50       => true  => true
+            COALESCE(MIN(v) < 30 OR MAX(v) > 50, FALSE)  => true  => true
+            GREATEST(MAX(v) - 45, 45 - MIN(v)) > 23      => true  => true
+            CASE WHEN MIN(v) < 30 THEN 1 WHEN MAX(v) > 50 THEN 2 ELSE 0 END > 0 => true => true
+            CASE WHEN SUM(v) < 80 THEN 1 WHEN SUM(v) > 90 THEN 2 ELSE 0 END > 0 => false => false
+            COALESCE(SUM(v) NOT BETWEEN 80 AND 90, TRUE) => false => false
+            (SUM(v) BETWEEN 80 AND 90) IS NOT TRUE       => false => false
+            (SUM(v) BETWEEN 80 AND 90) = FALSE           => false => false
             SUM(v) - 100 > -50               => true  => false
             ABS(SUM(v) / COUNT(*) - 50) > 10 => true  => false
             NOT (SUM(v) >= 80 AND SUM(v) < 90) => false => false
@@ -148,6 +155,15 @@ class WindowAlarmTest {
         rig.restartAt(20_000).send(25_000, row(1, 20.0)).restartAt(30_000).send(35_000, row(1, 20.0));
         assertThat(rig.changesBy(60_000)).isEmpty();
         assertThat(rig.lost()).containsExactly(new Gap(40_000, 50_000));
+    }
+
+    @KnownBug("W31")
+    @Test
+    void aGapRaisesNoBandThatAFunctionMakes() {
+        AlarmRig rig = new AlarmRig(COLUMNS, TENS + "ABS(LN(SUM(v) / 100)) > 0.3")
+                .gap(11_000, 15_000)
+                .send(15_000, row(1, 60.0));
+        assertThat(rig.changesBy(20_000)).isEmpty();
     }
 
     /** The three readings were sent a second apart. */

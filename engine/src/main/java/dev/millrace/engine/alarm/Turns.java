@@ -1,5 +1,6 @@
 package dev.millrace.engine.alarm;
 
+import dev.millrace.engine.sharing.Exprs;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Operator;
@@ -19,6 +20,11 @@ final class Turns {
         ALWAYS
     }
 
+    /** Something inside a single comparison by which that may turn and turn back. */
+    private interface Crossing {
+        boolean isMade(Predicate<Expr> asItIs, Predicate<Expr> whenBent);
+    }
+
     private final boolean needsAll;
 
     /** Empty for a single comparison. */
@@ -26,8 +32,7 @@ final class Turns {
 
     private final Expr condition;
 
-    /** Where one of these turns, a single comparison may turn and turn back. */
-    private final List<Expr> crossings = new ArrayList<>();
+    private final Crossing crossing;
 
     /** {@code isBent} tells the columns that a gap can bend. */
     Turns(Expr condition, IntPredicate isBent) {
@@ -44,12 +49,13 @@ final class Turns {
         condition = negated ? new Expr.Call(Operator.NOT, List.of(bare), ColumnType.BOOLEAN) : bare;
         if (bare instanceof Expr.Call call && (call.operator() == Operator.AND || call.operator() == Operator.OR)) {
             needsAll = (call.operator() == Operator.AND) != negated;
+            crossing = (asItIs, whenBent) -> false;
             for (Expr operand : call.operands()) {
                 parts.add(new Turns(operand, negated, isBent));
             }
         } else {
             needsAll = true;
-            addCrossings(bare, false, isBent);
+            crossing = crossingsIn(bare, false, isBent);
         }
     }
 
@@ -57,8 +63,7 @@ final class Turns {
     Holds between(Predicate<Expr> asItIs, Predicate<Expr> whenBent) {
         if (parts.isEmpty()) {
             boolean holds = asItIs.test(condition);
-            boolean turns = holds != whenBent.test(condition)
-                    || crossings.stream().anyMatch(crossing -> asItIs.test(crossing) != whenBent.test(crossing));
+            boolean turns = holds != whenBent.test(condition) || crossing.isMade(asItIs, whenBent);
             return turns ? Holds.SOMETIMES : holds ? Holds.ALWAYS : Holds.NEVER;
         }
         Holds decisive = needsAll ? Holds.NEVER : Holds.ALWAYS;
@@ -73,45 +78,67 @@ final class Turns {
         return all;
     }
 
-    /**
-     * Returns whether it reads a column that is bent.
-     *
-     * @param isFolded it is under an operator, such as ABS, that may give the same for two different values
-     */
-    private boolean addCrossings(Expr expr, boolean isFolded, IntPredicate isBent) {
-        if (!(expr instanceof Expr.Call call)) {
-            return expr instanceof Expr.Input input && isBent.test(input.index());
+    /** {@code isFolded} says that it is under an operator, such as ABS, that gives the same on both sides of zero. */
+    private static Crossing crossingsIn(Expr expr, boolean isFolded, IntPredicate isBent) {
+        if (!(expr instanceof Expr.Call call)
+                || !Exprs.hasLeaf(call, leaf -> leaf instanceof Expr.Input input && isBent.test(input.index()))) {
+            return (asItIs, whenBent) -> false;
         }
         List<Expr> operands = call.operands();
+        if (call.operator() == Operator.CASE) {
+            return crossingsOfCase(operands, isFolded, isBent);
+        }
         boolean folds = switch (call.operator()) {
-            case ABS, POWER, CASE, FUNCTION -> true;
+            case ABS, POWER -> true;
             case MULTIPLY -> operands.stream().allMatch(Expr.Call.class::isInstance);
             default -> false;
         };
-        boolean readsBent = false;
-        for (Expr operand : operands) {
-            readsBent |= addCrossings(operand, isFolded || folds, isBent);
-        }
-        boolean hasCrossings = switch (call.operator()) {
-            case EQUAL, NOT_EQUAL, IN -> true;
-            case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, ADD, SUBTRACT -> isFolded;
-            default -> false;
+        List<Crossing> all = new ArrayList<>();
+        operands.forEach(operand -> all.add(crossingsOfOperand(operand, isFolded || folds, isBent)));
+        List<Expr> bounds = switch (call.operator()) {
+            case EQUAL, NOT_EQUAL, IN -> operands.subList(1, operands.size());
+            case ADD, SUBTRACT -> isFolded ? List.of(zeroOf(call.type())) : List.of();
+            default -> List.of();
         };
-        if (readsBent && hasCrossings && call.type() != ColumnType.BOOLEAN) {
-            addCrossing(
-                    call,
-                    call.type() == ColumnType.DOUBLE
-                            ? new Expr.DoubleLiteral(0)
-                            : new Expr.LongLiteral(0, call.type()));
-        } else if (readsBent && hasCrossings) {
-            operands.subList(1, operands.size()).forEach(bound -> addCrossing(operands.get(0), bound));
+        Expr value = call.type() == ColumnType.BOOLEAN ? operands.get(0) : call;
+        if (value.type() != ColumnType.VARCHAR && value.type() != ColumnType.BOOLEAN) {
+            for (Expr bound : bounds) {
+                Expr isBelow = new Expr.Call(Operator.LESS, List.of(value, bound), ColumnType.BOOLEAN);
+                all.add((asItIs, whenBent) -> asItIs.test(isBelow) != whenBent.test(isBelow));
+            }
         }
-        return readsBent;
+        return (asItIs, whenBent) -> all.stream().anyMatch(each -> each.isMade(asItIs, whenBent));
     }
 
-    private void addCrossing(Expr value, Expr bound) {
-        if (value.type() != ColumnType.VARCHAR && value.type() != ColumnType.BOOLEAN) {
-            crossings.add(new Expr.Call(Operator.LESS, List.of(value, bound), ColumnType.BOOLEAN));
+    private static Crossing crossingsOfOperand(Expr operand, boolean isFolded, IntPredicate isBent) {
+        if (operand.type() != ColumnType.BOOLEAN) {
+            return crossingsIn(operand, isFolded, isBent);
         }
+        Turns inner = new Turns(operand, isBent);
+        return (asItIs, whenBent) -> inner.between(asItIs, whenBent) == Holds.SOMETIMES;
+    }
+
+    /** Only the branches that can be reached count. */
+    private static Crossing crossingsOfCase(List<Expr> operands, boolean isFolded, IntPredicate isBent) {
+        List<Turns> whens = new ArrayList<>();
+        List<Crossing> thens = new ArrayList<>();
+        for (int next = 0; next < operands.size() - 1; next += 2) {
+            whens.add(new Turns(operands.get(next), isBent));
+            thens.add(crossingsOfOperand(operands.get(next + 1), isFolded, isBent));
+        }
+        Crossing otherwise = crossingsOfOperand(operands.get(operands.size() - 1), isFolded, isBent);
+        return (asItIs, whenBent) -> {
+            for (int branch = 0; branch < whens.size(); branch++) {
+                Holds holds = whens.get(branch).between(asItIs, whenBent);
+                if (holds != Holds.NEVER) {
+                    return holds == Holds.SOMETIMES || thens.get(branch).isMade(asItIs, whenBent);
+                }
+            }
+            return otherwise.isMade(asItIs, whenBent);
+        };
+    }
+
+    private static Expr zeroOf(ColumnType type) {
+        return type == ColumnType.DOUBLE ? new Expr.DoubleLiteral(0) : new Expr.LongLiteral(0, type);
     }
 }
