@@ -21,11 +21,12 @@ that starts before the present, which is all the rest of the backfill.
 |---|---|
 | Any late row that was stamped inside the spell | The spell grows with it, so one steady straggler would mark its stream for good |
 | A producer's first late request | So would many meters that each send one |
-| Following every producer that is late in a spell | Landed first. An independent tester's meters uploaded their old readings in two requests each, and kept a stream marked for good after one pause. Now only one with rows from before the stall's end is followed |
+| Following every producer that is late in a spell | Landed first. An independent tester's meters uploaded their old readings in two requests each, and kept a stream marked for good after one pause. Now only one with rows from before the stall's end is followed, or one that has just come from another node. Another tester's gateway had moved as it caught up, and left 9 windows short and unmarked |
 
-**Limits.** A producer that gains less than 0.1 s in 2.5 s looks like a straggler.
+**Open.** A producer that gains less than 0.1 s in 2.5 s looks like a straggler, so the marks end and its later windows are short (`BacklogsTest.norWhenItGainsNothingForAWhile`). An independent tester
+met that on crowded cores. By the code, so does one that takes a new id in mid-backlog. Remembering who was on time before the stall, and marking until each is again, has not been tried.
 
-**Open.** On a stream with no watermark there is no stamp to tell a backlog from a real burst. Its windows count truly what was accepted, but are not marked past the first 3 s
+On a stream with no watermark there is no stamp to tell a backlog from a real burst. Its windows count truly what was accepted, but are not marked past the first 3 s
 (`BacklogsTest.soAreThoseOfAStreamWithNoWatermark`). Comparing each producer's rate before and after a stall has not been tried.
 
 **Test.** `BacklogsTest`.

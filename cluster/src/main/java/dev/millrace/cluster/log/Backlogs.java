@@ -1,6 +1,8 @@
 package dev.millrace.cluster.log;
 
+import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Spells;
 import dev.millrace.cluster.view.Stranded.Sender;
 import dev.millrace.engine.time.Holds;
@@ -29,14 +31,16 @@ final class Backlogs {
     /** The last of a spell. It was over by this node's first request after it. */
     private record Stall(long from, long overBy) {}
 
+    private final Ticks ticks;
     private final ClusterView view;
     private final Map<Integer, Stall> stalls = new TreeMap<>();
 
     /** The least recent first. */
     private final Object2ObjectLinkedOpenHashMap<Sender, Standing> standings = new Object2ObjectLinkedOpenHashMap<>();
 
-    Backlogs(ClusterView view) {
-        this.view = view;
+    Backlogs(Ticks ticks) {
+        this.ticks = ticks;
+        view = ticks.view();
     }
 
     /** For each request that has landed. Whether it shows that its producer has more to catch up with. */
@@ -76,12 +80,22 @@ final class Backlogs {
             // Whoever has only rows from after the stall was not delayed by it. Such producers could follow each other
             // for ever.
             long measuredAt = rule.behind(acceptedAt) - behindMs.getMax() + usualMs;
-            if (standing != null || (measuredAt <= stall.overBy && standings.size() < MOST_FOLLOWED)) {
+            if (standing != null
+                    || ((measuredAt <= stall.overBy || hasJustMovedHere(sender)) && standings.size() < MOST_FOLLOWED)) {
                 standings.put(sender, new Standing(acceptedAt, behindMs, spells.stalledFrom()));
             }
             return false;
         }
         return standing != null && standing.gains(acceptedAt, behindMs);
+    }
+
+    /** Its last node may have been following it. */
+    private boolean hasJustMovedHere(Sender sender) {
+        Member self = ticks.self();
+        return self != null
+                && !view.sendersOf(self).contains(sender)
+                && view.members().stream()
+                        .anyMatch(other -> view.sendersOf(other).contains(sender));
     }
 
     /**

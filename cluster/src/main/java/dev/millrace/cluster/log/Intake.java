@@ -58,7 +58,7 @@ final class Intake {
         this.ticks = ticks;
         this.store = store;
         this.copier = new Copier(environment, messenger, ticks.view());
-        this.backlogs = new Backlogs(ticks.view());
+        this.backlogs = new Backlogs(ticks);
         this.parsing = new Parsers(environment);
         this.packer = new Packer(environment, ticks, copier);
         this.memory = environment.memory().share(MemoryUse.INGEST);

@@ -75,6 +75,34 @@ final class BacklogsTest {
     }
 
     @Test
+    void norWhenTheGatewayGoesOnThroughAnotherNodeAsItCatchesUp() {
+        begin(false);
+        Gateway slow = new Gateway("slow", 1, 300, 0);
+        slow.send(0);
+        pauseAll(25_000);
+        desk.world.runFor(20_000);
+        slow.entry = desk.fleet.hosts().get(0);
+        desk.world.runFor(60_000);
+
+        assertWholeOrMarked();
+    }
+
+    @KnownBug("W21")
+    @Test
+    void norWhenItGainsNothingForAWhile() {
+        begin(false);
+        Gateway slow = new Gateway("slow", 1, 200, 0);
+        slow.send(0);
+        pauseAll(25_000);
+        slow.roundTripMs = PERIOD_MS;
+        desk.world.runFor(10_000);
+        slow.roundTripMs = 200;
+        desk.world.runFor(70_000);
+
+        assertWholeOrMarked();
+    }
+
+    @Test
     void norWhenTheyCannotBeToldApart() {
         define(false);
         new Gateway(null, 1, 50, 0).send(0);
@@ -232,8 +260,8 @@ final class BacklogsTest {
 
     private final class Gateway {
         private final @Nullable String id;
-        private final Host entry;
-        private final long roundTripMs;
+        Host entry;
+        long roundTripMs;
         private final long ageMs;
         boolean addsFreshRows;
 
