@@ -1,6 +1,6 @@
 # C31: a simulated seed did not always replay
 
-**How it showed.** Seed 117 took different courses in two runs of one build, while its failure was being traced.
+**How it showed.** Seed 117 took different courses in two runs of one build, while a developer was tracing its failure.
 
 **Cause.** `TextPool` placed texts by the hash whose secret each process draws afresh. Collisions make the pool grow, the folds' memory counts its size, and a fork waits when that memory is short. No result depended on it.
 

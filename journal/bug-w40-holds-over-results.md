@@ -1,6 +1,6 @@
 # W40: a stall cut the holds of alarms over results short, untold
 
-**How it showed.** It was suspected from W30, and a test confirmed it. `ON seconds RAISE WHEN kw > 40 FOR 10 SECONDS` missed an overload of 18 s when one node paused for 2.8 s in its middle, and gave no line.
+**How it showed.** An independent tester of the core suspected it from W30, and a test confirmed it. `ON seconds RAISE WHEN kw > 40 FOR 10 SECONDS` missed an overload of 18 s when one node paused for 2.8 s in its middle, and gave no line.
 
 **Cause.** W30's fix was for windows on `accepted_at`, and a reader of results is on measured time. The input's short window had its mark, but an alarm with no aggregates has no count or sum that a gap
 is known to bend. So the window broke the hold, and the mark went with it.
