@@ -87,7 +87,7 @@ final class LossNotices {
     private boolean parts(Pending pending, long end) {
         WindowGrid grid = pending.query.grid;
         long start = grid.startOf(end);
-        return end < pending.nextEnd
+        return end <= pending.nextEnd
                 && start >= pending.start
                 && results.rules.appliesToClose(Edition.FIFTH, end)
                 && grid.startOf(grid.lastEndAtOrBefore(end - 1)) < start
@@ -102,7 +102,8 @@ final class LossNotices {
             if (grid.startOf(end) > joined.start) {
                 results.addLoss(query, joined.start, grid.lastEndAtOrBefore(end - 1));
             }
-            put(new Pending(query, grid.startOf(grid.firstEndAfter(end)), joined.nextEnd, joined.lastEnd));
+            Pending rest = after(end, query, joined.lastEnd);
+            put(new Pending(query, rest.start, Math.max(rest.nextEnd, joined.nextEnd), joined.lastEnd));
             return true;
         }
         tell(joined, end - 1);
