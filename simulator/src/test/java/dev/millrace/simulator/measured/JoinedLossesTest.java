@@ -24,7 +24,9 @@ final class JoinedLossesTest {
     @ValueSource(ints = {0, 1000})
     void eachWindowHasItsResultOrIsInOneLostLine(int offsetMs) {
         long from = desk.now() - desk.now() % 1000 + 1000;
-        desk.send(LongStream.range(0, WINDOWS / 2).map(n -> from + offsetMs + 2000 * n).toArray());
+        desk.send(LongStream.range(0, WINDOWS / 2)
+                .map(n -> from + offsetMs + 2000 * n)
+                .toArray());
         for (Host host : desk.fleet.hosts()) {
             host.hold();
             host.machine().cutPower();
@@ -36,7 +38,9 @@ final class JoinedLossesTest {
 
         assertThat(endsToldOf(desk.follow(new Cursor("q", from))))
                 .filteredOn(end -> end > from && end <= from + 1000 * WINDOWS)
-                .isEqualTo(LongStream.rangeClosed(1, WINDOWS).mapToObj(n -> from + 1000 * n).toList());
+                .isEqualTo(LongStream.rangeClosed(1, WINDOWS)
+                        .mapToObj(n -> from + 1000 * n)
+                        .toList());
     }
 
     private static List<Long> endsToldOf(List<ResultLine> lines) {
@@ -45,7 +49,8 @@ final class JoinedLossesTest {
             if (line instanceof ResultLine.Window window) {
                 ends.add(window.end());
             } else if (line instanceof ResultLine.Lost lost) {
-                LongStream.iterate(lost.from() + 1000, end -> end <= lost.to(), end -> end + 1000).forEach(ends::add);
+                LongStream.iterate(lost.from() + 1000, end -> end <= lost.to(), end -> end + 1000)
+                        .forEach(ends::add);
             }
         }
         return ends;
