@@ -73,3 +73,4 @@ On four nodes or more, records expire later while a node is down: usually by 20 
 nothing may be gone. Moving one node at a time, or all at once, needs no operator. A vote has one more field.
 
 After a lost disk beside a restart, subscribers are told of a loss that most likely did not happen, and alarms treat that time as a gap.
+The promise check counts those needless lines against P25, so `LostEndTest.norDoesALostDiskInAPowerCut` is expected to fail.

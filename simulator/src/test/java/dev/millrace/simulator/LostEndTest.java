@@ -373,6 +373,21 @@ class LostEndTest {
     }
 
     @Test
+    @KnownBug("L9")
+    void norDoesALostDiskInAPowerCut() {
+        scene.await(scene.ingest(2, 1, 1));
+        scene.fleet.hosts().forEach(host -> host.machine().cutPower());
+        scene.machine(0).disk().wipe();
+        scene.world.runFor(3000);
+        scene.awaitReady();
+        scene.subscribe(0);
+        scene.world.runFor(500);
+
+        assertThat(scene.results()).containsExactly(1L);
+        assertThat(losses()).isEmpty();
+    }
+
+    @Test
     void aSubscriberWhoResumesAfterARestoreIsToldOfTheLoss() {
         List<FakeDisk.Image> backup = backUp(3);
         long cursor = scene.await(scene.ingest(0, 1, 1)).acceptedAt() + 1;
