@@ -16,12 +16,14 @@ The tools are [those of the last check](promise-check-0.3.0-format-4.md#the-runs
 | `promises drills`, all | Passed | Passed |
 | `promises soak --seconds 90` | Passed | P41: a bystander was up to 3.2 s late |
 | `promises limits` | P53: 503 for 32 MiB of SQL, and for a subscription to 199,000 queries | Passed |
-| `promises upgrade`, from a killed 0.2.0 | Every record and window was right. The old Java example did not compile, since that checkout has no `lib/` | Not run |
+| `promises upgrade`, from a killed 0.2.0 | Every record and window was right. The old Java example did not compile, since that checkout has no `lib/` | The same. A first try was cut off at 130 s |
 | `partitions.py` on 3 and 5 nodes | 3 nodes: 15 `lost` lines with "no cause" | 5 nodes: one such line |
 | `power-cuts.py` | Nothing lost. P25, and a complaint of P10 | Nothing lost. P25 |
 | `twin.py` with four kinds of input, and `ddl.py` | Passed, but `days` gave no verdict | The same, with the watermark 19 hours behind |
 | The storm at 200,000 records a second | Did not finish | P48: a p99 of 427 ms in the warm-up, and 220 ms in the worst 5 s after it. All 920,204 windows were right |
-| The testers' scripts | 33 of 43 passed | 43 of 46 passed. W22 and L24 showed, and one could not be set up. That of C30 is not counted, since it had not finished |
+| The testers' scripts | 33 of 43 passed | 43 of 47 passed. W22, L24 and C30 (2 of 10 partitions) showed, and one could not be set up |
+
+After the fix 9b0691d9, seeds 8842206 and 8842214 were run again on a567a147. **One `lost` line was still missed,** between two marked windows just after a resume, where nine had been. P25 was as before.
 
 No simulator seeds were run, nor the scripts of the first list of known bugs. Of the other known issues, E4 and W9 were tried, on ac88ac22.
 
@@ -29,9 +31,9 @@ No simulator seeds were run, nor the scripts of the first list of known bugs. Of
 
 | Promise | What clients saw | On ac88ac22 |
 |---|---|---|
-| P22, P23 | After a stall of 8 s, `kafka in` caught up slowly on starved cores, and 36 windows counted 80 rows of 40,000 with no mark. A gateway that gained nothing for 10 s left 24 short windows and a false raise, with no mark | **Open**, as W21. The gateway left 19. The Kafka case could not be set up, since rows were late before the fault |
+| P22, P23 | After a stall of 8 s, `kafka in` caught up slowly on starved cores, and 36 windows counted 80 rows of 40,000 with no mark. A gateway that gained nothing for 10 s left 24 short windows and a false raise, with no mark | **Open**, as W21. The gateway left 19. The Kafka case could not be set up, since rows were late before the fault. It passed later on 18 cores |
 | P22, P23 | Two producers that send at five times the clock's pace, and a pause of one's node, left two short windows and a false raise, with no mark | **Open**, as W22. Tried only there |
-| P10, P26 | All five nodes were killed and one was emptied, 20 s after another loss that could not be ruled out. In 9 queries on measured time, a subscriber who resumed never got a `lost` line that a later reading has. In the four that were read, it was for an empty window just past the cursor, and a marked window came next. No row differed | New, with seed 8842206. It was then [traced and fixed](bug-l33-empty-windows-left-untold.md) |
+| P10, P26 | All five nodes were killed and one was emptied, 20 s after another loss that could not be ruled out. In 9 queries on measured time, a subscriber who resumed never got a `lost` line that a later reading has. In the four that were read, it was for an empty window just past the cursor, and a marked window came next. No row differed | New, with seed 8842206. [One cause was then fixed](bug-l33-empty-windows-left-untold.md), but that seed **still misses one line** |
 | P25 | An empty disk beside a restart loses nothing, yet every query gets `lost` lines. On measured time they last a minute longer, and on a stream of history to the end of the run | **Open.** It is the [cost of L9's fix](bug-l9-old-disk-beside-a-lost-one.md), and the manual describes it. The list allows a mark for a loss, and none happened |
 | P25, P15 | Marks never ended after a pause beside steady stragglers, or after a crash that followed a restart. After a possible loss, a new query on history was marked and its alarm gave no change | Fixed: all three scripts pass |
 | P36 | With two of five nodes cut off link by link, the majority stood still in 6 of 10 partitions. In racks of 3, 1 and 1, one node down and one restarting stopped the cluster | **Open**, as C30 and L24 |
@@ -121,7 +123,7 @@ No judge was changed to reach a verdict. `twin.py` was mended to read a lone nod
 | P62 | kept | the same | `check.py`, `local` |
 | P63 | kept | the same | `local --kafka` |
 | P64 | kept | the same | `rolling_restart` |
-| P65 | kept for the folders of a killed 0.2.0. The refusals were not tried | not exercised | `upgrade` |
+| P65 | kept for the folders of a killed 0.2.0. The refusals were not tried | the same | `upgrade` |
 | P66 | kept for the probes and `status` | the same | `probes` |
 | P67 | kept for the README, `demo` and `cluster stop` | the same | `first_alarm`, `demo`, `data_folders` |
 | P68 | kept | the same | `lost_rack` |
