@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -43,6 +44,7 @@ public final class RunningNode implements AutoCloseable {
     public record Means(MemoryAccount memory, int cores, long shardBudget, Consumer<Throwable> onFailure) {}
 
     private final FileDisk disk;
+    private final ThreadPoolExecutor diskPool;
     private final NettyLoop loop;
     private final List<EventLoopGroup> loops = new ArrayList<>();
     private final CompletableFuture<Node> node = new CompletableFuture<>();
@@ -58,6 +60,7 @@ public final class RunningNode implements AutoCloseable {
 
         disk = FileDisk.lock(config.dataDir());
         checkFormat(disk, config);
+        diskPool = Pools.newPool("disk", cores == 1 ? 2 : 8, onFailure);
         loop = new NettyLoop(own(Sockets.newLoops("loop", 1)).next(), onFailure);
         NettyLoop bulkLoop = cores == 1
                 ? loop
@@ -83,7 +86,7 @@ public final class RunningNode implements AutoCloseable {
                         clock,
                         new GivingWay(new ThreadUse(loop, clock, cores), LockSupport::parkNanos),
                         2 * memory.indivisiblePieceBytes()),
-                Pools.newPool("disk", cores == 1 ? 2 : 8, onFailure));
+                diskPool);
         loop.execute(() -> {
             Node made = new Node(environment, config.toOptions(means.shardBudget()));
             made.beReadyOnlyWhen(warm::isDone);
@@ -115,11 +118,20 @@ public final class RunningNode implements AutoCloseable {
                 .map(group -> group.shutdownGracefully(0, 0, TimeUnit.SECONDS))
                 .toList()
                 .forEach(end -> end.awaitUninterruptibly());
+        awaitWrites();
         try {
             disk.close();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Whoever closes it may delete the folder next. A disk that hangs is given up on. */
+    private void awaitWrites() {
+        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(5);
+        do {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
+        } while (diskPool.getCompletedTaskCount() < diskPool.getTaskCount() && System.nanoTime() - deadlineNanos < 0);
     }
 
     private EventLoopGroup own(EventLoopGroup group) {

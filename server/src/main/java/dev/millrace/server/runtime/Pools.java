@@ -14,7 +14,7 @@ public final class Pools {
     private Pools() {}
 
     /** The queue has no limit of its own, because each work queue has at most one task in it. */
-    public static Executor newPool(String name, int threads, Consumer<Throwable> onFailure) {
+    public static ThreadPoolExecutor newPool(String name, int threads, Consumer<Throwable> onFailure) {
         return newPool(name, threads, () -> {}, onFailure);
     }
 
@@ -29,7 +29,7 @@ public final class Pools {
         return Executors.newCachedThreadPool(threadsOf(name, LowPriority::applyToThisThread, onFailure));
     }
 
-    private static Executor newPool(String name, int threads, Runnable setUp, Consumer<Throwable> onFailure) {
+    private static ThreadPoolExecutor newPool(String name, int threads, Runnable setUp, Consumer<Throwable> onFailure) {
         ThreadPoolExecutor pool = new ThreadPoolExecutor(
                 threads, threads, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), threadsOf(name, setUp, onFailure));
         pool.allowCoreThreadTimeOut(true);
