@@ -12,5 +12,7 @@ public enum Edition {
     /** The rules of release 0.3.0 with data format 4. */
     FOURTH,
     /** The rules of release 0.3.0 with data format 5. */
-    FIFTH
+    FIFTH,
+    /** The rules of release 0.3.0 with data format 6. */
+    SIXTH
 }
