@@ -4,14 +4,12 @@ import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.delivery.ShardResults;
 import dev.millrace.cluster.reruns.RerunRequests;
 import dev.millrace.cluster.results.Spill;
-import dev.millrace.cluster.runtime.Transfers;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Fork;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.NamedLosses;
-import dev.millrace.cluster.view.Redundancy;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.BlockBuilder;
@@ -19,9 +17,6 @@ import dev.millrace.engine.Outgrowth;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.records.wire.Bytes;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -32,30 +27,16 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * This node's replica of one shard, from the moment the view names it until it no longer does. It finds the best
- * checkpoint to run from, at first and whenever it falls far behind, and saves checkpoints as it goes.
+ * This node's replica of one shard, from the moment the view names it until it no longer does. It runs the shard from
+ * the checkpoints that its {@link CheckpointSearch} finds, and hands on the results and checkpoints of that run.
  */
 final class Replica {
     private static final int MOST_NAMED_ALARMS = 10;
-    /** Less than this is quicker to rerun than to fetch another replica's state for. */
-    private static final long WORTH_A_JUMP_MS = 2000;
-
-    /** A jump means copying the results too. A fork's are large, and copying has no low priority. */
-    private static final long WORTH_A_FORKS_JUMP_MS = 20_000;
-
     /** Nobody waits for a shard that every query has left, so it only has to keep the cut moving. */
     private static final long EMPTIED_STEP_MS = 1000;
 
     /** Saving is also what deletes expired results and checks the others. */
     private static final long FINISHED_SAVE_GAP_MS = 60_000;
-
-    private static final long FAR_BEHIND_MS = 3000;
-    private static final long SEARCH_GAP_MS = 400;
-
-    private static final long OWN_START_AFTER_MS = 1500;
-
-    /** What decides where a checkpoint to start from must be. */
-    private record Situation(long cutTime, long layoutVersion, Fork.@Nullable Stage stage) {}
 
     private final ShardId shard;
     private final ShardContext context;
@@ -69,23 +50,18 @@ final class Replica {
     private final FailedSteps failedSteps;
     private final ResultGate gate;
     private final RestoreGate restoring;
+    private final CheckpointSearch search;
     private final @Nullable Fork fork;
 
     /** Held by a fork, or a large founding shard, from when it looks for a checkpoint or begins one, until that is restored or saved. */
     private final ByteQuota.Claim copying;
 
     private @Nullable ShardRun run;
-    private @Nullable Checkpoint own;
     private @Nullable String problem;
-    private @Nullable String advice;
-    private @Nullable Situation searchedIn;
-    private boolean loaded;
-    private boolean searching;
     private int copiesUnderWay;
     private int runs;
 
     private boolean closed;
-    private long searchAtMs = Long.MIN_VALUE;
     private long resultsThrough;
     private long lossesKnownAt;
     private long restartKnownAt;
@@ -111,6 +87,7 @@ final class Replica {
         saver = new CheckpointSaver(
                 shard, context, results, file, () -> Optional.ofNullable(run).ifPresent(ShardRun::checkpointSoon));
         inbox = new Inbox(shard, view, context.environment().memory(), context.pulls());
+        search = new CheckpointSearch(shard, context, results, file, saver, givingUp, new SearchHost());
     }
 
     void offer(LanePartial partial) {
@@ -138,24 +115,14 @@ final class Replica {
                 && run.advancedTo() < view.cut().time()
                 && view.shardMap().isNewborn(shard)) {
             // It began from an old checkpoint of its parent, and no other replica need have a better one.
-            loaded = false;
+            search.forgetOwn();
             stopRun();
         }
         if (run != null && (!run.isEmptied() || view.time() - run.advancedTo() >= EMPTIED_STEP_MS)) {
             run.run();
         }
-        boolean behind = run == null || view.time() - run.advancedTo() > FAR_BEHIND_MS;
-        if (behind
-                && !closed
-                && !searching
-                && context.environment().clock().steadyMs() >= searchAtMs
-                && restoring.mayTry()
-                && mayCopy(context.budget().stateBytes())) {
-            if (loaded) {
-                search();
-            } else {
-                load();
-            }
+        if (search.isDue() && restoring.mayTry() && mayCopy(context.budget().stateBytes())) {
+            search.begin();
         }
         releaseIfIdle();
     }
@@ -165,7 +132,7 @@ final class Replica {
             report(
                     "every copy of some records accepted after " + run.advancedTo() + " is gone",
                     "restore a backup, or run 'millrace accept-loss' to go on without them");
-            givingUp.lookFor(inbox.epochs().values(), () -> searchAtMs = Long.MIN_VALUE);
+            givingUp.lookFor(inbox.epochs().values(), search::endRest);
         }
     }
 
@@ -213,6 +180,7 @@ final class Replica {
 
     @Nullable
     String problem() {
+        String advice = search.advice();
         if (problem == null && advice == null && run == null) {
             return restoring.problem();
         }
@@ -252,6 +220,7 @@ final class Replica {
 
     private void close() {
         closed = true;
+        search.close();
         restoring.cancel();
         saver.close();
         stopRun();
@@ -319,225 +288,12 @@ final class Replica {
     }
 
     private void releaseIfIdle() {
-        if (!searching && copiesUnderWay == 0 && !saver.isBusy()) {
+        if (!search.isUnderWay() && copiesUnderWay == 0 && !saver.isBusy()) {
             copying.release();
         }
     }
 
-    private void load() {
-        searching = true;
-        file.read(encoded -> {
-            own = encoded == null ? null : Checkpoint.CODEC.decode(encoded);
-            if (own != null && !own.isSoundFor(shard, view)) {
-                own = null;
-                file.delete();
-            }
-            saver.onLoaded(own);
-            loaded = true;
-            searching = false;
-            onTick();
-        });
-    }
-
-    /** A lane that has only just opened has no state worth fetching, and a silent replica is slow to ask. */
-    private boolean hasJustOpened() {
-        long openedAt = Checkpoint.beginning(shard.lane(), view).time();
-        return openedAt >= view.cut().time() && view.time() - openedAt < WORTH_A_JUMP_MS;
-    }
-
-    private void search() {
-        if (run == null && own == null && hasJustOpened()) {
-            startOnOwn(false);
-            return;
-        }
-        searching = true;
-        searchedIn = situation();
-        if (run == null && own != null) {
-            context.environment().loop().schedule(OWN_START_AFTER_MS, this::startOwnMeanwhile);
-        }
-        if (fork != null
-                && run == null
-                && (own == null || own.time() < view.cut().time())
-                && fork.edge() >= view.cut().time()) {
-            searchParent(fork);
-        } else {
-            searchOthers(true);
-        }
-    }
-
-    /** After a restart of all nodes the others are slow to answer, and have nothing better. */
-    private void startOwnMeanwhile() {
-        if (searching && loaded && run == null && own != null && own.time() <= view.time()) {
-            startFrom(own, false);
-            searching = true;
-        }
-    }
-
-    private Situation situation() {
-        return new Situation(
-                view.cut().time(),
-                view.layoutVersion(),
-                fork == null ? null : view.shardMap().stageOf(fork));
-    }
-
-    /** The replicas answered at different moments, and by their own views. That proves a loss only if nothing had changed in the log. */
-    private void reportLossIfStillSo() {
-        Situation searched = searchedIn;
-        context.ticks()
-                .afterFreshTick(
-                        () -> {
-                            if (!closed && run == null && situation().equals(searched)) {
-                                report(
-                                        "every copy of the windows of shard " + shard + " is gone",
-                                        "restore a backup, or run 'millrace accept-loss' to stop its queries and go on");
-                                restartIfAccepted();
-                            }
-                        },
-                        noTick -> {});
-    }
-
-    private void restartIfAccepted() {
-        if (view.losses().isAcceptedSince(view.cut())) {
-            context.ticks().submit(new Submission.RestartShard(shard, view.cut().time()), outcome -> {});
-        }
-    }
-
-    /** Where it starts from nothing. */
-    private Checkpoint beginning() {
-        Change.ShardRestarted restarted = view.losses().restartOf(shard);
-        return restarted == null
-                ? Checkpoint.beginning(shard.lane(), view)
-                : new Checkpoint(restarted.time(), restarted.tickIndex() + 1, Bytes.EMPTY, restarted.time());
-    }
-
-    /** Once the fork is established its parent's checkpoints move on, and then none is found. */
-    private void searchParent(Fork born) {
-        List<Member> replicas = otherReplicas(born.parent());
-        List<String> up =
-                replicas.stream().filter(Member::up).map(Member::address).toList();
-        CheckpointTransfer.ParentRequest request =
-                new CheckpointTransfer.ParentRequest(born.parent(), view.cut().time(), born.edge());
-        context.transfer().searchParent(up, request, outcome -> {
-            Checkpoint theirs =
-                    outcome instanceof Transfers.Search.Found found ? Checkpoint.CODEC.decode(found.value()) : null;
-            if (theirs != null && theirs.isSoundFor(born.parent(), view) && theirs.isSoundFor(shard, view)) {
-                startFrom(theirs, true);
-            } else if (!closed) {
-                searchOthers(allSaidNo(outcome) && up.size() == replicas.size());
-            }
-        });
-    }
-
-    private void searchOthers(boolean noneElsewhere) {
-        long have = run != null ? run.advancedTo() : own != null ? own.time() : 0;
-        boolean wouldGiveUp = givingUp.isPrepared();
-        long worthMs = wouldGiveUp ? 0 : shard.isForked() ? WORTH_A_FORKS_JUMP_MS : WORTH_A_JUMP_MS;
-        long laterThan = have >= view.cut().time() && have > 0
-                ? have + worthMs
-                : Math.max(have, view.cut().time() - 1);
-        List<Member> others = otherReplicas(shard);
-        List<String> up =
-                others.stream().filter(Member::up).map(Member::address).toList();
-        context.transfer().search(up, new CheckpointTransfer.CheckpointRequest(shard, laterThan), outcome -> {
-            searching = false;
-            searchAtMs = context.environment().clock().steadyMs() + (run == null ? SEARCH_GAP_MS : FAR_BEHIND_MS);
-            if (closed) {
-                return;
-            }
-            boolean nobodyHasOne = allSaidNo(outcome) && up.size() == others.size();
-            advice =
-                    allSaidNo(outcome) && (run == null || wouldGiveUp) ? Redundancy.adviceOnSilent(others, view) : null;
-            if (wouldGiveUp) {
-                givingUp.conclude(nobodyHasOne);
-            }
-            if (outcome instanceof Transfers.Search.Found found) {
-                jumpWhenReady(Checkpoint.CODEC.decode(found.value()));
-            } else if (run == null) {
-                startOnOwn(noneElsewhere && nobodyHasOne);
-            }
-        });
-    }
-
-    private static boolean allSaidNo(Transfers.Search outcome) {
-        return outcome instanceof Transfers.Search.NotFound notFound && notFound.allAnswered();
-    }
-
-    /** In the order in which to ask them. */
-    private List<Member> otherReplicas(ShardId of) {
-        List<Member> others = new ArrayList<>(view.replicaMembers(of.partition()));
-        others.removeIf(
-                member -> member.address().equals(context.environment().address()) || view.isWrittenOff(member));
-        if (others.size() < ClusterView.COPIES || !of.equals(shard)) {
-            Collections.rotate(others, shard.partition());
-        }
-        others.sort(Comparator.comparing(view::isDegraded));
-        return others;
-    }
-
-    private void startOnOwn(boolean nobodyHasOne) {
-        if (!loaded) {
-            return;
-        }
-        Checkpoint start = own != null && own.time() >= view.cut().time() ? own : beginning();
-        if (start.time() >= view.cut().time()) {
-            whenViewReaches(start, () -> startFrom(start, false));
-        } else if (nobodyHasOne) {
-            reportLossIfStillSo();
-        }
-    }
-
-    /**
-     * The log is cut, and replicas are removed, on the word of those that could carry on alone. Such a replica must stay
-     * so, and takes another's checkpoint only once it has the results that it would then no longer compute.
-     */
-    private void jumpWhenReady(Checkpoint theirs) {
-        whenViewReaches(
-                theirs,
-                () -> results.save(() -> {
-                    if (closed || !couldCarryOnAlone()) {
-                        startFrom(theirs, false);
-                        return;
-                    }
-                    results.copyAhead(theirs.time(), copied -> {
-                        searching = false;
-                        if (copied) {
-                            startFrom(theirs, false);
-                        } else if (run == null) {
-                            startOnOwn(false);
-                        }
-                    });
-                }));
-    }
-
-    /** Until the log is cut past a lane's beginning, that takes no checkpoint. */
-    private boolean couldCarryOnAlone() {
-        return Math.max(
-                        saver.savedThrough(),
-                        Checkpoint.beginning(shard.lane(), view).time())
-                >= view.cut().time();
-    }
-
-    /** The catalog must be as new as the checkpoint. */
-    private void whenViewReaches(Checkpoint start, Runnable then) {
-        searching = true;
-        if (start.time() <= view.time()) {
-            then.run();
-        } else if (!closed) {
-            context.environment().loop().schedule(view.topology().tickPeriodMs(), () -> whenViewReaches(start, then));
-        }
-    }
-
-    /** Past a cut, the catalog may have forgotten a query that was live at the checkpoint. */
     private void startFrom(Checkpoint start, boolean isParents) {
-        searching = false;
-        if (closed
-                || context.dropped().holds(shard)
-                || start.time() < view.cut().time()
-                || !start.isSoundFor(shard, view)
-                || (run != null && start.time() <= run.advancedTo())) {
-            return;
-        }
-        own = null;
         if (!restoring.admits(start, isParents, run == null ? 0 : run.retainedBytes())) {
             if (run == null || run.advancedTo() < view.cut().time()) {
                 restart();
@@ -572,8 +328,8 @@ final class Replica {
     }
 
     private void restart() {
-        loaded = false;
-        searchAtMs = Long.MIN_VALUE;
+        search.forgetOwn();
+        search.endRest();
         stopRun();
     }
 
@@ -595,6 +351,34 @@ final class Replica {
             LoggerFactory.getLogger(Replica.class).error("Shard {}: {}", shard, problem);
         }
         results.reportDataLost(problem);
+    }
+
+    private final class SearchHost implements CheckpointSearch.Host {
+        @Override
+        public @Nullable ShardRun run() {
+            return run;
+        }
+
+        @Override
+        public void onOwnLoaded() {
+            onTick();
+        }
+
+        @Override
+        public void startFrom(Checkpoint start, boolean isParents) {
+            Replica.this.startFrom(start, isParents);
+        }
+
+        @Override
+        public void onEveryCopyGone() {
+            report(
+                    "every copy of the windows of shard " + shard + " is gone",
+                    "restore a backup, or run 'millrace accept-loss' to stop its queries and go on");
+            if (view.losses().isAcceptedSince(view.cut())) {
+                context.ticks()
+                        .submit(new Submission.RestartShard(shard, view.cut().time()), outcome -> {});
+            }
+        }
     }
 
     /** What a replaced run still had in its queue is dropped. */
@@ -625,7 +409,8 @@ final class Replica {
         }
 
         private void append(long from, long to, ResultBlock block, List<QueryStop> stops) {
-            problem = advice = null;
+            problem = null;
+            search.clearAdvice();
             inbox.onResultsThrough(from == 0 ? 0 : to);
             if (to > resultsThrough) {
                 ResultBlock fresh = from < resultsThrough
@@ -683,7 +468,7 @@ final class Replica {
 
         private void restartAfter(long restMs) {
             Replica.this.restart();
-            searchAtMs = context.environment().clock().steadyMs() + restMs;
+            search.restFor(restMs);
         }
 
         void onCopyDone() {
