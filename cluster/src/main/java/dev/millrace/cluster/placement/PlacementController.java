@@ -220,7 +220,7 @@ public final class PlacementController {
     }
 
     private boolean isSafeThrough(ShardId shard, long time) {
-        return disksThrough(shard, time) >= Math.min(2, Redundancy.copies(view));
+        return disksThrough(shard, time) >= Redundancy.holdersNeeded(view);
     }
 
     private long disksThrough(ShardId shard, long time) {

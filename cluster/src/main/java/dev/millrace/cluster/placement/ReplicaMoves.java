@@ -94,7 +94,7 @@ final class ReplicaMoves {
             after = fill(view, before, loads, weight);
         } else if (before.size() == Redundancy.copies(view)) {
             after = exchange(before, weight, forLoad);
-        } else if (before.stream().filter(member -> !isGone(member)).count() < holdersNeeded()) {
+        } else if (before.stream().filter(member -> !isGone(member)).count() < Redundancy.holdersNeeded(view)) {
             after = fillTo(before.size() + 1, view, before, loads, weight);
         } else {
             after = removeIfSafe(before, shards, weight);
@@ -132,7 +132,7 @@ final class ReplicaMoves {
         next.remove(leaving);
         loads.add(leaving, -weight);
         long holding = next.stream().filter(member -> holds(member, shards)).count();
-        boolean safe = holding >= holdersNeeded();
+        boolean safe = holding >= Redundancy.holdersNeeded(view);
         return safe && (Candidates.isUnfit(leaving, evidence) || holding == next.size()) ? next : replicas;
     }
 
@@ -166,10 +166,6 @@ final class ReplicaMoves {
         loads.add(added, weight);
         loads.add(leaving, -weight);
         return next;
-    }
-
-    private int holdersNeeded() {
-        return Math.min(2, Redundancy.copies(view));
     }
 
     /** It is down, and no longer expected back. */

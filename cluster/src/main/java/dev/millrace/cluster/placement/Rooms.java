@@ -151,6 +151,6 @@ final class Rooms {
         return view.replicaMembers(shard.partition()).stream()
                         .filter(member -> member.up() && !isFull(member))
                         .count()
-                >= Math.min(2, Redundancy.copies(view));
+                >= Redundancy.holdersNeeded(view);
     }
 }

@@ -38,34 +38,23 @@ final class OwedEntries {
         disk.submit(this::load, earlier -> earlier.forEach(this::send));
     }
 
-    /** A cluster without tokens has no audit record. */
     void owe(Unconfirmed entry, Runnable then) {
-        if (entry.caller().isNamed()) {
-            change(() -> owed.add(entry), then);
-        } else {
-            then.run();
-        }
+        change(() -> owed.add(entry), then);
     }
 
     void settle(Unconfirmed entry, Runnable then) {
-        if (entry.caller().isNamed()) {
-            change(() -> owed.remove(entry), then);
-        } else {
-            then.run();
-        }
+        change(() -> owed.remove(entry), then);
     }
 
     /** Sends the entry until a leader takes it. */
     void send(Unconfirmed entry) {
-        if (entry.caller().isNamed()) {
-            ticks.submit(entry, outcome -> {
-                if (outcome instanceof Outcome.Unknown) {
-                    send(entry);
-                } else {
-                    settle(entry, () -> {});
-                }
-            });
-        }
+        ticks.submit(entry, outcome -> {
+            if (outcome instanceof Outcome.Unknown) {
+                send(entry);
+            } else {
+                settle(entry, () -> {});
+            }
+        });
     }
 
     private List<Unconfirmed> load() {

@@ -83,6 +83,12 @@ public final class StandingChanges {
      */
     private void tellRaftAndSubmit(
             Runnable tellRaft, Submission word, Submission.Unconfirmed entry, Consumer<Outcome> then) {
+        if (!entry.caller().isNamed()) {
+            // A cluster without tokens has no audit record.
+            tellRaft.run();
+            ticks.submit(word, then);
+            return;
+        }
         owed.owe(entry, () -> {
             tellRaft.run();
             ticks.submit(word, outcome -> {

@@ -18,6 +18,11 @@ public final class Redundancy {
         return Math.min(ClusterView.COPIES, view.topology().active().size());
     }
 
+    /** How many of a shard's replicas must have something before it counts as safe. */
+    public static int holdersNeeded(ClusterView view) {
+        return Math.min(2, copies(view));
+    }
+
     /** How many nodes should vote. */
     public static int voters(ClusterView view) {
         int nodes = view.topology().active().size();

@@ -2,7 +2,6 @@ package dev.millrace.cluster.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.cluster.runtime.Clock;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -11,19 +10,8 @@ class AgreedClockTest {
     private static final long START_MS = 1_000_000;
 
     private long elapsedMs;
-    private final AgreedClock agreed = new AgreedClock(
-            new Clock() {
-                @Override
-                public long wallMs() {
-                    return START_MS + elapsedMs;
-                }
-
-                @Override
-                public long steadyNanos() {
-                    return elapsedMs * 1_000_000;
-                }
-            },
-            "self");
+    private final AgreedClock agreed =
+            new AgreedClock(new HandClock(() -> START_MS + elapsedMs, () -> elapsedMs), "self");
 
     @Test
     void itNeedsFreshReadingsFromAMajorityOfVoters() {

@@ -2,7 +2,6 @@ package dev.millrace.cluster.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.cluster.runtime.Clock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -12,17 +11,8 @@ class SteadiedClockTest {
 
     private long elapsedMs;
     private long errorMs;
-    private final SteadiedClock clock = new SteadiedClock(new Clock() {
-        @Override
-        public long wallMs() {
-            return START_MS + elapsedMs + errorMs;
-        }
-
-        @Override
-        public long steadyNanos() {
-            return elapsedMs * 1_000_000;
-        }
-    });
+    private final SteadiedClock clock =
+            new SteadiedClock(new HandClock(() -> START_MS + elapsedMs + errorMs, () -> elapsedMs));
 
     @ParameterizedTest
     @ValueSource(longs = {-300, -101, -100, 40, 100, 101, 300})

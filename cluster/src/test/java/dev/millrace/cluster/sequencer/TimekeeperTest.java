@@ -2,7 +2,6 @@ package dev.millrace.cluster.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.cluster.runtime.Clock;
 import java.util.OptionalLong;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -12,17 +11,7 @@ class TimekeeperTest {
     private static final long PERIOD_MS = 10;
 
     private long elapsedMs;
-    private final Timekeeper keeper = new Timekeeper(new Clock() {
-        @Override
-        public long wallMs() {
-            return START_MS + elapsedMs;
-        }
-
-        @Override
-        public long steadyNanos() {
-            return elapsedMs * 1_000_000;
-        }
-    });
+    private final Timekeeper keeper = new Timekeeper(new HandClock(() -> START_MS + elapsedMs, () -> elapsedMs));
 
     @ParameterizedTest
     @ValueSource(longs = {150, 400, 5_000})
