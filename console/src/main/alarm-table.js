@@ -33,7 +33,9 @@ export function drawAlarms(parent, alarms, wanted, { brief, note }) {
       {},
       alarms.doubt && html("p", { class: "notice" }, `STALE: ${alarms.doubt}`),
       stopped.map(([name, why]) => html("p", { class: "notice" }, `${name} has stopped: ${why}`)),
-      lost.map((name) => html("p", { class: "notice" }, `${name} may have missed a change: records were lost.`)),
+      lost.map((name) =>
+        html("p", { class: "notice" }, `${name} may have missed a change: records were lost or made late.`),
+      ),
     ),
     html(
       "div",

@@ -17,13 +17,15 @@ export function partsOf(row) {
   };
 }
 
+const isExact = ({ values }, words) => words.some((word) => values.includes(word));
+
 export class Raised {
   count = 0;
   /** How many keys each alarm has raised, by name. Quiet ones are left out. */
   counts = new Map();
   /** The message of each alarm that has stopped, by name. */
   stopped = new Map();
-  /** The alarms that may have missed a change since this was read, because records were lost. */
+  /** The alarms that may have missed a change because records were lost or made late, where no row says so. */
   lost = new Set();
   /** The rows that have all these words in their alarm's name or their key are the last to be let go. */
   words = [];
@@ -53,6 +55,9 @@ export class Raised {
   take(line) {
     if (line.raised ?? line.rows) {
       (line.raised ?? line.rows).forEach((row) => this.#change(line.query, row, line.gap, line.raised !== undefined));
+      if (line.gap && line.raised?.length === 0) {
+        this.lost.add(line.query);
+      }
     } else if (line.lost) {
       this.lost.add(line.query);
     } else if (line.error) {
@@ -65,10 +70,9 @@ export class Raised {
 
   /** Newest first, after those whose key is one of the words. Each is `{alarm, row, gap, shelvedUntil}`. */
   matching(words) {
-    const isExact = ({ values }) => words.some((word) => values.includes(word));
     return this.#newestFirst()
       .filter((entry) => this.#matches(entry, words))
-      .sort((one, other) => isExact(other) - isExact(one));
+      .sort((one, other) => isExact(other, words) - isExact(one, words));
   }
 
   /** Each alarm's newest, then each one's second newest, and so on, so that one alarm's burst hides no other. */
@@ -104,9 +108,8 @@ export class Raised {
       this.#entries.set(id, { id, alarm, row, gap, values, sought, shelvedUntil: this.#shelves.get(id) ?? 0 }).size >
       2 * MOST_KEPT
     ) {
-      const kept = this.byTurns().sort(
-        (one, other) => this.#matches(other, this.words) - this.#matches(one, this.words),
-      );
+      const worth = (entry) => this.#matches(entry, this.words) && 1 + isExact(entry, this.words);
+      const kept = this.byTurns().sort((one, other) => worth(other) - worth(one));
       this.#keep(kept.slice(0, MOST_KEPT));
     }
   }

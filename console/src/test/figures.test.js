@@ -59,6 +59,22 @@ test("a flood of raised keys is counted exactly, and crowds out neither another 
   assert.deepEqual([raised.count, raised.matching([]).length], [1, 1]);
 });
 
+test("a key is found though a flood of newer ones contain its text", () => {
+  const raised = new Raised();
+  raised.words = ["7"];
+  raised.take({ query: "sag", raised: Array.from({ length: 60_000 }, (_, id) => ({ id, alarm: "raised", at: id })) });
+
+  assert.equal(raised.matching(["7"])[0].row.id, 7);
+});
+
+test("a reading that has a gap and no key is not taken for proof that nothing is raised", () => {
+  const raised = new Raised();
+  raised.take({ query: "sag", raised: [] });
+  raised.take({ query: "dead", raised: [], gap: true });
+
+  assert.deepEqual([...raised.lost], ["dead"]);
+});
+
 test("lines are read whole, however the bytes are cut", async () => {
   const bytes = new TextEncoder().encode('{"a":"é🌩"}\n{"b":-9223372036854775807,"c":1.0E18}\n{"cut');
   const lines = [];

@@ -8,6 +8,7 @@ import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.encoding.ColumnClaim;
 import dev.millrace.records.text.LineProtocol;
 import dev.millrace.records.text.LineProtocol.Part;
 import dev.millrace.records.text.LineProtocol.Sorted;
@@ -19,6 +20,7 @@ import dev.millrace.server.runtime.Pools;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -58,6 +60,7 @@ final class LineWrite {
     private final AtomicInteger lateRows = new AtomicInteger();
     private Set<String> measurements = Set.of();
     private volatile boolean partlyApplied;
+    private volatile boolean perhapsApplied;
 
     LineWrite(Session node, Bytes body, Precision precision, Executor connectionThread) {
         this.node = node;
@@ -125,7 +128,7 @@ final class LineWrite {
     private CompletableFuture<Written> send(Sorted sorted) {
         return all(sorted.rejected().entrySet().stream().map(part -> sendRejected(part.getKey(), part.getValue())))
                 .thenCompose(saved ->
-                        all(sorted.rows().entrySet().stream().map(part -> sendPart(part.getKey(), part.getValue()))))
+                        all(sorted.rows().entrySet().stream().map(part -> sendPoints(part.getKey(), part.getValue()))))
                 .handle((saved, failure) -> {
                     if (failure != null) {
                         throw explained(refusalIn(failure), sorted.stamped());
@@ -138,34 +141,52 @@ final class LineWrite {
     }
 
     private CompletableFuture<Void> sendRejected(Name stream, Part part) {
-        StreamInfo known = streams.values().stream()
-                .filter(found -> found.name().equals(stream))
-                .findAny()
-                .orElse(null);
-        return node.rejectedOf(stream, known == null ? Limits.DEFAULT_RETENTION_MS : known.retentionMs())
-                .thenCompose(companion -> sendPart(companion.name(), part));
+        long retentionMs = lookedUp(stream).map(StreamInfo::retentionMs).orElse(Limits.DEFAULT_RETENTION_MS);
+        return node.rejectedOf(stream, retentionMs)
+                .thenCompose(companion -> sendPart(companion.name(), part.rows().bytes(), part));
     }
 
-    private CompletableFuture<Void> sendPart(Name stream, Part part) {
+    /** The name may have become another stream's since it was looked up. */
+    private CompletableFuture<Void> sendPoints(Name stream, Part part) {
+        ColumnClaim claim = ColumnClaim.ofText(lookedUp(stream).orElseThrow().schema());
+        return sendPart(stream, claim.on(part.rows().bytes()), part);
+    }
+
+    private Optional<StreamInfo> lookedUp(Name stream) {
+        return streams.values().stream()
+                .filter(found -> found.name().equals(stream))
+                .findAny();
+    }
+
+    private CompletableFuture<Void> sendPart(Name stream, Bytes rows, Part part) {
         ProducerNumber number = part.points() == null ? null : new ProducerNumber(SOURCE, 0, part.condition());
-        return node.ingest(stream.key(), RecordFormat.BINARY, part.rows().bytes(), number)
-                .thenAccept(ack -> {
-                    partlyApplied = true;
-                    lateRows.addAndGet(Objects.requireNonNullElse(ack.late(), 0));
-                });
+        return node.ingest(stream.key(), RecordFormat.BINARY, rows, number).handle((ack, failure) -> {
+            if (failure != null) {
+                MillraceException refusal = refusalIn(failure);
+                if (refusal.code() == ErrorCode.UNAVAILABLE || refusal.code() == ErrorCode.OUTCOME_UNKNOWN) {
+                    perhapsApplied = true;
+                }
+                throw refusal;
+            }
+            partlyApplied = true;
+            lateRows.addAndGet(Objects.requireNonNullElse(ack.late(), 0));
+            return null;
+        });
     }
 
     /**
-     * A 4xx says that nothing was applied, which is not so if another stream took its part. A 503 is retryable only if a
-     * resend can repeat nothing.
+     * A 4xx says that nothing was applied, which is not so if another stream took its part, or may have. A 503 is retryable only if a
+     * resend can repeat nothing. InfluxDB's clients drop a body on a 409, though a resend would be read for the new columns.
      */
     private MillraceException explained(MillraceException refusal, boolean stamped) {
-        if (!partlyApplied && (stamped || refusal.code() != ErrorCode.UNAVAILABLE)) {
+        boolean isUntouched = !partlyApplied && !perhapsApplied;
+        if (isUntouched && refusal.code() != ErrorCode.COLUMNS_CHANGED) {
             return refusal;
         }
+        String others = partlyApplied ? "some streams took their rows, and another said: " : "";
         return new MillraceException(
-                stamped ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN,
-                (partlyApplied ? "some streams took their rows, and another said: " : "") + refusal.getMessage(),
+                stamped || isUntouched ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN,
+                others + refusal.getMessage(),
                 refusal.retryAfterMs());
     }
 

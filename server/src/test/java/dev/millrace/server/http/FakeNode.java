@@ -82,6 +82,7 @@ final class FakeNode implements Session, Gate {
     final Queue<Token> tokens = new ConcurrentLinkedQueue<>();
 
     volatile Schema schema = SCHEMA;
+    volatile @Nullable String otherStream;
 
     /** As a node does until it has a fresh tick. */
     volatile boolean lacksNewestColumn;
@@ -119,7 +120,10 @@ final class FakeNode implements Session, Gate {
                         : schema);
     }
 
-    private static CompletableFuture<StreamInfo> find(String name, Schema columns) {
+    private CompletableFuture<StreamInfo> find(String name, Schema columns) {
+        if (name.equals(otherStream)) {
+            return completedFuture(new StreamInfo(2, Name.unquoted(name), columns, 0, 1000));
+        }
         return name.equals("s")
                 ? completedFuture(new StreamInfo(1, Name.unquoted("S"), columns, 0, 1000))
                 : failedFuture(new MillraceException(ErrorCode.UNKNOWN_STREAM, "no stream " + name));

@@ -19,6 +19,7 @@ import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.engine.Lane;
+import dev.millrace.engine.RaisedNow;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ErrorCode;
@@ -28,6 +29,7 @@ import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Codec;
 import dev.millrace.server.runtime.Sockets;
+import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.QueryPlan;
@@ -56,19 +58,9 @@ class ProtocolTest {
     private static final long NOW = 1000;
     private static final QueryPlan PLAN =
             new QueryPlan.Alert(Literals.TRUE, List.of(new Expr.Input(0, ColumnType.INT)));
-    private static final QueryInfo QUERY = new QueryInfo(
-            Name.unquoted("q"),
-            new RegisteredQuery(
-                    1,
-                    0,
-                    Lane.ALERTS,
-                    0,
-                    0,
-                    Codec.of(QueryPlan.class).encode(PLAN).toArray()),
-            List.of("k"),
-            1,
-            NOW,
-            QueryInfo.NOT_DROPPED);
+    private static final QueryInfo QUERY = queryOf("q", PLAN, "k");
+    private static final QueryInfo ALARM = queryOf(
+            "a", new QueryPlan.Alarm(PLAN, new AlarmRule.OnSilence(1, null, 1000, null)), "k", "alarm", "at", "since");
 
     private record Feed(long after, Subscriber subscriber, CountDownLatch cancelled) implements Subscription {
         @Override
@@ -89,6 +81,7 @@ class ProtocolTest {
     private final EventLoopGroup loops = Sockets.newLoops("test", 1);
     private InetSocketAddress address;
     private WireClient client;
+    private volatile RaisedNow raised = RaisedNow.NONE;
 
     @BeforeEach
     void start() throws IOException {
@@ -149,6 +142,16 @@ class ProtocolTest {
                         window(700, 1),
                         new ResultLine.Progress(NOW));
         assertThat(client.replies()).isEqualTo("T N D C ZI");
+    }
+
+    @Test
+    void anAlarmThatMayLackKeysGivesANoticeThoughNoneIsRaised() throws Exception {
+        String select = "SELECT k FROM raised(a)";
+        assertThat(client.query(select).replies()).isEqualTo("T C ZI");
+        raised = RaisedNow.NONE.holdingBack(1);
+        assertThat(client.query(select).replies()).isEqualTo("T N C ZI");
+        raised = RaisedNow.NONE.withGap();
+        assertThat(client.query(select).replies()).isEqualTo("T N C ZI");
     }
 
     @Test
@@ -293,6 +296,17 @@ class ProtocolTest {
         return new ResultLine.Window(QUERY, end, rows, values.view());
     }
 
+    private static QueryInfo queryOf(String name, QueryPlan plan, String... columns) {
+        byte[] encoded = Codec.of(QueryPlan.class).encode(plan).toArray();
+        return new QueryInfo(
+                Name.unquoted(name),
+                new RegisteredQuery(1, 0, Lane.ALERTS, 0, 0, encoded),
+                List.of(columns),
+                1,
+                NOW,
+                QueryInfo.NOT_DROPPED);
+    }
+
     private Gate fakeNode() {
         Class<?>[] parts = {Gate.class, Session.class};
         return (Gate) Proxy.newProxyInstance(
@@ -301,7 +315,16 @@ class ProtocolTest {
                     case "caller" -> Caller.ANYONE;
                     case "time" -> completedFuture(NOW);
                     case "keptResults" ->
-                        completedFuture(new KeptResults(QUERY, 1, 0, 0, NOW, NOW, KeptResults.LeftOut.NONE, 0));
+                        completedFuture(new KeptResults(
+                                arguments[0].equals(ALARM.name()) ? ALARM : QUERY,
+                                1,
+                                0,
+                                0,
+                                NOW,
+                                NOW,
+                                KeptResults.LeftOut.NONE,
+                                0));
+                    case "raised" -> completedFuture(List.of(new ResultLine.Raised(ALARM, NOW, raised)));
                     case "subscribe" -> {
                         Cursor cursor = (Cursor) ((List<?>) arguments[0]).get(0);
                         Feed feed = new Feed(cursor.after(), (Subscriber) arguments[1], new CountDownLatch(1));

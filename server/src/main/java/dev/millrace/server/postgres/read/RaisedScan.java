@@ -3,6 +3,7 @@ package dev.millrace.server.postgres.read;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.engine.Lookup;
+import dev.millrace.engine.RaisedNow;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;
@@ -30,6 +31,7 @@ final class RaisedScan implements Source {
     private Bytes page = Bytes.EMPTY;
     private ByteReader values = new ByteReader(page);
     private long asOf;
+    private boolean toldOfGap;
 
     private RaisedScan(Context context, QueryInfo query, Pages pages) {
         this.context = context;
@@ -87,10 +89,23 @@ final class RaisedScan implements Source {
             throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.because(
                     query.name().written() + " has just been dropped or defined anew; ask again");
         }
+        noteDoubts(raised.keys());
         page = raised.keys().rows();
         lease.release();
         lease.grow(page.length());
         asOf = raised.asOf();
         values = new ByteReader(page);
+    }
+
+    /** No column could say this of an answer with no rows. */
+    private void noteDoubts(RaisedNow keys) {
+        String name = query.name().written();
+        if (keys.gap() && !toldOfGap) {
+            toldOfGap = true;
+            context.notices().accept("records were lost or made late, so the keys of " + name + " rest on a gap");
+        }
+        if (keys.heldBack() > 0) {
+            context.notices().accept(name + " is holding back; keys that a gap leaves in doubt: " + keys.heldBack());
+        }
     }
 }
