@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.engine.time.Gap;
 import dev.millrace.records.wire.Bytes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class GapCheckpointTest {
     private static final long START = 1_800_000_000_000L;
@@ -44,6 +47,39 @@ final class GapCheckpointTest {
         assertThat(block.describe(0, 1)).isEqualTo(new WindowNote(START + 5, START + 6, true));
     }
 
+    /** Only the second window of the period has a result. */
+    @ParameterizedTest
+    @ValueSource(ints = {1000, 2000, 3000, 4000})
+    void aRestoredShardKnowsWhichWindowsOfALostEndItHasTold(int restoredAtMs) {
+        TestStream stream = TestStream.of(0, "n BIGINT");
+        RegisteredQuery query = stream.query(0, START, 1, """
+                SELECT COUNT(*) FROM CUMULATE(s, accepted_at, INTERVAL '1 s', INTERVAL '4 s')
+                GROUP BY window_start, window_end HAVING window_end - window_start = INTERVAL '2 s'""");
+        WindowShard first = Engine.newShard(query.lane());
+        first.add(query);
+        first.merge(START + 1000, oneRow(stream, query, START + 100));
+        first.markLoss(0, new Gap(START + 200, START + 7500));
+        List<WindowNote> told = new ArrayList<>(notesOf(first.advanceTo(START + restoredAtMs)));
+
+        WindowShard restored = Engine.newShard(query.lane());
+        restored.add(query);
+        restored.restore(first.checkpoint());
+        told.addAll(notesOf(restored.advanceTo(START + 10_000)));
+
+        assertThat(told)
+                .containsExactly(
+                        new WindowNote(START, START + 1000, true),
+                        new WindowNote(START, START + 2000, true),
+                        new WindowNote(START, START + 7000, true),
+                        new WindowNote(START + 4000, START + 8000, true));
+    }
+
+    private static List<WindowNote> notesOf(ResultBlock block) {
+        return IntStream.range(0, block.windowCount())
+                .mapToObj(window -> block.describe(window, 4000))
+                .toList();
+    }
+
     private static Bytes oneRow(TestStream stream, RegisteredQuery query, long acceptedAt) {
         MegaGraph graph = Engine.newGraph(1);
         graph.add(query);
@@ -75,7 +111,7 @@ final class GapCheckpointTest {
         restored.restore(first.checkpoint());
         ResultBlock block = restored.advanceTo(START + 10_000);
 
-        assertThat(IntStream.range(0, block.windowCount()).mapToObj(window -> block.describe(window, 4000)))
+        assertThat(notesOf(block))
                 .containsExactly(
                         new WindowNote(START + 1000, START + 5000, true),
                         new WindowNote(START + 2000, START + 6000, true),

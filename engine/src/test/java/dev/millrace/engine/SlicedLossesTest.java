@@ -6,7 +6,6 @@ import dev.millrace.engine.measured.TwoClockShard;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.window.WindowLimits;
 import dev.millrace.records.wire.Bytes;
-import dev.millrace.testkit.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -28,7 +27,6 @@ final class SlicedLossesTest {
                 .isEqualTo(whole.get(whole.size() - 1).end());
     }
 
-    @KnownBug("W42")
     @Test
     void aSliceGivesTheSameLines() {
         assertThat(lostLines(SLICE)).isEqualTo(lostLines(KeyRange.ALL));

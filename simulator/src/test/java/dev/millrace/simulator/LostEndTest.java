@@ -431,7 +431,6 @@ class LostEndTest {
     }
 
     @Test
-    @KnownBug("L32")
     void norWhereWindowsShareTheirStart() {
         assertNoLostLineCoversAResultOf("CUMULATE(s, accepted_at, INTERVAL '1' SECOND, INTERVAL '2' SECOND)");
     }

@@ -115,7 +115,8 @@ final class OpenSubscription implements Subscription {
         outbox.add(line);
     }
 
-    void sendWindow(QueryInfo life, List<WindowPart> parts) {
+    /** If the parts have no rows, the line that tells of their loss begins no earlier than {@code lostFrom}. */
+    void sendWindow(QueryInfo life, List<WindowPart> parts, long lostFrom) {
         StoredWindow first = parts.get(0).window();
         int rowCount = 0;
         long length = 0;
@@ -136,7 +137,7 @@ final class OpenSubscription implements Subscription {
             length += window.length();
         }
         if (rowCount == 0) {
-            send(new ResultLine.Lost(life, start, first.end()));
+            send(new ResultLine.Lost(life, Math.max(start, lostFrom), first.end()));
         } else if (parts.size() == 1 && !allowance.fit(first).isStub()) {
             send(new ResultLine.Window(life, start, first.end(), gap, rowCount, first.body()));
         } else {
@@ -240,7 +241,8 @@ final class OpenSubscription implements Subscription {
         for (Leg leg : legs) {
             through = Math.min(through, leg.through());
         }
-        send(progress.reach(through));
+        // The empty windows of a lost end are told later than their own places.
+        send(progress.reach(view.losses().outsideLostEnds(through)));
     }
 
     private void begin(int from, int to) {

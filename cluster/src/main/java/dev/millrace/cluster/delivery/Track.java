@@ -7,6 +7,8 @@ import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardMap;
 import dev.millrace.cluster.view.Stay;
 import dev.millrace.engine.QueryStop;
+import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.WindowGrid;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
@@ -31,6 +33,9 @@ final class Track {
 
     /** Nor is any that ends at or before this. It matters only on measured time, where windows share places. */
     private long afterEnd;
+
+    /** Of the life's last line, even if the subscriber did not want it, or 0. */
+    private long lastEnd;
 
     /** Those that give the next window, in order of key. */
     private List<Strand> strands = List.of();
@@ -67,13 +72,13 @@ final class Track {
     }
 
     Bookmark bookmarkAt(long place) {
-        return new Bookmark(place, life.measured() == null ? place : afterEnd);
+        return new Bookmark(place, life.measured() == null ? Math.max(place, afterEnd) : afterEnd);
     }
 
     /** A cursor that gives what this track has yet to give. */
     Cursor resumption() {
         if (life.measured() == null) {
-            return new Cursor(nameOf(life), after);
+            return new Cursor(nameOf(life), Math.max(after, clientAfter));
         }
         return new Cursor(nameOf(life), followsADrop() ? Math.max(clientAfter, life.givesEndsAfter()) : clientAfter);
     }
@@ -122,11 +127,23 @@ final class Track {
     /** The parts are one window's, in order of key. Those with no rows tell of a loss. */
     void send(List<WindowPart> parts) {
         StoredWindow first = parts.get(0).window();
-        if (first.end() <= afterEnd || (stop != null && first.place() >= stop.at())) {
-            return;
+        if (first.end() > afterEnd && (stop == null || first.place() < stop.at())) {
+            afterEnd = first.end();
+            subscription.sendWindow(spelling.apply(life), parts, earliestLoss(parts));
         }
-        afterEnd = first.end();
-        subscription.sendWindow(spelling.apply(life), parts);
+        lastEnd = Math.max(lastEnd, first.end());
+    }
+
+    /** A slice joins its own empty windows, among which another may have had a result. */
+    private long earliestLoss(List<WindowPart> parts) {
+        if (join == null
+                || lastEnd == 0
+                || parts.stream().anyMatch(part -> part.window().rowCount() > 0)
+                || parts.get(0).window().place() <= subscription.view().rulesChangedAt(Edition.SIXTH)) {
+            return Long.MIN_VALUE;
+        }
+        WindowGrid grid = WindowGrid.of(life.registration().plan());
+        return grid.startOf(grid.firstEndAfter(lastEnd));
     }
 
     void onStop(QueryStop newStop) {
@@ -275,6 +292,11 @@ final class Track {
         Bookmark first = Bookmark.of(life, clientAfter, subscription.view());
         after = first.place();
         afterEnd = first.end();
+        lastEnd = 0;
+        if (subscription.view().shardMap().hasForked(life.id())) {
+            // Where a line of several slices begins depends on the one before it.
+            after = Math.max(subscription.view().losses().outsideLostEnds(after), life.givesAfter());
+        }
     }
 
     void leaveLegs() {

@@ -68,7 +68,18 @@ public final class NamedLosses {
 
     /** Whether a tick with this time can only be from an end of the log that the voters have lost. */
     public boolean hasNoTickAt(long time) {
-        return all.stream().anyMatch(loss -> loss.shard() == null && loss.after() < time && time < loss.at());
+        return outsideLostEnds(time) != time;
+    }
+
+    /** This time, or the start of the lost end that it lies in. */
+    public long outsideLostEnds(long time) {
+        long outside = time;
+        for (Change.LossNamed loss : all) {
+            if (loss.shard() == null && loss.after() < time && time < loss.at()) {
+                outside = Math.min(outside, loss.after());
+            }
+        }
+        return outside;
     }
 
     /**

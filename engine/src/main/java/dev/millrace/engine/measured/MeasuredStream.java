@@ -51,7 +51,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One shard's queries on the measured time of one stream. Times are the log's, unless they are watermarks or ends. */
 final class MeasuredStream {
-    /** Slices are told of a loss one by one, so a span that one joins could cover another's rows. They join only one that is this long. */
+    /** Before the sixth edition, a span that one slice joins could cover another's rows. So they join only one that is this long. */
     private static final long SLICES_JOIN_MS = 5 * 60_000;
 
     private record Missed(long queryId, Gap stamps) {}
@@ -500,7 +500,8 @@ final class MeasuredStream {
         }
         long time = timeThatCloses(end);
         long last = time - rule.delayMs();
-        return rules.appliesToClose(Edition.THIRD, time) && (keys.isAll() || last - end > SLICES_JOIN_MS) ? last : end;
+        boolean joins = keys.isAll() || rules.appliesToClose(Edition.SIXTH, time) || last - end > SLICES_JOIN_MS;
+        return joins && rules.appliesToClose(Edition.THIRD, time) ? last : end;
     }
 
     private void markNow(long time, long startsBefore) {
@@ -609,7 +610,7 @@ final class MeasuredStream {
         for (int window = 0; window < block.windowCount(); window++) {
             MeasuredQuery query = queries.get(block.queryIds()[window]);
             WindowNote note = block.describe(window, query.sizeMs);
-            long place = rule.followsData() ? time : timeThatCloses(note.end());
+            long place = rule.followsData() ? time : timeThatCloses(block.windowEnds()[window]);
             if (note.end() > query.lastEnd) {
                 continue;
             }

@@ -16,8 +16,22 @@ import java.util.function.LongUnaryOperator;
  * nothing, so it is told as a result with no rows.
  */
 final class LossNotices {
-    /** A query's windows that end from {@code nextEnd} through {@code lastEnd}. The first is told as from {@code start}. */
-    private record Pending(StandingQuery query, long start, long nextEnd, long lastEnd) {}
+    /**
+     * A query's windows that end from {@code firstEnd} through {@code lastEnd}. Those through {@code nextEnd} are told as one, from {@code start}.
+     * Before the sixth edition, only that start shows that there are several, and {@code firstEnd} is {@code nextEnd}.
+     */
+    private record Pending(StandingQuery query, long start, long firstEnd, long nextEnd, long lastEnd) {
+        Pending(StandingQuery query, long start, long nextEnd, long lastEnd) {
+            this(query, start, nextEnd, nextEnd, lastEnd);
+        }
+
+        boolean isJoined() {
+            return firstEnd < nextEnd;
+        }
+    }
+
+    /** In a checkpoint, it and the first end stand before the start. No window starts at it. */
+    private static final long JOINED = Long.MAX_VALUE;
 
     private final Results results;
     private final Long2ObjectMap<Pending> byQuery = new Long2ObjectOpenHashMap<>(0);
@@ -60,16 +74,22 @@ final class LossNotices {
         add(query, from, through);
         Pending pending = byQuery.get(query.id);
         if (pending != null) {
-            long nextEnd = Math.min(query.grid.lastEndAtOrBefore(joinedThrough), pending.lastEnd);
-            put(new Pending(query, pending.start, Math.max(pending.nextEnd, nextEnd), pending.lastEnd));
+            put(joining(pending, Math.min(query.grid.lastEndAtOrBefore(joinedThrough), pending.lastEnd)));
         }
+    }
+
+    private Pending joining(Pending pending, long joinedEnd) {
+        long nextEnd = Math.max(pending.nextEnd, joinedEnd);
+        long firstEnd = results.rules.appliesToClose(Edition.SIXTH, nextEnd) ? pending.firstEnd : nextEnd;
+        return new Pending(pending.query, pending.start, firstEnd, nextEnd, pending.lastEnd);
     }
 
     private void add(StandingQuery query, long from, long nextEnd, long through) {
         Pending earlier = byQuery.get(query.id);
         long lastEnd = query.grid.lastEndHolding(through);
         if (earlier != null) {
-            put(new Pending(query, earlier.start, earlier.nextEnd, Math.max(earlier.lastEnd, lastEnd)));
+            put(new Pending(
+                    query, earlier.start, earlier.firstEnd, earlier.nextEnd, Math.max(earlier.lastEnd, lastEnd)));
         } else {
             put(new Pending(query, query.grid.startOf(query.grid.firstEndAfter(from)), nextEnd, lastEnd));
         }
@@ -80,11 +100,11 @@ final class LossNotices {
         return pending != null && (pending.nextEnd <= end || parts(pending, end));
     }
 
-    /**
-     * Whether the window is among those that were to be told as one, and parts them, so that no notice covers a result. Where windows share a
-     * start, that does not show which have been told.
-     */
+    /** Whether the window is among those that were to be told as one, and parts them, so that no notice covers a result. */
     private boolean parts(Pending pending, long end) {
+        if (pending.isJoined()) {
+            return pending.firstEnd <= end && end <= pending.nextEnd;
+        }
         WindowGrid grid = pending.query.grid;
         long start = grid.startOf(end);
         return end <= pending.nextEnd
@@ -99,11 +119,13 @@ final class LossNotices {
         Pending joined = byQuery.get(query.id);
         if (parts(joined, end)) {
             WindowGrid grid = query.grid;
-            if (grid.startOf(end) > joined.start) {
+            if (joined.isJoined() && end > joined.firstEnd) {
+                // An earlier advance may have passed the last empty window, so the notice goes with this result.
+                results.addLoss(query, joined.start, grid.lastEndAtOrBefore(end - 1), end);
+            } else if (!joined.isJoined() && grid.startOf(end) > joined.start) {
                 results.addLoss(query, joined.start, grid.lastEndAtOrBefore(end - 1));
             }
-            Pending rest = after(end, query, joined.lastEnd);
-            put(new Pending(query, rest.start, Math.max(rest.nextEnd, joined.nextEnd), joined.lastEnd));
+            put(joining(after(end, query, joined.lastEnd), joined.nextEnd));
             return true;
         }
         tell(joined, end - 1);
@@ -134,20 +156,25 @@ final class LossNotices {
     }
 
     void write(ByteWriter out) {
-        byEnd.forEach(pending -> out.putUnsigned(pending.query.id)
-                .putLong(pending.start)
-                .putLong(pending.nextEnd)
-                .putLong(pending.lastEnd));
+        for (Pending pending : byEnd) {
+            out.putUnsigned(pending.query.id);
+            if (pending.isJoined()) {
+                out.putLong(JOINED).putLong(pending.firstEnd);
+            }
+            out.putLong(pending.start).putLong(pending.nextEnd).putLong(pending.lastEnd);
+        }
     }
 
     void read(ByteReader in, Long2ObjectMap<StandingQuery> queries) {
         while (in.remaining() > 0) {
             StandingQuery query = queries.get(in.getUnsigned());
-            long start = in.getLong();
+            long head = in.getLong();
+            long firstEnd = head == JOINED ? in.getLong() : 0;
+            long start = head == JOINED ? in.getLong() : head;
             long nextEnd = in.getLong();
             long lastEnd = in.getLong();
             if (query != null) {
-                put(new Pending(query, start, nextEnd, lastEnd));
+                put(new Pending(query, start, head == JOINED ? firstEnd : nextEnd, nextEnd, lastEnd));
             }
         }
     }
@@ -156,7 +183,7 @@ final class LossNotices {
         StandingQuery query = pending.query;
         long lastEnd = Math.min(pending.lastEnd, results.givesThrough(query));
         long through = Math.min(time, lastEnd);
-        Pending left = new Pending(query, pending.start, pending.nextEnd, lastEnd);
+        Pending left = new Pending(query, pending.start, pending.firstEnd, pending.nextEnd, lastEnd);
         while (left.nextEnd <= through) {
             long end = query.grid.lastEndAtOrBefore(
                     joinsWindows ? through : Math.min(through, lastTogether.applyAsLong(left.nextEnd)));

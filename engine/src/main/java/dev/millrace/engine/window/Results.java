@@ -102,8 +102,13 @@ final class Results {
 
     /** Tells that the query's windows over this stretch gave nothing, and may have lost their rows. */
     void addLoss(StandingQuery query, long start, long end) {
+        addLoss(query, start, end, end);
+    }
+
+    /** The same, listed with the window that ends at {@code listedAt}. */
+    void addLoss(StandingQuery query, long start, long end, long listedAt) {
         new WindowNote(start, end, true).write(rows());
-        list(query, end, 0);
+        list(query, listedAt, 0);
     }
 
     /** The query gives no window that ends after this. */

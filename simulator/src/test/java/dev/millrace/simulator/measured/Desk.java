@@ -128,12 +128,25 @@ final class Desk {
 
     /** Reports that each of these groups of queries is too much for the shard that this one is in. */
     void outgrow(QueryInfo life, List<long[]> groups) {
+        outgrow(life, groups, List.of());
+    }
+
+    /** Cuts a query whose first key is a number in two, at 0. */
+    void slice(String query) {
+        QueryInfo life = view(0).catalog().findLives(query).get(0);
+        for (int tries = 0; view(0).shardMap().at(life, view(0).time()).size() == 1; tries++) {
+            assertThat(tries).isLessThan(20);
+            outgrow(life, List.of(new long[] {life.id()}), List.of(Bytes.of(new byte[] {(byte) 128})));
+        }
+    }
+
+    private void outgrow(QueryInfo life, List<long[]> groups, List<Bytes> keyBounds) {
         List<Submission.Load> loads = groups.stream()
                 .map(ids -> new Submission.Load(ids, Long.MAX_VALUE / 4))
                 .toList();
         Node node = (Node) Objects.requireNonNull(fleet.hosts().get(0).node());
         ShardId shard = view(0).shardMap().at(life, view(0).time()).get(0).shard();
-        Submission outgrown = new Submission.Outgrown(shard, view(0).time(), 1, loads, List.of()).asAtLimit();
+        Submission outgrown = new Submission.Outgrown(shard, view(0).time(), 1, loads, keyBounds).asAtLimit();
         fleet.hosts().get(0).machine().execute(() -> node.ticks().submit(outgrown, outcome -> {}));
         world.runFor(500);
     }
