@@ -1,4 +1,4 @@
-# W30: the cluster's own delay cut `FOR` holds short, untold
+# W30: the cluster's own delay made alarms miss events, untold
 
 **How it showed.** An independent tester of the core paused one node of three for 2.8 s, and every reading was accepted. `AVG(kw) > 9 FOR 10 SECONDS` on windows of a second missed an overload of 16 s.
 `voltage < 207 FOR 1 SECOND` on records missed a sag of 2 s. Neither gave any line.
@@ -15,10 +15,22 @@ An independent tester then put the stall in the event's first window. The key wa
 
 **Tests.** `WindowAlarmTest`, `AlarmTest`, and every seed: `SerialAlarm` works out these lines, and `Final` demands them. The promise check allows them on its alarm with a hold, within that hold's length of a delay.
 
-**Ways not taken.** A `lost` line from every alarm in each second of a delay would be complete, but one refusal would then bring thousands, and they would mean nothing.
-Leaving out holds that are far longer than the delay needs the spell's start, which replicas forget at different times.
+**Ways not taken.** Leaving out holds that are far longer than the delay needs the spell's start, which replicas forget at different times.
 
 **Cost.** A blip that begins in a delay gives a `lost` line, however long its hold. In a long delay, windows that are not in a row can make up a hold, and its change is marked.
 
-**Still open.** With no hold there is no sign of a miss. So a short high mean can be lost among the delayed readings that land with it, as it can for a query with `HAVING`
-(`WindowAlarmTest.soIsAHighMean...`). A silence whose last reading was delayed counts from when that landed.
+## With no hold
+
+**How it showed.** The first fix left it open. With no hold there is no sign of a miss, so a short high mean was lost among the delayed readings that landed with it.
+
+**Fix,** from the sixth edition. No reading of a marked window can prove that nothing was missed, since the missing rows may be any key's. So `DoubtedWindows` wakes each alarm on windows of `accepted_at` for every marked window,
+even one with no rows, and it gives a marked result or a `lost` line. The windows that end in one outage are told as one, so a cluster that was down for a day does not tell of 86,400.
+
+**Tests.** `WindowAlarmTest`, and every seed: `SerialAlarm` works out these lines, and `Final` demands them.
+
+**Failed attempt.** A change inside an outage first told the empty windows before it. A subscriber's progress may have passed those already, which seed 13 showed. The marked result spans their ends, so it now stands for them.
+
+**Cost.** One refusal brings a `lost` line from every such alarm of its stream for each window in about 3 s, and for as long as a sliding window holds them. That is as many lines as queries on the same windows give marked.
+The first fix avoided this, but a needless line is better than an untold miss.
+
+A silence whose last reading was delayed counts from when that landed.

@@ -431,6 +431,15 @@ class ChecksTest(unittest.TestCase):
                 _all(_held(*held), lost)(events)
                 self.assertEqual("losses_have_a_cause" not in violated(events), excused)
 
+    def test_a_loss_of_an_alarm_on_windows_needs_a_stall_in_its_first_and_last(self):
+        for start, end, excused in ((1000, 3000, True), (1000, 8000, False), (7000, 8000, False)):
+            with self.subTest(start=start, end=end):
+                events = sound_history()
+                lost = _adding("line", content={"query": "w", "lost": {"from": start, "to": end}})
+                ticks = map(_ticked_at, range(1500, 9000, 500))
+                _all(_STALL, *ticks, _life("w", "heavy_second", 1000), lost)(events)
+                self.assertEqual("losses_have_a_cause" not in violated(events), excused)
+
     def test_a_stall_after_an_election_proves_no_gap_in_it(self):
         events = sound_history()
         _all(_ELECTION, _STALL, _window("long", 1100, 1600, gap=True), _window("short", 1250, 1510))(events)

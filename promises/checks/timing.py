@@ -71,7 +71,8 @@ def losses_have_a_cause(evidence):
         if "lost" in line:
             start, end = line["lost"]["from"], line["lost"]["to"]
             kept = evidence.is_measured(line) and evidence.holds.may_not_have_waited(start, end + DELAY_MS)
-            yield unless(kept or _may_have_missed(evidence, line, end), lambda: f"{line} has no cause")
+            kept = kept or _may_have_missed(evidence, line, end) or _may_have_hidden_a_change(evidence, line)
+            yield unless(kept, lambda: f"{line} has no cause")
     for story in evidence.events["story"]:
         losses = [{_loss(line) for line in reading if "lost" in line} for reading in story.readings]
         for loss in set().union(*losses):
@@ -113,6 +114,16 @@ def _may_have_missed(evidence, line, end):
         or holds.may_not_have_waited(since, end)
         for since in evidence.broken_holds(line["query"]).get(end, [])
     )
+
+
+def _may_have_hidden_a_change(evidence, line):
+    """The line is an alarm's on windows, and what would mark a window lies in both the first and the last that it tells of."""
+    alarm = ALARMS.get(evidence.lives[line["query"]][0].template)
+    if not isinstance(alarm, OnWindows):
+        return False
+    ends = line["lost"]["from"] + alarm.size, line["lost"]["to"]
+    windows = [{"query": line["query"], "window_start": end - alarm.size, "window_end": end} for end in ends]
+    return all(_quiet_stretches(evidence, window) or _may_have_been_delayed(evidence, window) for window in windows)
 
 
 def _extent(evidence, line):

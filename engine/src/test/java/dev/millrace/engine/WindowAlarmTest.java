@@ -8,7 +8,9 @@ import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.window.WindowLimits;
 import dev.millrace.testkit.KnownBug;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -80,7 +82,8 @@ class WindowAlarmTest {
                     .send(15_000, row(1, 20.0), row(1, 40.0))
                     .restartAt(20_000);
             assertThat(rig.changesBy(20_000)).hasSize(raises ? 1 : 0);
-            assertThat(rig.marked()).hasSize(raises ? 1 : 0);
+            assertThat(rig.marked()).isEqualTo(gapFrom > 10_000 ? List.of(20_000L) : List.of(10_000L, 20_000L));
+            assertThat(rig.lost().contains(new Gap(10_000, 20_000))).isEqualTo(!raises);
             assertThat(rig.shard().raised(0).gap()).isEqualTo(raises);
             assertThat(rig.shard().raised(0).heldBack()).isEqualTo(raises ? 0 : 1);
             assertThat(rig.shard().holdingBack()).hasSize(raises ? 0 : 1);
@@ -118,7 +121,8 @@ class WindowAlarmTest {
                 .send(3000, row(1, 9.0), row(1, 9.0))
                 .send(4000, row(1, 9.0), row(1, 9.0));
         assertThat(rig.changesBy(5000)).singleElement().asString().startsWith("1 raised " + raisedAt + " 1000");
-        assertThat(rig.marked()).containsExactly(raisedAt);
+        assertThat(rig.marked()).containsExactly(2000L, 3000L, 4000L, 5000L);
+        assertThat(rig.lost()).hasSize(3).noneMatch(lost -> lost.to() == raisedAt);
     }
 
     @Test
@@ -132,7 +136,7 @@ class WindowAlarmTest {
                 .send(6000, row(1, 9.0))
                 .send(7000, row(1, 1.0));
         assertThat(rig.changesBy(20_000)).isEmpty();
-        assertThat(rig.lost()).containsExactly(new Gap(4000, 5000));
+        assertThat(rig.lost()).isEqualTo(seconds(1, 5));
     }
 
     @Test
@@ -154,7 +158,7 @@ class WindowAlarmTest {
         }
         rig.restartAt(20_000).send(25_000, row(1, 20.0)).restartAt(30_000).send(35_000, row(1, 20.0));
         assertThat(rig.changesBy(60_000)).isEmpty();
-        assertThat(rig.lost()).containsExactly(new Gap(40_000, 50_000));
+        assertThat(rig.lost()).containsExactly(new Gap(10_000, 20_000), new Gap(40_000, 50_000));
     }
 
     @KnownBug("W31")
@@ -167,13 +171,65 @@ class WindowAlarmTest {
     }
 
     /** The three readings were sent a second apart. */
-    @KnownBug("W30")
     @Test
     void soIsAHighMeanThatIsLostAmongDelayedReadings() {
         AlarmRig rig = new AlarmRig(COLUMNS, SECONDS + "PER k RAISE WHEN AVG(v) > 5")
                 .delay(100, 6000)
                 .send(3000, row(1, 1.0), row(1, 9.0), row(1, 1.0));
-        assertThat(rig.changesBy(20_000).size() + rig.lost().size()).isPositive();
+        assertThat(rig.changesBy(20_000)).isEmpty();
+        assertThat(rig.lost()).isEqualTo(seconds(0, 6));
+    }
+
+    /** The readings that it missed were refused, and never sent again. Its first window is partial. */
+    @Test
+    void anAlarmThatGotNoReadingTellsOfEachDelayedWindow() {
+        AlarmRig rig = new AlarmRig(COLUMNS, SECONDS + "PER k RAISE WHEN MAX(v) > 5", 500, WindowLimits.DEFAULT)
+                .delay(600, 3000)
+                .delay(9999, 12_000)
+                .restartAt(10_000)
+                .advanceTo(20_000);
+        assertThat(rig.lost())
+                .containsExactlyElementsOf(
+                        Stream.of(1, 2, 9, 10, 11).map(WindowAlarmTest::second).toList());
+        assertThat(rig.shard().nextWindowEnd()).isEqualTo(Long.MAX_VALUE);
+    }
+
+    @Test
+    void theWindowsThatEndInAnOutageAreToldTogetherAfterItsLastChange() {
+        long day = 86_400_000;
+        AlarmRig rig = new AlarmRig(
+                        COLUMNS,
+                        "ON HOP(s, accepted_at, INTERVAL '1' SECOND, INTERVAL '3' SECOND) PER k RAISE WHEN AVG(v) > 5")
+                .send(9000, row(1, 1.0))
+                .send(10_000, row(1, 9.0))
+                .gap(10_500, day + 500)
+                .restartAt(14_000)
+                .advanceTo(2 * day);
+        assertThat(rig.changesBy(2 * day)).containsExactly("1 raised 13000 13000 9.0");
+        assertThat(rig.marked()).startsWith(13_000L, day);
+        assertThat(rig.lost())
+                .containsExactly(
+                        new Gap(11_000, day),
+                        new Gap(day - 2000, day + 1000),
+                        new Gap(day - 1000, day + 2000),
+                        new Gap(day, day + 3000));
+    }
+
+    @Test
+    void beforeTheSixthEditionADelayedWindowIsNotTold() {
+        AlarmRig rig = new AlarmRig(COLUMNS, SECONDS + "PER k RAISE WHEN AVG(v) > 5")
+                .begin(Edition.SIXTH, 4000)
+                .delay(100, 6000)
+                .advanceTo(20_000);
+        assertThat(rig.lost()).isEqualTo(seconds(4, 6));
+    }
+
+    private static List<Gap> seconds(int from, int to) {
+        return IntStream.range(from, to).mapToObj(WindowAlarmTest::second).toList();
+    }
+
+    private static Gap second(int start) {
+        return new Gap(start * 1000L, (start + 1) * 1000L);
     }
 
     @Test
@@ -189,7 +245,8 @@ class WindowAlarmTest {
                 .gap(62_100, 64_000)
                 .send(64_000, row(1, 2.0));
         assertThat(rig.changesBy(90_000)).containsExactly("1 raised 62000 1000 7.0", "1 cleared 65000 65000 2.0");
-        assertThat(rig.marked()).containsExactly(62_000L);
+        assertThat(rig.marked()).containsExactly(60_000L, 62_000L, 64_000L);
+        assertThat(rig.lost()).containsExactly(new Gap(1000, 60_000), new Gap(62_000, 64_000));
     }
 
     @ParameterizedTest

@@ -33,6 +33,12 @@ public final class Delays {
         return own != null && own.overlap(start, end);
     }
 
+    /** See {@link Gaps#firstStartFrom}. */
+    public long firstStartFrom(int streamId, long time) {
+        Gaps own = byStream.get(streamId);
+        return own == null ? Long.MAX_VALUE : own.firstStartFrom(time);
+    }
+
     /** For a checkpoint at this time. The log tells the later ones again. */
     public List<Saved> before(long time) {
         List<Saved> begun = new ArrayList<>();

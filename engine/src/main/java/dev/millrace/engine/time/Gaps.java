@@ -41,6 +41,11 @@ public final class Gaps implements Stretches {
         return latest != null && latest.getValue().to() > start;
     }
 
+    /** The start of the first gap that begins at or after this time, or {@link Long#MAX_VALUE}. */
+    public long firstStartFrom(long time) {
+        return Objects.requireNonNullElse(byStart.ceilingKey(time), Long.MAX_VALUE);
+    }
+
     /** Where the last gap that began before this time ends. There is one. */
     public long endOfLastBefore(long time) {
         return Objects.requireNonNull(byStart.lowerEntry(time)).getValue().to();

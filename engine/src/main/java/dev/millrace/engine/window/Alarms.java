@@ -46,6 +46,9 @@ final class Alarms {
     /** Set in the id of a saved {@link Blindness}. */
     private static final long BLINDNESS = 1L << 56;
 
+    /** Set in the id of saved {@link DoubtedWindows}. */
+    private static final long DOUBTED = 1L << 55;
+
     /** The id under which the {@link StreamClocks} are saved. */
     private static final long CLOCKS = 1L << 57;
 
@@ -68,6 +71,12 @@ final class Alarms {
     private final Set<Long> holdingBack = new TreeSet<>();
     private final List<StandingAlarm> toClose = new ArrayList<>();
     private final List<StandingAlarm> readers = new ArrayList<>();
+
+    /** Whether a mark has come that the timers do not know of. A tick may bring one for each stream. */
+    private boolean hasNewMarks;
+
+    /** Every result through this time had been given when the last mark came. */
+    private long markedAfter = Long.MIN_VALUE;
 
     /** Made for the first alarm, since most shards never have one. */
     private @Nullable AlarmMaker maker;
@@ -99,6 +108,10 @@ final class Alarms {
             if (!measured.watermark().isDerived()) {
                 alarm.blindness = new Blindness(stream.unawaited(), outages, results.rules, registered.startsAt());
             }
+        }
+        if (plan.source() instanceof QueryPlan.Windowed windows
+                && windows.timing().watermark() == null) {
+            alarm.doubted = new DoubtedWindows(registered, query.grid, results, outages);
         }
         if (AlarmRule.Roster.of(plan) != null) {
             rosters.add(alarm);
@@ -196,6 +209,12 @@ final class Alarms {
         unawaited.forgetBefore(closedThrough);
         unawaited.add(spell);
         clocks.of(streamId).alarms().forEach(this::resetTimer);
+    }
+
+    /** Follows a new gap or delay. */
+    void noteMarks(long closedThrough) {
+        hasNewMarks = true;
+        markedAfter = Math.max(markedAfter, closedThrough);
     }
 
     /** Whether the cluster may have held up a record that would have stopped a timer, or made it late. */
@@ -311,6 +330,10 @@ final class Alarms {
 
     /** No timer or table needs a result that ends before this. */
     long nextEnd() {
+        if (hasNewMarks) {
+            hasNewMarks = false;
+            byId.values().stream().filter(alarm -> alarm.doubted != null).forEach(this::resetTimer);
+        }
         return Math.min(firstTimerEnd(), rosters.nextEnd());
     }
 
@@ -386,6 +409,9 @@ final class Alarms {
             if (alarm.blindness != null) {
                 Sections.write(out.putUnsigned(alarm.query.id | BLINDNESS), alarm.blindness::write);
             }
+            if (alarm.doubted != null && alarm.doubted.hasState()) {
+                Sections.write(out.putUnsigned(alarm.query.id | DOUBTED), alarm.doubted::write);
+            }
         }
         if (clocks.hasMovedBy(time)) {
             Sections.write(out.putUnsigned(CLOCKS), section -> clocks.write(time, section));
@@ -396,16 +422,19 @@ final class Alarms {
     /** Called once the checkpoint's stops are known. */
     void restore(Saved saved, long time) {
         rosters.passTime(time);
+        noteMarks(time);
         saved.outages().forEach(outages::add);
         List.copyOf(byId.values()).stream().filter(alarm -> alarm.query.stopped).forEach(alarm -> remove(alarm.query));
         for (ByteReader in = new ByteReader(saved.states()); in.remaining() > 0; ) {
             long id = in.getUnsigned();
-            StandingAlarm alarm = byId.get(id & ~(HANDLING | BLINDNESS));
+            StandingAlarm alarm = byId.get(id & ~(HANDLING | BLINDNESS | DOUBTED));
             ByteReader state = new ByteReader(in.getBytes());
             if (id == CLOCKS) {
                 clocks.read(state);
             } else if (alarm != null && (id & BLINDNESS) != 0) {
                 Objects.requireNonNull(alarm.blindness).read(state);
+            } else if (alarm != null && (id & DOUBTED) != 0) {
+                Objects.requireNonNull(alarm.doubted).read(state);
             } else if (alarm != null && (id & HANDLING) != 0) {
                 handlingOf(alarm).read(state);
                 alarm.handledAt = time;
@@ -468,11 +497,17 @@ final class Alarms {
             alarm.handling.clear(alarm.keys, end);
         }
         Changes changes = alarm.keys.close(end);
+        if (alarm.doubted != null) {
+            alarm.doubted.onJudged(end);
+        }
         WindowLimits limits = results.limitsAt(end);
         if (alarm.keys.keyCount() > limits.groups()) {
             results.stop(alarm.query, end, limits.tooManyKeys());
         } else if (changes.rows().length() > limits.alarmBytes()) {
             results.stop(alarm.query, end, limits.tooManyChanges());
+        } else if (alarm.doubted != null && alarm.doubted.includes(end)) {
+            giveInDoubt(alarm.query, alarm.doubted, end, changes);
+            noteState(alarm);
         } else {
             if (changes.count() > 0 && isInDoubt(alarm, end)) {
                 changes.markGap();
@@ -484,6 +519,21 @@ final class Alarms {
                 tellOfLoss(alarm.query, alarm.query.grid.startOf(end), end);
             }
             noteState(alarm);
+        }
+    }
+
+    /** A change inside an outage rests on rows from before it, so its window spans the ends of those that have waited. */
+    private void giveInDoubt(StandingQuery query, DoubtedWindows doubted, long end, Changes changes) {
+        if (changes.count() > 0) {
+            changes.markGap();
+            results.addChanges(query, end, changes);
+            doubted.onTold(end);
+        } else if (changes.tellsOfLoss() || !doubted.waitsForNext(end)) {
+            // A notice of lost records tells its own windows.
+            if (!results.losses.touches(query, end)) {
+                results.addLoss(query, query.grid.startOf(doubted.firstUntold(end)), end);
+            }
+            doubted.onTold(end);
         }
     }
 
@@ -514,6 +564,9 @@ final class Alarms {
 
     private void resetTimer(StandingAlarm alarm) {
         long end = Math.min(alarm.keys.nextEnd(), alarm.blindness == null ? Alarm.NEVER : alarm.blindness.nextEnd());
+        if (alarm.doubted != null) {
+            end = Math.min(end, alarm.doubted.nextEnd(markedAfter));
+        }
         if (alarm.handling != null && alarm.handling.clearsAny()) {
             end = Math.min(end, alarm.query.grid.firstEndAfter(alarm.handledAt));
         }

@@ -163,7 +163,7 @@ public final class Shard {
     }
 
     public void gap(Gap gap) {
-        results.gaps.add(gap);
+        markWindows(gap);
         results.alarms.outages.add(gap);
     }
 
@@ -206,6 +206,7 @@ public final class Shard {
 
     public void markDelay(int streamId, Gap span) {
         results.delays.add(streamId, span, closedThrough);
+        results.alarms.noteMarks(closedThrough);
     }
 
     /** For the owner's checkpoint. */
@@ -215,6 +216,7 @@ public final class Shard {
 
     public void markWindows(Gap span) {
         results.gaps.add(span);
+        results.alarms.noteMarks(closedThrough);
     }
 
     /** See {@link Gaps#spare}. */

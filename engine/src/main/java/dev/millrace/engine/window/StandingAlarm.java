@@ -33,6 +33,10 @@ final class StandingAlarm {
     @Nullable
     Blindness blindness;
 
+    /** Null unless it reads windows on {@code accepted_at}. */
+    @Nullable
+    DoubtedWindows doubted;
+
     /** Null until an operator handles a key. */
     @Nullable
     Handling handling;

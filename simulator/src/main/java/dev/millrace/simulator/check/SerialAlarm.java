@@ -123,7 +123,8 @@ final class SerialAlarm {
         long last = Math.min(
                 life.endsAt(),
                 Math.max(readings.isEmpty() ? 0 : readings.lastKey(), lastChangeFromOutside() + window.slideMs()));
-        for (long end = readings.isEmpty() ? last + 1 : readings.firstKey();
+        last = Math.max(last, Math.min(life.endsAt(), lastMarkEnd() + window.sizeMs()));
+        for (long end = (life.startsAt() / window.slideMs() + 1) * window.slideMs();
                 end <= last || (end <= life.endsAt() && !timing().isEmpty());
                 end += window.slideMs()) {
             takeOrders(end);
@@ -149,9 +150,25 @@ final class SerialAlarm {
                 state.timing &= marked;
                 state.sawGap |= marked;
             }
+            // Any marked window may have hidden a change.
+            missedChange |= marked && start >= life.startsAt() && !isToldWithNext(end, window.slideMs());
             endResult(end);
         }
         return results;
+    }
+
+    /** It has no change, and the next ends in the same outage. */
+    private boolean isToldWithNext(long end, long slideMs) {
+        Map.Entry<Long, Long> outage = history.gaps.lowerEntry(end);
+        return changes.isEmpty() && outage != null && outage.getValue() >= end + slideMs;
+    }
+
+    private long lastMarkEnd() {
+        return LongStream.concat(
+                        history.marks.values().stream().mapToLong(Long::longValue),
+                        history.delays.stream().mapToLong(delay -> delay.span().to()))
+                .max()
+                .orElse(0);
     }
 
     private void takeWindow(Reading reading, long end, boolean gap, long slideMs) {
