@@ -34,7 +34,7 @@ final class CloseTimes {
                     && !view.catalog().stream(moved.streamId()).schema().isDerived()) {
                 NavigableMap<Long, Long> own = moves.computeIfAbsent(moved.streamId(), id -> new TreeMap<>());
                 own.putIfAbsent(moved.watermark(), moved.time());
-                while (own.firstEntry().getValue() < tick.time() - JoinTimes.MOST_LAG_MS) {
+                while (own.size() > 1 && own.firstEntry().getValue() < tick.time() - JoinTimes.MOST_LAG_MS) {
                     own.pollFirstEntry();
                 }
             } else if (change instanceof Change.StreamDropped dropped) {

@@ -42,6 +42,7 @@ final class KilledDataTest {
     private static final List<String> LOGS = List.of("readings", "history", "points", "points_rejected", "imported");
     private static final String THROUGH = "through.";
     private static final long DOWN_MS = 3000;
+    private static final long LONG_DOWN_MS = 20 * 60_000;
 
     private final Properties facts = new Properties();
     private Site site;
@@ -55,12 +56,8 @@ final class KilledDataTest {
     @ParameterizedTest
     @MethodSource("versions")
     void whatWasToldStandsAndOpenWindowsClose(Path folder) throws IOException {
-        start(folder);
-        List<String> told = Files.readAllLines(folder.resolve("told.txt"));
-
-        List<String> found = new ArrayList<>(Survey.ofLogs(site, LOGS));
-        found.addAll(resultsThroughTheCursors());
-        assertThat(found).containsExactlyElementsOf(told);
+        start(folder, DOWN_MS);
+        List<String> told = assertWhatWasToldStands(folder);
 
         assertKeysAreRemembered();
         assertTheStoppedQueryStaysStopped();
@@ -69,18 +66,38 @@ final class KilledDataTest {
         assertThat(windows(Stream.of("open_on_arrival", "open_on_the_clock", "open_on_the_data"))
                         .flatMap(window -> lines(Survey.headOf(window), window)))
                 .containsExactlyElementsOf(Files.readAllLines(folder.resolve("open-windows.txt")));
-        assertThat(resultsThroughTheCursors()).containsExactlyElementsOf(found.subList(logLines(told), told.size()));
+        assertThat(resultsThroughTheCursors()).containsExactlyElementsOf(told.subList(logLines(told), told.size()));
         assertCursorsResume();
         assertRaisedKeysAreThoseThatWereTold();
     }
 
-    private void start(Path folder) throws IOException {
+    /** As when a backup is taken between the stop and the start. */
+    @ParameterizedTest
+    @MethodSource("versions")
+    void whatWasToldStandsAfterALongDowntime(Path folder) throws IOException {
+        start(folder, LONG_DOWN_MS);
+        assertWhatWasToldStands(folder);
+
+        send("history", new ProducerNumber("later", 0), "meter_id,kw,ts\n0,0,2007-01-12T00:00:00Z");
+        site.runFor(5000);
+        assertCursorsResume();
+        assertRaisedKeysAreThoseThatWereTold();
+    }
+
+    private List<String> assertWhatWasToldStands(Path folder) throws IOException {
+        List<String> found = new ArrayList<>(Survey.ofLogs(site, LOGS));
+        found.addAll(resultsThroughTheCursors());
+        assertThat(found).containsExactlyElementsOf(Files.readAllLines(folder.resolve("told.txt")));
+        return found;
+    }
+
+    private void start(Path folder, long downMs) throws IOException {
         try (Reader in = Files.newBufferedReader(folder.resolve("facts.properties"))) {
             facts.load(in);
         }
         World world = new World(3);
         DiskArchive.read(folder.resolve("disks.zip"), world);
-        site = Site.ofRealNodes(world, fact("killed_at") + DOWN_MS);
+        site = Site.ofRealNodes(world, fact("killed_at") + downMs);
     }
 
     private static int logLines(List<String> told) {
