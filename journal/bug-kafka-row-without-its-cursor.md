@@ -28,4 +28,12 @@ The old connector gave that very message after its first kill. The new one went 
 That a killed writer's late request had joined its successor's transaction, as KIP-890 describes. One writer is enough.
 
 ## Cost
-No more round trips, since the commit had to wait for those messages anyway. A `lost` line that lay among such rows may be written twice.
+No more round trips, since the commit had to wait for those messages anyway.
+
+## L40: the same for `lost` lines
+That mending left a `lost` line to be written twice, since nothing read the topic of losses. No tester had shown it. A test that commits the line alone does, with or without a row after it.
+
+The cursors now say where that topic ends, as they do for the results. At a start `WrittenLosses` reads on from there, and a line that it finds past its query's cursor is left out when the cluster gives it.
+The stored end stays where it was until all those have come, so another restart finds them again. A hanging transaction in that topic, or a counted line that is gone, stops the export as it does for rows.
+
+`KafkaTest.aLossThatWasCommittedWithoutItsCursor...`, `aCountedLoss...` and `aTopicOfLossesMayBeDeleted` test it. The connector needs the right to read the topic of losses, and reads all of it at each start until its end has been stored.

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -456,11 +457,76 @@ class KafkaTest {
 
     @Test
     void aLossGoesToATopicOfItsOwn() throws Exception {
-        String loss = "{\"query\":\"q\",\"lost\":{\"from\":7,\"to\":8}}";
-        String window = "{\"query\":\"q\",\"window_start\":8,\"window_end\":9,\"rows\":[{\"id\":1}]}";
-        byte[] lines = String.join("\n", "{\"progress\":0}", loss, window, "{\"query\":\"q\",\"ends_at\":10}\n")
+        assertThat(export("holed", lossAt(8), windowAt(9)).code()).isZero();
+
+        assertThat(firstMessageOf("holed.millrace-losses")).isEqualTo(lossAt(8));
+        assertThat(firstMessageOf("holed")).contains("\"row\":{\"id\":1}");
+    }
+
+    /** The first loss of all may be the one that lacks its cursor, and no row need follow it. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void aLossThatWasCommittedWithoutItsCursorIsNotWrittenAgain(boolean isFirst, boolean hasRow) throws Exception {
+        String topic = "torn_loss_" + isFirst + "_" + hasRow;
+        String losses = topic + ".millrace-losses";
+        createTopics(1, topic, losses);
+        String[] earlier = isFirst ? new String[0] : new String[] {lossAt(2)};
+        assertThat(export(topic, earlier).code()).isZero();
+        send(losses, 0, "q", lossAt(4));
+        if (hasRow) {
+            send(topic, 0, "q", "{\"query\":\"q\",\"window_start\":4,\"window_end\":5,\"row\":{\"id\":1}}");
+        } else {
+            assertThat(export(topic).code()).isZero();
+        }
+
+        assertThat(export(topic, lossAt(4), windowAt(5), lossAt(6)).code()).isZero();
+
+        assertThat(messagesOf(losses))
+                .isEqualTo(Stream.concat(Stream.of(earlier), Stream.of(lossAt(4), lossAt(6)))
+                        .toList());
+        assertThat(messagesOf(topic)).hasSize(1);
+    }
+
+    /** Offset 1 is the first transaction's marker, and the topic ends before 9. */
+    @ParameterizedTest
+    @CsvSource({"1, lacks the row at offset 1", "9, has lost the end of"})
+    void aCountedLossThatKafkaLacksStopsTheExport(int offset, String error) throws Exception {
+        String topic = "lacking_loss_" + offset;
+        String losses = topic + ".millrace-losses";
+        assertThat(export(topic, lossAt(2)).code()).isZero();
+        var described = admin.describeTopics(List.of(losses)).allTopicNames().get();
+        String ends = Objects.requireNonNull(described.get(losses)).topicId() + " 0@" + offset;
+        send(topic + ".millrace-cursors", 0, "losses", ends);
+
+        assertFails(export(topic, lossAt(4)), error);
+    }
+
+    @Test
+    void aTopicOfLossesMayBeDeleted() throws Exception {
+        assertThat(export("cleared", lossAt(2), lossAt(3)).code()).isZero();
+        deleteTopic("cleared.millrace-losses");
+        createTopics(1, "cleared.millrace-losses");
+
+        assertThat(export("cleared", lossAt(4)).code()).isZero();
+        assertThat(export("cleared", lossAt(5)).code()).isZero();
+
+        assertThat(messagesOf("cleared.millrace-losses")).containsExactly(lossAt(4), lossAt(5));
+    }
+
+    private static String lossAt(long end) {
+        return "{\"query\":\"q\",\"lost\":{\"from\":%d,\"to\":%d}}".formatted(end - 1, end);
+    }
+
+    private static String windowAt(long end) {
+        return "{\"query\":\"q\",\"window_start\":%d,\"window_end\":%d,\"rows\":[{\"id\":1}]}".formatted(end - 1, end);
+    }
+
+    /** From a stand-in for the cluster that gives these lines, since a real loss would cost the other tests their records. */
+    private static Outcome export(String topic, String... results) throws IOException {
+        byte[] lines = Stream.of(results)
+                .map(line -> line + "\n")
+                .collect(Collectors.joining("", "{\"progress\":0}\n", "{\"query\":\"q\",\"ends_at\":10}\n"))
                 .getBytes(StandardCharsets.UTF_8);
-        // A real loss would cost the other tests their records.
         HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         node.createContext("/v1/subscribe", exchange -> {
             exchange.sendResponseHeaders(200, 0);
@@ -475,21 +541,17 @@ class KafkaTest {
         node.start();
         try {
             String url = "http://127.0.0.1:" + node.getAddress().getPort();
-            assertThat(CommandsTest.run(
-                                    "kafka",
-                                    "out",
-                                    "q",
-                                    "--topic=holed",
-                                    "--from-start",
-                                    "--url=" + url,
-                                    "--brokers=" + broker.address)
-                            .code())
-                    .isZero();
+            return CommandsTest.run(
+                    "kafka",
+                    "out",
+                    "q",
+                    "--topic=" + topic,
+                    "--from-start",
+                    "--url=" + url,
+                    "--brokers=" + broker.address);
         } finally {
             node.stop(0);
         }
-        assertThat(firstMessageOf("holed.millrace-losses")).isEqualTo(loss);
-        assertThat(firstMessageOf("holed")).contains("\"row\":{\"id\":1}");
     }
 
     private String firstMessageOf(String topic) {

@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  * "partition:" name   the partition that its rows go to, in decimal
  * "results"           the id of the topic of results. It is written first, so without it cursors have been lost
  * "ends"              the {@link ResultEnds}
+ * "losses"            the {@link WrittenLosses}
  * "alive"             empty. It shows a copy that stands by that the writer is running
  * </pre>
  */
@@ -49,6 +50,7 @@ final class CursorTopic {
     private static final String HOME = "partition:";
     private static final String RESULTS = "results";
     private static final String ENDS = "ends";
+    private static final String LOSSES = "losses";
 
     /** On every entry since there has been a {@link #RESULTS}. Cursors without it are whole although that is missing. */
     private static final String ANCHORED = "anchored";
@@ -70,6 +72,9 @@ final class CursorTopic {
     private final Uuid id;
     private ResultEnds ends = new ResultEnds();
     private Map<TopicPartition, Long> settled = Map.of();
+    private Map<TopicPartition, Long> settledLosses = Map.of();
+    private @Nullable WrittenLosses losses;
+    private @Nullable String storedLosses;
 
     /** By the keys of their entries. */
     private final Map<String, Integer> homes = new HashMap<>();
@@ -120,11 +125,16 @@ final class CursorTopic {
      * The next commit there would then decide the old rows too.
      */
     void awaitEarlierTransactions(long mostMs) {
-        List<TopicPartition> all =
-                Stream.concat(resultPartitions().stream(), Stream.of(partition)).toList();
+        List<TopicPartition> all = new ArrayList<>(resultPartitions());
+        all.add(partition);
+        if (hasLossTopic()) {
+            all.addAll(partitionsOf(nameOfLosses()));
+        }
         Map<TopicPartition, Long> open = new HashMap<>(Topics.endOffsets(admin, all, IsolationLevel.READ_UNCOMMITTED));
         settled = new HashMap<>(open);
-        settled.remove(partition);
+        settled.keySet().removeIf(each -> !each.topic().equals(resultsTopic));
+        settledLosses = new HashMap<>(open);
+        settledLosses.keySet().removeIf(each -> !each.topic().equals(nameOfLosses()));
         for (long waitedMs = 0; ; waitedMs += PAUSE_MS) {
             Map<TopicPartition, Long> stable = Topics.endOffsets(admin, open.keySet(), IsolationLevel.READ_COMMITTED);
             open.entrySet().removeIf(end -> stable.getOrDefault(end.getKey(), -1L) >= end.getValue());
@@ -135,7 +145,7 @@ final class CursorTopic {
                 TopicPartition stuck = open.keySet().iterator().next();
                 throw new ConnectorFailure(
                         "Kafka has left a transaction hanging at offset " + stable.get(stuck) + " of " + stuck
-                                + ", so what has been written is unknown. Find it in both topics with kafka-transactions.sh find-hanging, abort it, and start again");
+                                + ", so what has been written is unknown. Find it in each topic with kafka-transactions.sh find-hanging, abort it, and start again");
             }
             Attempts.sleep(PAUSE_MS);
         }
@@ -168,6 +178,8 @@ final class CursorTopic {
                     homes.put(key, (int) cursorIn(entry));
                 } else if (key.equals(ENDS) && entry.value() != null) {
                     ends = ResultEnds.parse(new String(entry.value(), StandardCharsets.UTF_8));
+                } else if (key.equals(LOSSES)) {
+                    storedLosses = entry.value() == null ? null : new String(entry.value(), StandardCharsets.UTF_8);
                 } else if (key.equals(RESULTS) && entry.value() != null) {
                     anchor = new String(entry.value(), StandardCharsets.UTF_8);
                 }
@@ -192,9 +204,11 @@ final class CursorTopic {
     /** The committed rows that lie after those cursors. Call it after {@link #read}, and store {@link #endsAfter} only with their own. */
     Collection<UncountedRows> readUncounted(KafkaConsumer<byte[], byte[]> consumer, Map<String, Long> cursors) {
         cutPartition().ifPresent(cut -> {
-            throw lost("Kafka has lost the end of " + cut
-                    + ", with rows that the cursors count, so going on would skip them");
+            throw lostEndOf(cut);
         });
+        if (!settledLosses.isEmpty()) {
+            currentLosses().readOn(consumer, settledLosses, cursors);
+        }
         Map<String, UncountedRows> byKey = new LinkedHashMap<>();
         ends.readOn(consumer, settled, row -> {
             String query = row.key() == null ? "" : new String(row.key(), StandardCharsets.UTF_8);
@@ -232,11 +246,50 @@ final class CursorTopic {
 
     /** Names the topic that tells of lost results, and creates it if need be. Consumers of results expect only rows. */
     String lossTopic() {
-        String topic = resultsTopic + ".millrace-losses";
-        if (!Brokers.await(admin.listTopics().names()).contains(topic)) {
+        String topic = nameOfLosses();
+        if (!hasLossTopic()) {
             create(Copies.forNewTopic(brokerCount(), copiesOfResults()).topic(topic, Optional.of(1), NOT_COMPACTED));
         }
+        currentLosses();
         return topic;
+    }
+
+    /** Whether this is a loss that was committed without its cursor. */
+    boolean isWritten(WindowMessages window) {
+        return window.isLoss() && losses != null && losses.has(window);
+    }
+
+    /** Says where the losses end, if that has changed once these windows have been written. */
+    Stream<ProducerRecord<byte[], byte[]>> lossesAfter(List<WindowMessages> windows, List<RecordMetadata> written) {
+        List<RecordMetadata> lines = written.stream()
+                .filter(line -> !line.topic().equals(resultsTopic))
+                .toList();
+        String text = losses == null ? null : losses.textAfter(windows, lines);
+        if (text == null || text.equals(storedLosses)) {
+            return Stream.empty();
+        }
+        storedLosses = text;
+        return Stream.of(record(LOSSES, text));
+    }
+
+    ProducerRecord<byte[], byte[]> forgetLosses() {
+        return record(LOSSES, null);
+    }
+
+    private WrittenLosses currentLosses() {
+        Uuid lossesId = Topics.describe(admin, nameOfLosses()).topicId();
+        if (losses == null || !losses.isOf(lossesId)) {
+            losses = new WrittenLosses(lossesId, storedLosses);
+        }
+        return losses;
+    }
+
+    private boolean hasLossTopic() {
+        return Brokers.await(admin.listTopics().names()).contains(nameOfLosses());
+    }
+
+    private String nameOfLosses() {
+        return resultsTopic + ".millrace-losses";
     }
 
     /** It counts open transactions too. */
@@ -307,14 +360,23 @@ final class CursorTopic {
                 + " --from-start to write all that the cluster has kept, or without to begin now");
     }
 
+    static ConnectorFailure lostEndOf(TopicPartition cut) {
+        return lost(
+                "Kafka has lost the end of " + cut + ", with rows that the cursors count, so going on would skip them");
+    }
+
     private boolean hasResults() {
         return Topics.endOffsets(admin, resultPartitions(), IsolationLevel.READ_UNCOMMITTED).values().stream()
                 .anyMatch(end -> end > 0);
     }
 
     private List<TopicPartition> resultPartitions() {
-        return Topics.describe(admin, resultsTopic).partitions().stream()
-                .map(info -> new TopicPartition(resultsTopic, info.partition()))
+        return partitionsOf(resultsTopic);
+    }
+
+    private List<TopicPartition> partitionsOf(String topic) {
+        return Topics.describe(admin, topic).partitions().stream()
+                .map(info -> new TopicPartition(topic, info.partition()))
                 .toList();
     }
 

@@ -26,6 +26,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.errors.TransactionalIdNotFoundException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 
@@ -94,7 +95,7 @@ public final class QueryExport {
     public void forget() {
         asWriter((cursors, producer) -> new Transaction(producer)
                 .commitWith(Stream.concat(
-                        Stream.of(cursors.anchor(), cursors.endsAfter(List.of())),
+                        Stream.of(cursors.anchor(), cursors.endsAfter(List.of()), cursors.forgetLosses()),
                         queries.stream().map(query -> cursors.entry(query, null)))));
     }
 
@@ -296,11 +297,14 @@ public final class QueryExport {
         Map<String, Long> reached = new LinkedHashMap<>();
         windows.forEach(window -> reached.put(window.query(), window.end()));
         Transaction transaction = new Transaction(producer);
-        ProducerRecord<byte[], byte[]> ends = cursors.endsAfter(transaction.write(
-                windows.stream().flatMap(window -> recordsOf(window, window.isLoss() ? losses : topic, cursors))));
+        List<RecordMetadata> written = transaction.write(windows.stream()
+                .filter(window -> !cursors.isWritten(window))
+                .flatMap(window -> recordsOf(window, window.isLoss() ? losses : topic, cursors)));
+        Stream<ProducerRecord<byte[], byte[]>> ends =
+                Stream.concat(Stream.of(cursors.endsAfter(written)), cursors.lossesAfter(windows, written));
         transaction.commitWith(Stream.concat(
                 reached.entrySet().stream().map(end -> cursors.entry(end.getKey(), end.getValue())),
-                Stream.concat(cursors.takeNewHomes().stream(), Stream.of(ends))));
+                Stream.concat(cursors.takeNewHomes().stream(), ends)));
     }
 
     private static Stream<ProducerRecord<byte[], byte[]>> recordsOf(

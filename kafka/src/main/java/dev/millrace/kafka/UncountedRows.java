@@ -37,7 +37,7 @@ final class UncountedRows {
 
     /** Takes messages in the topic's order. The cursor may have been committed without the ends, and so count one after all. */
     void add(ConsumerRecord<byte[], byte[]> row) {
-        if (windowEndOf(row).orElseThrow(() -> unexplained(row)) > cursor) {
+        if (numberIn(row, "window_end").orElseThrow(() -> unexplained(row)) > cursor) {
             rows.add(row);
         }
     }
@@ -90,13 +90,14 @@ final class UncountedRows {
                 + ". Going on would repeat it, or skip others");
     }
 
-    private static OptionalLong windowEndOf(ConsumerRecord<byte[], byte[]> row) {
+    /** The first integer in the message with this name. */
+    static OptionalLong numberIn(ConsumerRecord<byte[], byte[]> row, String name) {
         if (row.value() == null) {
             return OptionalLong.empty();
         }
         try (JsonParser json = JSON.createParser(row.value())) {
             for (JsonToken token = json.nextToken(); token != null; token = json.nextToken()) {
-                if (token == JsonToken.VALUE_NUMBER_INT && "window_end".equals(json.currentName())) {
+                if (token == JsonToken.VALUE_NUMBER_INT && name.equals(json.currentName())) {
                     return OptionalLong.of(json.getLongValue());
                 }
             }
