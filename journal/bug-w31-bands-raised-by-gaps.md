@@ -16,4 +16,21 @@ And it took 0.8 ms for each key, so `MIN(v) < 207 OR MAX(v) > 253` fell minutes 
 
 **Conditions inside conditions.** The next tester found that a band in `CASE` or `GREATEST` missed a real sag, since any inner crossing counted, and that one in `COALESCE` was still raised. An inner condition is now judged like an outer one, and only the branches that can be reached count.
 
-**Still open.** A band that a function makes, such as `ABS(LN(SUM(kw) / 40)) > 0.3`, is raised by a gap, with a mark (`WindowAlarmTest.aGapRaisesNoBandThat...`). Taking every function to turn held real events back.
+## The values between the ends
+
+**How it showed.** An independent tester of the core killed one of two gateways' nodes. Alarms written with `CASE` or `GREATEST` then missed a real sag, unless it was their first branch. And a gap still raised
+`ABS(LN(SUM(kw) / 40)) > 0.3`, `GREATEST(SUM(kw) - 40, 40 - SUM(kw)) > 10` and `NULLIF(COUNT(*), 40) IS NOT NULL`.
+
+**Cause.** `Turns` asks only whether some part turns, and not what values follow from that.
+
+**Fix,** from the sixth edition. `BentValues` works out the values that each part can take, as spans, and the key changes only if the condition has no value but TRUE. A part that goes one way is evaluated whole at both ends,
+so `SUM(v) / COUNT(*)` loses nothing. Comparisons of one thing are tried together in each stretch between their bounds, so a ladder of severities counts, and so do halves that overlap.
+
+**Tests.** The table in `WindowAlarmTest`, and `theFifthEditionKeepsItsVerdicts`, which shows both faults under the old rule. 6,000 random conditions over all kinds of operator gave no exception.
+
+**Ways not taken.** Plain interval arithmetic forgets that a sum and a count grow together, so it would hold back every mean and power factor.
+
+**Cost.** In a window with a gap, a key that would change took 9 µs for a plain `OR`, where it was 7, and 20 to 30 µs for a band, a ladder or `GREATEST`, where it was 2 to 9. That is with 20,000 keys, on one busy core.
+
+**Still open.** A sum of a rising and a falling term is taken to go one way, and so is a sine. A band that it makes is raised by a gap, with a mark (`WindowAlarmTest.norOneThatARisingAndAFallingTermMake`).
+Taking such sums to turn would hold back real events of `SUM(bought) - SUM(sold) > 10`, and a marked raise is better than a missed one.

@@ -72,6 +72,36 @@ class WindowAlarmTest {
             SUM(k) * 1.0 / COUNT(*) = 1 OR SUM(v) > 70  => true => false
             SUM(v) / COUNT(*) < 31 AND COUNT(*) <> 5    => false => false
             COUNT(*) >= 2 AND SUM(v) NOT BETWEEN 70 AND 71 => false => false
+            CASE WHEN MIN(v) < 10 THEN 1 WHEN MAX(v) > 30 THEN 2 ELSE 0 END > 0 => true => true
+            CASE WHEN MIN(v) < 10 THEN -1 WHEN MAX(v) > 30 THEN 1 ELSE 0 END <> 0 => true => true
+            CASE WHEN MIN(v) < 10 THEN 'sag' WHEN MAX(v) > 30 THEN 'swell' ELSE 'ok' END <> 'ok' => true => true
+            CASE WHEN MIN(v) < 10 THEN 'sag' WHEN MAX(v) > 30 THEN 'swell' END IN ('sag', 'swell') => true => true
+            CASE WHEN MIN(v) < 10 THEN 'sag' WHEN MAX(v) > 30 THEN 'swell' END = 'swell' => false => false
+            CASE WHEN MAX(v) > 50 THEN TRUE WHEN MIN(v) < 30 THEN TRUE ELSE FALSE END => true => true
+            CASE WHEN MIN(v) < 5 THEN 3 WHEN MIN(v) < 30 OR MAX(v) > 50 THEN 2 ELSE 0 END >= 2 => true => true
+            CASE WHEN MIN(v) < 5 THEN 3 WHEN MIN(v) BETWEEN 5 AND 30 THEN 2 ELSE 0 END >= 2 => true => true
+            CASE WHEN MIN(v) < 5 THEN 3 WHEN MIN(v) BETWEEN 6 AND 30 THEN 2 ELSE 0 END >= 2 => false => false
+            CASE WHEN SUM(v) > 200 THEN 3 WHEN SUM(v) BETWEEN 50 AND 200 THEN 2 END >= 2 => true => false
+            CASE WHEN MIN(v) < 30 THEN 1 ELSE 0 END + CASE WHEN MAX(v) > 50 THEN 1 ELSE 0 END >= 1 => true => true
+            CASE WHEN COUNT(*) > 9 THEN MAX(v) ELSE AVG(v) END > 25 => true => true
+            GREATEST(ABS(MAX(v) - 45), ABS(MIN(v) - 45)) > 23 => true => true
+            GREATEST(ABS(MAX(v) - 45), ABS(MIN(v) - 15)) > 4  => false => false
+            ABS(MAX(v) - 45) + ABS(MIN(v) - 45) > 23          => true => true
+            SUM(v) < 80 OR SUM(v) > 70                        => true => true
+            COUNT(*) <= 5 OR COUNT(*) >= 6                    => true => true
+            (MAX(v) - MIN(v)) / MAX(v) > 0.3                  => true => true
+            SUM(v) / NULLIF(COUNT(*), 0) < 35                 => true => false
+            GREATEST(COALESCE(SUM(v), 0), 0) / GREATEST(COUNT(*), 1) BETWEEN 25 AND 35 => true => false
+            SUM(v) / SQRT(POWER(SUM(v), 2) + POWER(SUM(k), 2)) > 0.9 => true => false
+            ABS(LN(SUM(v) / 40)) > 0.3                        => true => false
+            ABS(LN(SUM(v) / 100)) > 0.3                       => false => false
+            POWER(LOG10(COUNT(*) / 7.0), 2) > 0.01            => false => false
+            COSH(LN(SUM(v) / 100)) > 1.1                      => false => false
+            GREATEST(SUM(v) - 100, 100 - SUM(v)) > 10         => false => false
+            LEAST(SUM(v) / 100, 100 / SUM(v)) < 0.7           => false => false
+            (SUM(v) - 80) * (SUM(v) - 130) > 0                => false => false
+            ROUND(SUM(v) / 20) <> 5                           => false => false
+            NULLIF(COUNT(*), 40) IS NOT NULL                  => false => false
             """)
     void aWindowWithAGapIsJudgedUnlessTheGapCouldExplainTheVerdict(
             String condition, boolean within, boolean fromBefore) {
@@ -161,13 +191,45 @@ class WindowAlarmTest {
         assertThat(rig.lost()).containsExactly(new Gap(10_000, 20_000), new Gap(40_000, 50_000));
     }
 
-    @KnownBug("W31")
     @Test
     void aGapRaisesNoBandThatAFunctionMakes() {
         AlarmRig rig = new AlarmRig(COLUMNS, TENS + "ABS(LN(SUM(v) / 100)) > 0.3")
                 .gap(11_000, 15_000)
                 .send(15_000, row(1, 60.0));
         assertThat(rig.changesBy(20_000)).isEmpty();
+    }
+
+    /** The sum is taken to go straight from 227 to millions, where it dips to 200 on the way. */
+    @KnownBug("W31")
+    @Test
+    void norOneThatARisingAndAFallingTermMake() {
+        AlarmRig rig = new AlarmRig(COLUMNS, TENS + "SUM(v) + 10000 / SUM(v) > 210")
+                .gap(11_000, 15_000)
+                .send(15_000, row(1, 60.0));
+        assertThat(rig.changesBy(20_000)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            ABS(LN(SUM(v) / 100)) > 0.3                                         => 1
+            CASE WHEN MIN(v) < 10 THEN 1 WHEN MAX(v) > 30 THEN 2 ELSE 0 END > 0 => 0
+            """)
+    void theFifthEditionKeepsItsVerdicts(String condition, int raised) {
+        AlarmRig rig = new AlarmRig(COLUMNS, TENS + condition)
+                .begin(Edition.SIXTH, 20_000)
+                .gap(11_000, 15_000)
+                .send(15_000, row(1, 60.0));
+        assertThat(rig.changesBy(20_000)).hasSize(raised);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"MAX(v) > 30, 1", "SUM(v) > 50, 1", "MIN(v) < 10, 1", "SUM(v) < 10 CLEAR WHEN SUM(v) > 15, 2"})
+    void aKeyClearsInAGapOnlyIfNoMissingRowCouldRaiseIt(String rule, int changes) {
+        AlarmRig rig = new AlarmRig(COLUMNS, TENS + rule)
+                .send(5000, row(1, 60.0), row(1, rule.contains("CLEAR") ? -60.0 : 0.0))
+                .gap(11_000, 15_000)
+                .send(15_000, row(1, 20.0));
+        assertThat(rig.changesBy(20_000)).hasSize(changes);
     }
 
     /** The three readings were sent a second apart. */

@@ -9,6 +9,7 @@ import dev.millrace.engine.table.Tables;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.ResultValues;
+import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.AlarmRule;
@@ -117,6 +118,24 @@ final class Judge {
         effort.spend(CALL_WORK);
         oneRow[0] = row;
         return evaluator.filter(condition, readings.batch, oneRow, 1, oneRow) > 0;
+    }
+
+    /** The expression's value for one row, as a literal. */
+    Expr valueOf(Expr expr, Readings readings, int row) {
+        effort.spend(CALL_WORK);
+        oneRow[0] = row;
+        values.truncate(0);
+        ResultValues.write(evaluator.evaluate(expr, readings.batch, oneRow, 1), row, values);
+        evaluator.release();
+        Object value = ResultValues.read(new ByteReader(values.view()));
+        if (value instanceof Boolean truth) {
+            return truth ? BentValues.TRUE : BentValues.FALSE;
+        } else if (value instanceof Long whole) {
+            return new Expr.LongLiteral(whole, expr.type());
+        } else if (value instanceof Double real) {
+            return new Expr.DoubleLiteral(real);
+        }
+        return value instanceof String text ? new Expr.TextLiteral(text) : new Expr.NullLiteral(expr.type());
     }
 
     /** The reported values of one row, in the encoding of {@link ResultValues}. */

@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 /**
  * Whether a condition is TRUE all the way from a window's values to the furthest that a gap could have bent them. Both ends may be
  * outside a band, so each comparison is judged by itself: one that is the same at both ends is taken to be so between them.
+ * This is the rule of the fifth edition. {@link BentValues} has today's.
  */
 final class Turns {
     enum Holds {

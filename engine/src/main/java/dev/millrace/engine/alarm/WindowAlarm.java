@@ -7,6 +7,7 @@ import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.engine.time.Stretches;
 import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.records.ColumnType;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.ByteReader;
@@ -14,6 +15,7 @@ import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Operator;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -311,6 +313,14 @@ final class WindowAlarm extends ConditionAlarm {
 
     /** Whether the key's awaited verdict stands, whatever a gap did to the window. */
     private boolean isSure(KeyState state, Readings readings, int row, boolean surplus) {
+        if (log.rules().appliesToClose(Edition.SIXTH, readings.end())) {
+            Expr raises = rule.raise().condition();
+            Expr clears = new Expr.Call(
+                    Operator.CASE,
+                    List.of(raises, BentValues.FALSE, rule.clear().condition()),
+                    ColumnType.BOOLEAN);
+            return shape.staysTrue(state.isRaised() ? clears : raises, readings, row, surplus, judge);
+        }
         Predicate<Expr> meets = condition -> judge.meets(condition, readings, row);
         return state.isRaised()
                 ? shape.stays(raiseTurns, Turns.Holds.NEVER, readings, row, surplus, meets)

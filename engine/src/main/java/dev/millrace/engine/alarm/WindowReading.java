@@ -9,9 +9,13 @@ import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.TableLookup;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** What each column of a window's reading is: so what it holds with no rows, and how a gap could have bent it. */
@@ -79,14 +83,36 @@ final class WindowReading {
         for (Bend bend : Bend.values()) {
             if (isPossible(bend, surplus)
                     && bend != Bend.MORE_AND_WIDER
-                    && whenBent(bend, readings, row, keyCount, verdict) != found) {
+                    && whenBent(bend, readings, row, keyCount, verdict::getAsBoolean) != found) {
                 return true;
             }
         }
         return false;
     }
 
-    /** Whether the condition stays so in every way that a gap could have bent this row, however far. */
+    /** Whether a condition that is TRUE of this row stays so in every way that a gap could have bent it, however far. */
+    boolean staysTrue(Expr condition, Readings readings, int row, boolean surplus, Judge judge) {
+        Map<Expr, Expr> known = new HashMap<>();
+        UnaryOperator<Expr> asItIs = expr -> known.computeIfAbsent(expr, unused -> judge.valueOf(expr, readings, row));
+        boolean scales = reads(condition, Part.COUNT) || reads(condition, Part.SUM);
+        boolean widens = reads(condition, Part.MAX) || reads(condition, Part.MIN);
+        for (Bend bend : Bend.values()) {
+            boolean matters = switch (bend) {
+                case MORE_ROWS -> scales;
+                case FEWER_ROWS -> scales && surplus;
+                case WIDER_VALUES -> widens;
+                case MORE_AND_WIDER -> scales && widens;
+            };
+            UnaryOperator<Expr> whenBent =
+                    expr -> whenBent(bend, readings, row, keyCount, () -> judge.valueOf(expr, readings, row));
+            if (matters && !new BentValues(asItIs, whenBent, judge.effort).staysTrue(condition)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** The same, by the rules of the fifth edition. */
     boolean stays(
             Turns condition, Turns.Holds wanted, Readings readings, int row, boolean surplus, Predicate<Expr> meets) {
         for (Bend bend : Bend.values()) {
@@ -109,15 +135,15 @@ final class WindowReading {
     }
 
     /** Bends the columns from this one on, takes the verdict, and puts them back. */
-    private boolean whenBent(Bend bend, Readings readings, int row, int column, BooleanSupplier verdict) {
+    private <T> T whenBent(Bend bend, Readings readings, int row, int column, Supplier<T> verdict) {
         if (column == parts.size()) {
-            return verdict.getAsBoolean();
+            return verdict.get();
         }
         ColumnVector values = readings.batch.column(column);
         if (values.type == ColumnType.DOUBLE) {
             double real = values.doubles[row];
             values.doubles[row] = bent(real, parts.get(column), bend);
-            boolean found = whenBent(bend, readings, row, column + 1, verdict);
+            T found = whenBent(bend, readings, row, column + 1, verdict);
             values.doubles[row] = real;
             return found;
         }
@@ -129,7 +155,7 @@ final class WindowReading {
         if (bent != (double) real) {
             values.longs[row] = values.type == ColumnType.BOOLEAN ? (bent > 0 ? 1 : 0) : (long) bent;
         }
-        boolean found = whenBent(bend, readings, row, column + 1, verdict);
+        T found = whenBent(bend, readings, row, column + 1, verdict);
         values.longs[row] = real;
         return found;
     }
