@@ -75,6 +75,34 @@ class TightWindowsTest {
         assertThat(scene.lines).anyMatch(ResultLine.Stopped.class::isInstance);
     }
 
+    /** A burst makes each of twelve queries five times as large, at some moment between two readings of their sizes. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 130, 260, 650, 780})
+    void aSuddenGrowthStopsNoMoreQueriesThanItMust(int phaseMs) {
+        Scene scene =
+                new Scene(Shape.ofNodes(1).withHeap(HEAP_BYTES), MEDIAN.replace("GROUP BY", "WHERE id < 0 GROUP BY"));
+        scene.sql(
+                0,
+                IntStream.range(0, 12)
+                        .mapToObj(n -> "CREATE QUERY p" + n
+                                + " AS SELECT COUNT(*) AS n, STDDEV(id) AS a, MIN(id) AS b, MAX(id) AS c, AVG(id) AS d"
+                                + " FROM HOP(s, accepted_at, INTERVAL '200 ms', INTERVAL '1' MINUTE) WHERE id > " + n
+                                + " GROUP BY window_end, id ORDER BY n LIMIT 1")
+                        .collect(Collectors.joining(";")));
+        scene.await(scene.ingest(0, LongStream.range(-200, 0)));
+        scene.await(scene.ingest(0, LongStream.range(0, 200)));
+        scene.world.runFor(3000 + phaseMs);
+
+        scene.await(scene.ingest(0, LongStream.range(200, 400)));
+        scene.world.runFor(6000);
+
+        // Each takes a tenth of the room, so seven fit in the three quarters that stops leave.
+        assertThat(status(scene).stoppedQueries())
+                .hasSizeBetween(1, 5)
+                .allMatch(stop -> stop.query().startsWith("p"));
+        assertThat(status(scene).shards()).allMatch(shard -> shard.lagMs() < 2000);
+    }
+
     private static void send(Scene scene, long firstId, long untilId) {
         for (long id = firstId; id < untilId; id += 50) {
             scene.await(scene.ingest(0, LongStream.range(id, id + 50)));

@@ -110,6 +110,7 @@ final class Rooms {
                                 fold.queryIds(),
                                 progress.usage().through());
                 // One that is stopped leaves as soon as it has given the windows that it owes.
+                // Growth that has yet to be measured names no query, and none must stop in its place.
                 if (queries.stream().allMatch(query -> view.catalog().stop(query.id()) != null)) {
                     usedBytes -= fold.stateBytes();
                 } else {

@@ -8,6 +8,7 @@ import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.FoldCost;
 import dev.millrace.engine.WindowShard;
 import dev.millrace.records.wire.Bytes;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
@@ -21,13 +22,13 @@ final class CostMeter {
     private static final int MOST_FOLDS = 64;
     private static final int MOST_SLICES = 64;
 
-    private record Reading(List<FoldCost> folds, List<Bytes> keyBounds) {}
+    private record Reading(long stateBytes, List<FoldCost> folds, List<Bytes> keyBounds) {}
 
     private final ShardId shard;
     private final ShardContext context;
     private final Windows windows;
     private final Runnable onOverBudget;
-    private Reading latest = new Reading(List.of(), List.of());
+    private Reading latest = new Reading(0, List.of(), List.of());
     private long countedFrom;
     private long calmFrom;
     private long measuredAt;
@@ -46,13 +47,13 @@ final class CostMeter {
 
     NodeReport.Usage usage(long through) {
         long calmMs = Math.max(0, countedFrom - calmFrom);
+        long stateBytes = windows.retainedBytes();
+        List<FoldCost> folds = new ArrayList<>(latest.folds());
+        if (stateBytes > latest.stateBytes()) {
+            folds.add(new FoldCost(new long[0], stateBytes - latest.stateBytes(), 0, 0));
+        }
         return new NodeReport.Usage(
-                through,
-                windows.retainedBytes(),
-                context.budget().roomBytes(),
-                calmMs,
-                latest.folds(),
-                latest.keyBounds());
+                through, stateBytes, context.budget().roomBytes(), calmMs, folds, latest.keyBounds());
     }
 
     /** Measures if that is due. Every step so far has been handed to the windows. */
@@ -97,7 +98,9 @@ final class CostMeter {
         boolean hasLoneCulprit = budget.isExceededBy(folds)
                 && folds.stream().filter(budget::isLarge).count() == 1;
         return new Reading(
-                folds, hasLoneCulprit ? engine.splitKeys(folds.get(0).queryIds()[0], MOST_SLICES) : List.of());
+                engine.retainedBytes(),
+                folds,
+                hasLoneCulprit ? engine.splitKeys(folds.get(0).queryIds()[0], MOST_SLICES) : List.of());
     }
 
     private void take(Reading reading, ShardBudget budget, long asOf) {

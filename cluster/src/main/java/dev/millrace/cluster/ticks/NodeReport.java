@@ -108,7 +108,8 @@ public record NodeReport(
      * @param through it has given its results through this edge of an epoch, or 0 if it is not running
      * @param roomBytes what its node has for all windows
      * @param calmMs how much of the log it has worked through since a fold was last large
-     * @param folds the costliest first, with their work in one second. A founding shard names only the large ones, unless its node is full
+     * @param folds the costliest first, with their work in one second. A founding shard names only the large ones, unless its node is full.
+     *     A last one with no queries is what the state has grown by since they were measured
      * @param keyBounds if one fold puts it over budget, keys that cut that fold into many equal parts
      */
     public record Usage(
