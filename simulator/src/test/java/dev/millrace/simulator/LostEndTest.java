@@ -400,6 +400,47 @@ class LostEndTest {
         assertThat(losses()).anyMatch(lost -> lost.from() < cursor && cursor < lost.to());
     }
 
+    /** With no wait, a watermark on the clock is still held when the query is created again. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "0    | ALARM newer ON s PER id RAISE WHEN id > 0",
+                "0    | QUERY newer AS SELECT COUNT(*) FROM TUMBLE(s, accepted_at, INTERVAL '1 s') GROUP BY window_end",
+                "0    | QUERY newer AS SELECT COUNT(*) FROM TUMBLE(q, window_end, INTERVAL '1 s') GROUP BY window_end",
+                "0    | QUERY newer AS SELECT COUNT(*) FROM TUMBLE(m, ts, INTERVAL '1 s') GROUP BY window_end",
+                "9000 | QUERY newer AS SELECT COUNT(*) FROM TUMBLE(m, ts, INTERVAL '1 s') GROUP BY window_end",
+                "0    | QUERY newer AS SELECT COUNT(*) FROM TUMBLE(d, ts, INTERVAL '1 s') GROUP BY window_end"
+            })
+    void soIsOneWhoseQueryWasNewerThanTheBackup(long waitMs, String definition) {
+        scene.sql(0, """
+                CREATE STREAM m (ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '2' SECOND);
+                CREATE STREAM d (ts TIMESTAMP, WATERMARK FOR ts AS ts - INTERVAL '2' SECOND)""");
+        List<FakeDisk.Image> backup = backUp(3);
+        scene.sql(0, "CREATE " + definition);
+        long cursor = scene.world.wallMs() / 1000 * 1000 + 1000;
+        scene.world.runFor(5000);
+        IntStream.range(0, 3).forEach(node -> restoreFolder(node, backup.get(node)));
+        scene.awaitReady();
+        scene.world.runFor(waitMs);
+        scene.sql(0, "CREATE " + definition);
+
+        scene.subscribe(0, "newer", 0);
+        scene.world.runFor(500);
+        assertThat(losses()).noneMatch(lost -> lost.from() < cursor);
+        scene.lines.clear();
+        scene.subscribe(1, "newer", cursor);
+        scene.world.runFor(500);
+
+        assertThat(losses())
+                .filteredOn(lost -> lost.from() < cursor && cursor < lost.to())
+                .hasSize(1);
+        assertThat(scene.lines.subList(0, scene.lines.indexOf(losses().get(0))))
+                .allMatch(line -> line instanceof ResultLine.Progress progress
+                        && progress.time() <= cursor
+                        && progress.ahead().stream().allMatch(ahead -> Objects.equals(ahead.after(), cursor)));
+    }
+
     /** With a restart, the later queries' windows come from a checkpoint. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -40,6 +40,9 @@ final class Track {
     /** Those that give the next window, in order of key. */
     private List<Strand> strands = List.of();
 
+    /** Until it has been told, which is before anything else of this name. */
+    private @Nullable LostLife lostLife;
+
     private @Nullable SliceJoin join;
     private @Nullable QueryStop stop;
     private boolean stopped;
@@ -56,6 +59,7 @@ final class Track {
         newestId = lives.lastKey();
         key = life.name().key();
         clientAfter = after;
+        lostLife = subscription.isForUser() ? LostLife.before(life, after, subscription.view()) : null;
         beginLife();
     }
 
@@ -77,6 +81,9 @@ final class Track {
 
     /** A cursor that gives what this track has yet to give. */
     Cursor resumption() {
+        if (lostLife != null) {
+            return new Cursor(nameOf(life), clientAfter);
+        }
         if (life.measured() == null) {
             return new Cursor(nameOf(life), Math.max(after, clientAfter));
         }
@@ -155,6 +162,10 @@ final class Track {
 
     /** Takes in the drops, stops, splits and new lives that the view shows. */
     void refresh(Catalog catalog) {
+        if (lostLife != null) {
+            subscription.send(new ResultLine.Lost(spelling.apply(life), lostLife.from(), lostLife.to()));
+            lostLife = null;
+        }
         for (QueryInfo known : catalog.rememberedLives(life.name())) {
             if (known.id() > newestId || lives.containsKey(known.id())) {
                 lives.put(known.id(), known);
