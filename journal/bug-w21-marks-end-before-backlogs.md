@@ -21,14 +21,25 @@ that starts before the present, which is all the rest of the backfill.
 |---|---|
 | Any late row that was stamped inside the spell | The spell grows with it, so one steady straggler would mark its stream for good |
 | A producer's first late request | So would many meters that each send one |
-| Following every producer that is late in a spell | Landed first. An independent tester's meters uploaded their old readings in two requests each, and kept a stream marked for good after one pause. Now only one with rows from before the stall's end is followed, or one that has just come from another node. Another tester's gateway had moved as it caught up, and left 9 windows short and unmarked |
+| Following every producer that is late in a spell | Landed first. An independent tester's meters uploaded their old readings in two requests each, and kept a stream marked for good after one pause. Now only one with rows from before the stall's end is followed |
 
-**Open.** A producer that gains less than 0.1 s in 2.5 s looks like a straggler, so the marks end and its later windows are short (`BacklogsTest.norWhenItGainsNothingForAWhile`). An independent tester
-met that on crowded cores. By the code, so does one that takes a new id in mid-backlog. Remembering who was on time before the stall, and marking until each is again, has not been tried.
+**A producer that gains nothing for 2.5 s** looked like a straggler, so the marks ended and its later windows were short. An independent tester met that on crowded cores, `kafka in` too.
+Pace cannot tell the two apart, but history can. `Setbacks` remembers how late each producer's rows usually are, as a set of bands, and any other lateness after a stall is a sign. Bands and not a maximum, since one meter
+with a stopped clock would then hide its gateway's backlog. The view has each stream's bands, for a node that restarted or never saw the producer. On a watermark that follows the data, a hold hides who would be late, so ticks now say where it would be (`MoveHeldBack`).
+
+**A producer that moved** to a node which had once seen it was not followed there, and any that was new to a node was, which let meters behind a balancer keep a stream marked for 80 s. Another tester found both.
+The view now names who is behind (`Laggards`). While anyone is, a newcomer with unusual lateness is followed too, which covers a new id.
+
+| Rejected | Why |
+|---|---|
+| No limit for one that never gains | A clock that the same outage set back would mark its stream for good. The limit is 10 minutes |
+| Waiting 10 s after any request that is behind | Each meter's one retry would lengthen every hold by that |
+| Judging a data watermark's rows by the clock alone | Readings that share a stamp for 15 minutes would all look behind after any hiccup |
+| Learning nothing during a spell | A straggler that began in the stall kept the hold going (`HeldUpRowsTest.stragglersDoNotKeepAHoldGoing`) |
 
 On a stream with no watermark there is no stamp to tell a backlog from a real burst. Its windows count truly what was accepted, but are not marked past the first 3 s
 (`BacklogsTest.soAreThoseOfAStreamWithNoWatermark`). Comparing each producer's rate before and after a stall has not been tried.
 
 **Test.** `BacklogsTest`.
 
-**Cost.** Holds and marks last until the slowest producer has caught up. A node follows up to 8,192 producers at once.
+**Cost.** Holds and marks last until the slowest producer has caught up. One that never does, or a straggler that first shows in a stall, marks its stream for 10 minutes. A node follows up to 8,192 producers at once. A stream with late rows adds a change to a tick about every 30 s.

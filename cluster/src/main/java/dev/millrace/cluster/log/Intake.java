@@ -35,7 +35,6 @@ final class Intake {
     private final Copier copier;
     private final Parsers parsing;
     private final Packer packer;
-    private final HoldUps holdUps;
     private final Backlogs backlogs;
     private final ClockWitness clockWitness;
     private final MemoryAccount.Share memory;
@@ -52,13 +51,12 @@ final class Intake {
             HoldUps holdUps,
             ClockWitness clockWitness) {
 
-        this.holdUps = holdUps;
         this.clockWitness = clockWitness;
 
         this.ticks = ticks;
         this.store = store;
         this.copier = new Copier(environment, messenger, ticks.view());
-        this.backlogs = new Backlogs(ticks);
+        this.backlogs = new Backlogs(environment.loop(), ticks, holdUps::onCatchingUp);
         this.parsing = new Parsers(environment);
         this.packer = new Packer(environment, ticks, copier);
         this.memory = environment.memory().share(MemoryUse.INGEST);
@@ -224,9 +222,8 @@ final class Intake {
             }
             int late = stamps.without(repeats).countLate(ack.acceptedAt(), watermark);
             recordsLate += ack.duplicate() ? 0 : late;
-            if (!ack.duplicate()
-                    && backlogs.isCatchingUp(new Sender(streamId, producer), stamps, ack.acceptedAt(), watermark)) {
-                holdUps.onCatchingUp(streamId);
+            if (!ack.duplicate()) {
+                backlogs.onAccepted(new Sender(streamId, producer), stamps, ack.acceptedAt(), watermark);
             }
             clockWitness.onAccepted(streamId, stamps, ack.acceptedAt(), late > 0);
             reply.complete(ack.withLate(late));

@@ -3,6 +3,7 @@ package dev.millrace.cluster.sequencer;
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Lateness;
 import dev.millrace.cluster.view.Patience;
 import dev.millrace.cluster.view.Spells;
 import dev.millrace.cluster.view.Stranded;
@@ -75,6 +76,10 @@ public final class HoldRule {
                     cover(stream, time, stalled.sign().retryAfterMs(), false, isThird);
                     markDelay(stream, until(time, stalled.sign().retryAfterMs()));
                 }
+            } else if (envelope.submission() instanceof Submission.LateAsUsual usual) {
+                noteLateness(usual, time);
+            } else if (envelope.submission() instanceof Submission.Behind behind && isLive(behind.streamId())) {
+                make.accept(new Change.ProducersBehind(behind.streamId(), time, behind.producers()));
             }
         }
         if (isThird
@@ -95,6 +100,18 @@ public final class HoldRule {
                 make.accept(new Change.Unsealed(time, Math.max(view.sealedThrough(), time - doubt.ms())));
             }
         }
+    }
+
+    private void noteLateness(Submission.LateAsUsual usual, long time) {
+        Lateness before = view.spells(usual.streamId()).lateness();
+        Lateness after = before.and(time, usual.bands());
+        if (!after.equals(before) && isLive(usual.streamId())) {
+            make.accept(new Change.LatenessChanged(usual.streamId(), after));
+        }
+    }
+
+    private boolean isLive(int streamId) {
+        return view.catalog().liveStreams().stream().anyMatch(stream -> stream.id() == streamId);
     }
 
     private boolean hasUnmarkedStreamAt(long time) {

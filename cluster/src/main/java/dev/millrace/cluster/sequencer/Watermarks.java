@@ -86,6 +86,13 @@ final class Watermarks {
             if (isHeld(streamId, time - 1) ? clock.tickHeld(clockTime, time - 1) : clock.tick(clockTime)) {
                 make.accept(new Change.WatermarkMoved(streamId, time, clock.watermark()));
             }
+            long unheld = clock.unheldAt(time - 1);
+            if (view.follows(Edition.SIXTH)
+                    && isHeld(streamId, time - 1)
+                    && unheld
+                            > Math.max(clock.watermark(), view.spells(streamId).unheldBy(time))) {
+                make.accept(new Change.MoveHeldBack(streamId, time, unheld));
+            }
             if (!clock.awaitsClock()) {
                 streamIds.remove();
             }

@@ -74,7 +74,10 @@ public sealed interface Change
                 Change.RowsMissed,
                 Change.RowOnTime,
                 Change.StreamsServed,
-                Change.SendersChanged {
+                Change.SendersChanged,
+                Change.LatenessChanged,
+                Change.MoveHeldBack,
+                Change.ProducersBehind {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -144,6 +147,14 @@ public sealed interface Change
 
     /** The stream has had a row on time, which shows that no jump before this tick put the clocks ahead. */
     record RowOnTime(int streamId, long time) implements Change {}
+
+    record LatenessChanged(int streamId, Lateness lateness) implements Change {}
+
+    /** But for a hold, the tick with this time would have moved a watermark that follows the data so far. */
+    record MoveHeldBack(int streamId, long time, long watermark) implements Change {}
+
+    /** See {@link Submission.Behind}. */
+    record ProducersBehind(int streamId, long time, List<Integer> producers) implements Change {}
 
     /** What data format 4 has in place of {@link SendersChanged}. It names no producer. */
     record StreamsServed(int memberId, List<Integer> streamIds) implements Change {}

@@ -418,6 +418,12 @@ public final class ClusterView {
             unsealed = latest;
         } else if (change instanceof Change.RowOnTime row) {
             spells.computeIfAbsent(row.streamId(), id -> new Spells()).apply(row);
+        } else if (change instanceof Change.LatenessChanged changed) {
+            spells.computeIfAbsent(changed.streamId(), id -> new Spells()).apply(changed);
+        } else if (change instanceof Change.MoveHeldBack move) {
+            spells.computeIfAbsent(move.streamId(), id -> new Spells()).apply(move);
+        } else if (change instanceof Change.ProducersBehind behind) {
+            spells.computeIfAbsent(behind.streamId(), id -> new Spells()).apply(behind);
         } else if (change instanceof Change.StreamsServed streams) {
             senders.put(
                     streams.memberId(),

@@ -3,7 +3,11 @@ package dev.millrace.cluster.view;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The spells in which the cluster held up one stream's rows: where they stopped its clock, and how far they are marked. */
@@ -14,10 +18,26 @@ public final class Spells {
      */
     private static final int KEPT_HOLDS = 256;
 
+    /** A node asks about a request as soon as it has the tick. */
+    private static final int KEPT_MOVES = 4;
+
+    private static final int KEPT_PRODUCERS = 4096;
+
+    private static final long PRODUCERS_KEPT_MS = 5 * 60_000;
+
     private final Holds holds = new Holds();
     private final Holds marks = new Holds();
     private @Nullable Gap lastDelay;
     private long onTimeAt;
+    private Lateness lateness = Lateness.NONE;
+
+    /** By producer, the least recent first. */
+    private final Map<Integer, Long> behindAt = new LinkedHashMap<>();
+
+    private long anyBehindAt;
+
+    /** The last few, oldest first. */
+    private List<Change.MoveHeldBack> heldBack = List.of();
 
     /** To be read only. */
     public Holds holds() {
@@ -44,12 +64,57 @@ public final class Spells {
         return lastDelay == null ? 0 : lastDelay.from();
     }
 
+    /** Of the rows that no spell delayed. */
+    public Lateness lateness() {
+        return lateness;
+    }
+
+    /** With no hold, a watermark on the data would have reached at least this by a recent time. */
+    public long unheldBy(long time) {
+        long reached = 0;
+        for (Change.MoveHeldBack move : heldBack) {
+            reached = move.time() <= time ? move.watermark() : reached;
+        }
+        return reached;
+    }
+
+    /** When the producer was last named as behind, or 0 if that was well before the last who was. */
+    public long behindAt(int producer) {
+        return behindAt.getOrDefault(producer, 0L);
+    }
+
+    public long anyBehindAt() {
+        return anyBehindAt;
+    }
+
     long onTimeAt() {
         return onTimeAt;
     }
 
     void apply(Change.RowOnTime row) {
         onTimeAt = row.time();
+    }
+
+    void apply(Change.LatenessChanged changed) {
+        lateness = changed.lateness();
+    }
+
+    void apply(Change.MoveHeldBack move) {
+        heldBack = Stream.concat(heldBack.stream().skip(heldBack.size() < KEPT_MOVES ? 0 : 1), Stream.of(move))
+                .toList();
+    }
+
+    void apply(Change.ProducersBehind behind) {
+        anyBehindAt = behind.time();
+        for (int producer : behind.producers()) {
+            behindAt.remove(producer);
+            behindAt.put(producer, behind.time());
+        }
+        Iterator<Long> times = behindAt.values().iterator();
+        while (times.hasNext()
+                && (times.next() < anyBehindAt - PRODUCERS_KEPT_MS || behindAt.size() > KEPT_PRODUCERS)) {
+            times.remove();
+        }
     }
 
     void apply(Change.RowsDelayed delayed) {
@@ -76,6 +141,12 @@ public final class Spells {
         if (onTimeAt > 0) {
             changes.add(new Change.RowOnTime(streamId, onTimeAt));
         }
+        if (!lateness.equals(Lateness.NONE)) {
+            changes.add(new Change.LatenessChanged(streamId, lateness));
+        }
+        changes.addAll(heldBack);
+        behindAt.forEach(
+                (producer, time) -> changes.add(new Change.ProducersBehind(streamId, time, List.of(producer))));
         return changes;
     }
 }

@@ -29,7 +29,9 @@ public sealed interface Submission
                 Submission.Stalled,
                 Submission.Unfoldable,
                 Submission.OutOfDisk,
-                Submission.Recall {
+                Submission.Recall,
+                Submission.LateAsUsual,
+                Submission.Behind {
     /** Changes nothing. Its receipt is a tick that was committed after it was made. */
     record Barrier() implements Submission {}
 
@@ -96,6 +98,12 @@ public sealed interface Submission
 
     /** A sign of a refusal, or of a delay that is long enough to distort windows on {@code accepted_at}. */
     record Stalled(HeldUp sign) implements Submission {}
+
+    /** A request that no stall had delayed had late rows in these bands of {@link Lateness}, or in none. */
+    record LateAsUsual(int streamId, long bands) implements Submission {}
+
+    /** These producers, by the hashes of their ids, are still catching up from a spell. */
+    record Behind(int streamId, List<Integer> producers) implements Submission {}
 
     /** A replica asks to save a checkpoint of this time. The answer is in the view: see {@link Change.FloorRaised}. */
     record RaiseFloor(ShardId shard, long time) implements Submission {}

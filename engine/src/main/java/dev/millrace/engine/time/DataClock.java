@@ -136,6 +136,11 @@ public final class DataClock {
         return moveTo(Math.min(newest - leadMs, heldAt));
     }
 
+    /** Where {@link #tick} would take the watermark, short of believing more. */
+    public long unheldAt(long now) {
+        return rule.behind(Math.min(newest, now));
+    }
+
     private boolean moveTo(long stamp) {
         long before = watermark;
         watermark = Math.max(watermark, rule.behind(stamp));

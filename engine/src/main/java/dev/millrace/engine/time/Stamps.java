@@ -87,9 +87,19 @@ public final class Stamps {
 
     /** How far each row is behind where a watermark on the clock would be with no hold. */
     public LongStream behindMs(long acceptedAt) {
+        return from(0, acceptedAt).map(stamp -> rule.behind(acceptedAt) - stamp);
+    }
+
+    /** How far the rows from this stamp on are below the watermark, if they are. */
+    public LongStream lateByMs(long first, long watermark) {
         return Arrays.stream(stamps)
-                .filter(stamp -> !rule.isLate(stamp, acceptedAt, 0))
-                .map(stamp -> rule.behind(acceptedAt) - stamp);
+                .filter(stamp -> stamp >= first && stamp < watermark)
+                .map(stamp -> watermark - stamp);
+    }
+
+    /** The stamps from this one on that are not too far ahead. */
+    public LongStream from(long first, long acceptedAt) {
+        return Arrays.stream(stamps).filter(stamp -> !rule.isLate(stamp, acceptedAt, first));
     }
 
     /** Whether only a hold of a watermark on the clock kept even the newest row from being over this much too late. */

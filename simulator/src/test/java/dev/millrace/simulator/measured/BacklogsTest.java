@@ -65,8 +65,8 @@ final class BacklogsTest {
         int[] uploads = {0};
         desk.world.every(1_500, () -> {
             String meter = "meter" + uploads[0]++;
-            sendOnce(new ProducerNumber(meter, 0), desk.now() - 12_000);
-            desk.world.after(100, () -> sendOnce(new ProducerNumber(meter, 1), desk.now() - 6_000));
+            sendOnce(0, new ProducerNumber(meter, 0), desk.now() - 12_000);
+            desk.world.after(100, () -> sendOnce(0, new ProducerNumber(meter, 1), desk.now() - 6_000));
         });
         pauseAll(25_000);
         desk.world.runFor(45_000);
@@ -87,10 +87,45 @@ final class BacklogsTest {
         assertWholeOrMarked();
     }
 
-    @KnownBug("W21")
-    @Test
-    void norWhenItGainsNothingForAWhile() {
+    @ParameterizedTest
+    @CsvSource({"slow, slow", ",", "slow, renamed"})
+    void norWhenThatNodeHasKnownItOrItTakesANewId(@Nullable String id, @Nullable String laterId) {
         begin(false);
+        Gateway slow = new Gateway(id, 2, 350, 0);
+        slow.send(0);
+        desk.world.runFor(5_000);
+        slow.entry = desk.fleet.hosts().get(1);
+        pauseAll(15_000);
+        desk.world.runFor(26_000);
+        slow.entry = desk.fleet.hosts().get(2);
+        slow.id = laterId;
+        desk.world.runFor(40_000);
+
+        assertWholeOrMarked();
+    }
+
+    @Test
+    void metersThatUploadOldReadingsToEachNodeInTurnKeepNoMarkGoing() {
+        begin(false);
+        int[] uploads = {0};
+        desk.world.every(1_000, () -> {
+            int round = uploads[0] / 40;
+            String meter = "meter" + uploads[0]++ % 40;
+            sendOnce(round % 3, new ProducerNumber(meter, 2L * round), desk.now() - 12_000);
+            desk.world.after(
+                    100, () -> sendOnce(round % 3, new ProducerNumber(meter, 2L * round + 1), desk.now() - 6_000));
+        });
+        desk.world.runFor(35_000);
+        pauseAll(5_000);
+        desk.world.runFor(45_000);
+
+        assertThat(desk.view(0).spells(0).markedBefore()).isLessThan(desk.now() - 20_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norWhenItGainsNothingForAWhile(boolean followsData) {
+        begin(followsData);
         Gateway slow = new Gateway("slow", 1, 200, 0);
         slow.send(0);
         pauseAll(25_000);
@@ -100,6 +135,92 @@ final class BacklogsTest {
         desk.world.runFor(70_000);
 
         assertWholeOrMarked();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 500", "false, 5000", "true, 500", "true, 5000"})
+    void norWhenItFallsFurtherBehindAfterARestartBesideAStraggler(boolean followsData, long roundTripMs) {
+        begin(followsData);
+        Gateway slow = new Gateway("slow", 1, 200, 0);
+        slow.send(0);
+        sendStragglers(6_000);
+        restartAll(15_000);
+        desk.world.runFor(4_000);
+        slow.roundTripMs = roundTripMs;
+        desk.world.runFor(30_000);
+        slow.roundTripMs = 100;
+        desk.world.runFor(40_000);
+
+        assertWholeOrMarked();
+    }
+
+    @Test
+    void norWhenItStaysJustAsLateAsAStraggler() {
+        begin(false);
+        Gateway slow = new Gateway("slow", 1, 200, 0);
+        slow.send(0);
+        sendStragglers(9_000);
+        desk.world.runFor(2_000);
+        pauseAll(8_500);
+        slow.roundTripMs = PERIOD_MS - 30;
+        desk.world.runFor(30_000);
+        slow.roundTripMs = 100;
+        desk.world.runFor(20_000);
+
+        assertWholeOrMarked();
+    }
+
+    @Test
+    void norWhenAllStayBehindTogetherAndOneThenCatchesUpFirst() {
+        define(true);
+        List<Gateway> both = List.of(new Gateway("one", 0, 100, 0), new Gateway("other", 1, 100, 0));
+        both.forEach(gateway -> gateway.send(0));
+        pauseAll(10_000);
+        both.forEach(gateway -> gateway.roundTripMs = PERIOD_MS);
+        desk.world.runFor(10_000);
+        for (Gateway gateway : both) {
+            gateway.roundTripMs = 100;
+            desk.world.runFor(20_000);
+        }
+
+        assertWholeOrMarked();
+    }
+
+    @Test
+    void aLoneProducerThatStaysBehindItsOwnWatermarkMarksNothing() {
+        define(true);
+        Gateway lone = new Gateway("lone", 1, 100, 0);
+        lone.send(0);
+        pauseAll(8_000);
+        lone.roundTripMs = PERIOD_MS;
+        desk.world.runFor(30_000);
+
+        assertThat(desk.view(0).spells(0).markedBefore()).isZero();
+    }
+
+    @Test
+    void aGatewayThatNeverCatchesUpIsGivenTenMinutes() {
+        begin(false);
+        Gateway slow = new Gateway("slow", 1, 200, 0);
+        slow.send(0);
+        pauseAll(8_000);
+        slow.roundTripMs = 2 * PERIOD_MS;
+        desk.world.runFor(590_000);
+        assertThat(desk.view(0).spells(0).markedBefore()).isGreaterThan(desk.now());
+        desk.world.runFor(30_000);
+
+        assertThat(desk.view(0).spells(0).markedBefore()).isLessThan(desk.now() - 10_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSlowClockKeepsNoMarkGoingAfterARestart(boolean followsData) {
+        begin(followsData);
+        sendStragglers(6_000);
+        restartAll(25_000);
+        desk.world.runFor(30_000);
+
+        assertThat(desk.view(0).spells(0).markedBefore()).isLessThan(desk.now() - 15_000);
     }
 
     @Test
@@ -228,14 +349,30 @@ final class BacklogsTest {
         start = desk.now() - desk.now() % 1_000 + 2_000;
     }
 
-    private void sendOnce(ProducerNumber number, long stamp) {
+    private void sendOnce(int entry, ProducerNumber number, long stamp) {
         Bytes row = Bytes.of(("{\"kw\":1,\"ts\":" + stamp + "}").getBytes(StandardCharsets.UTF_8));
         desk.fleet.call(
                 "ingest",
-                desk.fleet.hosts().get(0),
+                desk.fleet.hosts().get(entry),
                 node -> node.ingest("s", RecordFormat.NDJSON, row, number),
                 ack -> {},
                 error -> {});
+    }
+
+    /** Those that an outage refuses are not sent again. */
+    private void sendStragglers(long ageMs) {
+        int[] sent = {0};
+        desk.world.every(
+                PERIOD_MS,
+                () -> sendOnce(0, new ProducerNumber("straggler" + sent[0] % 2, sent[0]++ / 2), desk.now() - ageMs));
+    }
+
+    private void restartAll(long outageMs) {
+        desk.world.runFor(8_000);
+        desk.fleet.hosts().forEach(Host::hold);
+        desk.fleet.hosts().forEach(host -> host.machine().kill());
+        desk.world.runFor(outageMs);
+        desk.fleet.hosts().forEach(Host::release);
     }
 
     private void pauseAll(long outageMs) {
@@ -259,7 +396,9 @@ final class BacklogsTest {
     }
 
     private final class Gateway {
-        private final @Nullable String id;
+        @Nullable
+        String id;
+
         Host entry;
         long roundTripMs;
         private final long ageMs;

@@ -1,0 +1,212 @@
+package dev.millrace.cluster.log;
+
+import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Lateness;
+import dev.millrace.cluster.view.Stranded.Sender;
+import dev.millrace.cluster.view.Submission;
+import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.Stamps;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the producers that a spell has left later than they were before it, whether or not they gain ground. What is usual is a
+ * producer's own {@link Lateness} if this node has seen it, and else its stream's, which the view keeps through restarts.
+ */
+final class Setbacks {
+    /** A producer that has had no unusual row for this long has caught up, or has stopped. */
+    private static final long QUIET_MS = 10_000;
+
+    /** One that gains nothing for this long is late by its own doing. */
+    private static final long PATIENCE_MS = 10 * 60_000;
+
+    /** One is a retry, and the next may have all that has piled up behind it. */
+    private static final int QUEUED_REQUESTS = 3;
+
+    private static final long REMINDER_GAP_MS = 1_000;
+
+    private static final class Setback {
+        final Lateness usual;
+
+        /** Rows before this watermark were late before the spell. */
+        final long heldAt;
+
+        final boolean hasPeers;
+        long behindAt;
+        long gainedAt;
+        long leastMs = Long.MAX_VALUE;
+        long newestStamp;
+        int requestsBehind;
+        boolean isAwaited;
+
+        Setback(Lateness usual, long heldAt, boolean hasPeers, long acceptedAt) {
+            this.usual = usual;
+            this.heldAt = heldAt;
+            this.hasPeers = hasPeers;
+            behindAt = gainedAt = acceptedAt;
+        }
+
+        /** 0 if the request is no later than usual. */
+        long behindMs(Stamps stamps, long acceptedAt, long unheld, Backlogs.@Nullable Spell spell) {
+            return stamps.lateByMs(heldAt, unheld)
+                    .filter(lateMs -> !usual.includes(lateMs))
+                    .reduce(spell == null ? 0 : behindWithPeersMs(stamps, acceptedAt, spell), Math::max);
+        }
+
+        /** A watermark on the data waits for producers that are all behind, but only until the first of them gains. */
+        private long behindWithPeersMs(Stamps stamps, long acceptedAt, Backlogs.Spell spell) {
+            long newest = hasPeers && usual.isNone()
+                    ? stamps.from(heldAt, acceptedAt).max().orElse(0)
+                    : 0;
+            if (newest <= newestStamp) {
+                return 0;
+            }
+            newestStamp = newest;
+            long behindMs = stamps.rule().behind(acceptedAt) - spell.usualMs() - newest;
+            return behindMs > Backlogs.BACKLOG_MS ? behindMs : 0;
+        }
+    }
+
+    private final Loop loop;
+    private final Ticks ticks;
+    private final ClusterView view;
+    private final Consumer<Sender> onBehind;
+
+    /** In both, the least recent are first. */
+    private final Object2ObjectLinkedOpenHashMap<Sender, Lateness> habits = new Object2ObjectLinkedOpenHashMap<>();
+
+    private final Object2ObjectLinkedOpenHashMap<Sender, Setback> setbacks = new Object2ObjectLinkedOpenHashMap<>();
+
+    /** The streams of whose lateness the sequencer is being told. */
+    private final Set<Integer> beingTold = new TreeSet<>();
+
+    Setbacks(Loop loop, Ticks ticks, Consumer<Sender> onBehind) {
+        this.loop = loop;
+        this.ticks = ticks;
+        this.onBehind = onBehind;
+        view = ticks.view();
+    }
+
+    /**
+     * For each request that has landed.
+     *
+     * @param unheld the watermark that it would have met with no hold
+     * @param spell null if its stream is in none
+     */
+    void onAccepted(Sender sender, Stamps stamps, long acceptedAt, long unheld, Backlogs.@Nullable Spell spell) {
+        Setback setback = setbacks.remove(sender);
+        boolean isDelayed = spell != null && spell.hasDelayed(stamps, acceptedAt);
+        if (setback != null && acceptedAt - setback.gainedAt > PATIENCE_MS) {
+            setback = null;
+        } else if (setback == null
+                && spell != null
+                && (isDelayed || goesOnHere(sender, stamps, acceptedAt, unheld, spell))) {
+            setback = new Setback(
+                    usualOf(sender),
+                    spell.isFollowed(sender, acceptedAt) ? 0 : spell.heldAt(),
+                    stamps.rule().followsData() && hasPeers(sender),
+                    acceptedAt);
+        }
+        long behindMs = setback == null ? 0 : setback.behindMs(stamps, acceptedAt, unheld, spell);
+        if (setback != null
+                && (behindMs > 0 || isDelayed || (spell != null && acceptedAt - setback.behindAt <= QUIET_MS))) {
+            keep(setbacks, sender, setback);
+            follow(sender, setback, behindMs, acceptedAt);
+        } else if (spell == null) {
+            learn(sender, Lateness.bandsOf(stamps.lateByMs(0, unheld)), acceptedAt);
+        } else {
+            learnInSpell(sender, stamps, acceptedAt, unheld, spell);
+        }
+    }
+
+    /** Whether it may be one that is behind, and has come from another node or taken a new id. */
+    private boolean goesOnHere(Sender sender, Stamps stamps, long acceptedAt, long unheld, Backlogs.Spell spell) {
+        Lateness own = usualOf(sender);
+        return spell.isFollowed(sender, acceptedAt)
+                || (spell.isAnyFollowed(acceptedAt)
+                        && acceptedAt - spell.from() <= PATIENCE_MS
+                        && stamps.lateByMs(spell.heldAt(), unheld)
+                                .anyMatch(lateMs -> !own.includes(lateMs)
+                                        && !spell.told().lateness().includes(lateMs)));
+    }
+
+    private Lateness usualOf(Sender sender) {
+        return habits.getOrDefault(sender, view.spells(sender.streamId()).lateness());
+    }
+
+    private boolean hasPeers(Sender sender) {
+        return view.members().stream()
+                .anyMatch(member -> view.sendersOf(member).stream()
+                        .anyMatch(other -> other.streamId() == sender.streamId()
+                                && (!other.equals(sender)
+                                        || (other.producer() == Sender.UNNAMED && !member.equals(ticks.self())))));
+    }
+
+    private void follow(Sender sender, Setback setback, long behindMs, long acceptedAt) {
+        if (behindMs == 0) {
+            setback.requestsBehind = 0;
+            return;
+        }
+        setback.behindAt = acceptedAt;
+        if (behindMs <= setback.leastMs - Backlogs.LEAST_GAIN_MS) {
+            setback.leastMs = behindMs;
+            setback.gainedAt = acceptedAt;
+        }
+        onBehind.accept(sender);
+        setback.requestsBehind++;
+        if (!setback.isAwaited) {
+            await(sender, setback);
+        }
+    }
+
+    /** Requests on end that are behind show a queue, which is still there between two of them. */
+    private void await(Sender sender, Setback setback) {
+        setback.isAwaited = setback.requestsBehind >= QUEUED_REQUESTS
+                && setbacks.get(sender) == setback
+                && view.time() - setback.behindAt <= QUIET_MS;
+        if (setback.isAwaited) {
+            onBehind.accept(sender);
+            loop.schedule(REMINDER_GAP_MS, () -> await(sender, setback));
+        }
+    }
+
+    private void learn(Sender sender, long bands, long acceptedAt) {
+        int streamId = sender.streamId();
+        Lateness ofStream = view.spells(streamId).lateness();
+        if (bands != 0 || !ofStream.isNone() || habits.containsKey(sender)) {
+            keep(habits, sender, habits.getOrDefault(sender, Lateness.NONE).and(acceptedAt, bands));
+        }
+        if (!ofStream.and(acceptedAt, bands).equals(ofStream)
+                && view.follows(Edition.SIXTH)
+                && beingTold.add(streamId)) {
+            ticks.submit(new Submission.LateAsUsual(streamId, bands), outcome -> beingTold.remove(streamId));
+        }
+    }
+
+    /** A row that was late before the spell does not say by how much, since it may have waited too. The stream learns nothing now. */
+    private void learnInSpell(Sender sender, Stamps stamps, long acceptedAt, long unheld, Backlogs.Spell spell) {
+        Lateness usual = usualOf(sender);
+        long bands = Lateness.bandsOf(stamps.lateByMs(spell.heldAt(), unheld));
+        if (usual.isNone()) {
+            bands |= Lateness.bandsOf(stamps.lateByMs(0, spell.heldAt())
+                    .flatMap(lateMs -> LongStream.of(lateMs, lateMs + unheld - spell.heldAt())));
+            bands = Lateness.withThoseBetween(bands);
+        }
+        if (bands != 0) {
+            keep(habits, sender, usual.and(acceptedAt, bands));
+        }
+    }
+
+    private static <T> void keep(Object2ObjectLinkedOpenHashMap<Sender, T> bySender, Sender sender, T value) {
+        bySender.putAndMoveToLast(sender, value);
+        if (bySender.size() > Backlogs.MOST_FOLLOWED) {
+            bySender.removeFirst();
+        }
+    }
+}
