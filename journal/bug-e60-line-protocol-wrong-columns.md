@@ -12,3 +12,5 @@ A second fault was found by reading beside it. If one stream refused its part an
 **Tests.** `LineWriteTest`: both new ones fail without the fix. Its older test now takes the claim off before it compares the rows.
 
 **Cost.** One more copy of each part. With `unknown_fields = 'ignore'`, a body that meets `ADD COLUMN` gets a 503, since a field that was left out may belong in the new column.
+
+The same tester found that case by itself: a node that had been paused for 0.1 s stored NULL for a field whose `ADD COLUMN` another node had acknowledged. The claim closes it too.

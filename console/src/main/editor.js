@@ -94,14 +94,15 @@ const cutShort = (items, most, what) =>
   items.length > most && empty(`The first ${whole(most)} of ${whole(items.length)} ${what}.`);
 
 function answer(result) {
+  const notice = result.notice && html("p", { class: "warn" }, result.notice);
   if (result.columns) {
     const columns = result.columns.map((title, index) => ({ title, number: isNumeric(result.types[index]) }));
     const rows = result.rows
       .slice(0, MOST_ROWS)
       .map((row) => row.map((value, index) => cell(value, result.types[index])));
-    return html("div", {}, table(columns, rows), cutShort(result.rows, MOST_ROWS, "rows"));
+    return html("div", {}, notice, table(columns, rows), cutShort(result.rows, MOST_ROWS, "rows"));
   }
-  return html("div", {}, html("p", {}, outcome(result)), result.notice && html("p", { class: "warn" }, result.notice));
+  return html("div", {}, html("p", {}, outcome(result)), notice);
 }
 
 function outcome({ name, kind, starts_at: startsAt, ends_at: endsAt, dropped_queries: dropped }) {

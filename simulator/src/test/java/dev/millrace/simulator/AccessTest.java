@@ -25,6 +25,7 @@ import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
+import dev.millrace.simulator.world.FakeDisk;
 import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -385,6 +386,44 @@ class AccessTest {
         scene.machine(2).cutPower();
         scene.world.runFor(20_000);
         assertThat(actionsOf("root")).containsExactly("accept_loss");
+    }
+
+    @Test
+    void aWordThatAHungDiskHoldsUpIsRefusedAndDoesNotActLater() {
+        Session root = user("root", Role.ADMIN);
+        scene.machine(2).disk().setLatencyMicros(6_000_000, 0);
+        CompletableFuture<Void> word = root.acceptLoss();
+        scene.world.runFor(5000);
+        assertThat(word).isDone();
+        assertRefused(word, ErrorCode.UNAVAILABLE);
+
+        scene.machine(2).disk().setLatencyMicros(100, 0);
+        scene.world.runFor(60_000);
+        scene.machine(2).cutPower();
+        scene.world.runFor(20_000);
+        assertThat(actionsOf("root")).isEmpty();
+    }
+
+    @Test
+    void aCopyOfTheAuditRecordThatGoesOnAfterARestoreMissesNothingAndShowsTheLoss() {
+        user("kept", Role.READ);
+        scene.world.runFor(1000);
+        List<FakeDisk.Image> backup = scene.fleet.hosts().stream()
+                .map(host -> host.machine().disk().copy())
+                .toList();
+        user("lost", Role.READ);
+        long next = scene.await(admit(0, FIRST).audit(0)).size();
+        for (int node = 0; node < 3; node++) {
+            scene.machine(node).kill();
+            scene.machine(node).disk().restoreFileByFile(backup.get(node));
+        }
+        scene.world.runFor(10_000);
+        IntStream.range(0, 3).forEach(node -> gates.set(node, gate(node)));
+        user("later", Role.ADMIN);
+
+        List<AuditEntry> rest = scene.await(admit(0, FIRST).audit(next));
+        assertThat(rest).extracting(AuditEntry::action).containsExactly("end_of_log_lost", "create_token");
+        assertThat(rest.get(0).number()).isGreaterThan(next);
     }
 
     @KnownBug("S4")

@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * All that one request did of one kind.
  *
- * @param number counts from 0 with no gaps, so a reader can tell what has been forgotten
+ * @param number counts from 0, and jumps only where the end of the log may have been lost, so a reader can tell what is missing
  * @param subjects the names of the queries, streams, tokens or nodes
  */
 public record AuditEntry(long number, long time, String user, String token, String action, List<String> subjects) {

@@ -7,6 +7,7 @@ import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.records.Limits;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -69,6 +70,12 @@ public final class AuditLog {
         Caller caller = word.caller();
         append(new AuditEntry(
                 nextNumber(), time, caller.user(), caller.token(), word.action(), List.of(word.subject())));
+    }
+
+    /** The lost ticks may have given out numbers, though fewer than there are milliseconds. */
+    void addLostEnd(long since, long time) {
+        List<String> subjects = List.of("since " + Instant.ofEpochMilli(since));
+        append(new AuditEntry(Math.max(nextNumber(), time), time, "", "", "end_of_log_lost", subjects));
     }
 
     /** Some of the entries that are kept from this number on. It is empty only at the end. */

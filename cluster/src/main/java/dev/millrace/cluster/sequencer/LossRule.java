@@ -15,12 +15,14 @@ final class LossRule {
     private final ClusterView view;
     private final Origins origins;
     private final Registry registry;
+    private final AuditLog audit;
     private final Consumer<Change> make;
 
-    LossRule(ClusterView view, Origins origins, Registry registry, Consumer<Change> make) {
+    LossRule(ClusterView view, Origins origins, Registry registry, AuditLog audit, Consumer<Change> make) {
         this.view = view;
         this.origins = origins;
         this.registry = registry;
+        this.audit = audit;
         this.make = make;
     }
 
@@ -33,9 +35,7 @@ final class LossRule {
 
     /** Comes before the tick admits anyone. The lost ticks may have admitted starts, whose batches are on disks under their ids. */
     void nameLostEnd(Proposal proposal) {
-        // A backup may be older than any of the editions, which then begin later in this tick.
-        boolean isFifth =
-                view.follows(Edition.FIFTH) || proposal.decisions().contains(new Decision.BeginEdition(Edition.FIFTH));
+        boolean isFifth = followsOrBegins(Edition.FIFTH, proposal);
         for (Decision decision : proposal.decisions()) {
             if (decision instanceof Decision.Make made
                     && made.change() instanceof Change.TailLost lost
@@ -46,8 +46,16 @@ final class LossRule {
                     origins.skipIncarnations();
                 }
                 make.accept(new Change.LossNamed(null, lost.since(), view.time(), view.tickIndex(), new long[0]));
+                if (followsOrBegins(Edition.SIXTH, proposal)) {
+                    audit.addLostEnd(lost.since(), view.time());
+                }
             }
         }
+    }
+
+    /** A backup may be older than any of the editions, which then begin later in this tick. */
+    private boolean followsOrBegins(Edition edition, Proposal proposal) {
+        return view.follows(edition) || proposal.decisions().contains(new Decision.BeginEdition(edition));
     }
 
     /** Passes over any request that is not about a loss. */

@@ -67,7 +67,7 @@ public final class SequencerState {
     private final DerivedRule derived = new DerivedRule(view, registry, this::make);
     private final BatchJudge judge = new BatchJudge(view, registry, producers, conditions, derived);
     private final HoldRule holdRule = new HoldRule(view, this::make);
-    private final LossRule lossRule = new LossRule(view, origins, registry, this::make);
+    private final LossRule lossRule = new LossRule(view, origins, registry, audit, this::make);
     private final Membership membership = new Membership(view, origins, this::make);
 
     /** The changes of the tick that is being made. */

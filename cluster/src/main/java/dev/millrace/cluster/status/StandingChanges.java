@@ -89,7 +89,7 @@ public final class StandingChanges {
             ticks.submit(word, then);
             return;
         }
-        owed.owe(entry, () -> {
+        Runnable give = () -> {
             tellRaft.run();
             ticks.submit(word, outcome -> {
                 if (outcome instanceof Outcome.Unknown
@@ -100,7 +100,11 @@ public final class StandingChanges {
                     owed.settle(entry, () -> then.accept(outcome));
                 }
             });
-        });
+        };
+        Outcome unsaved = new Outcome.Refused(
+                ErrorCode.UNAVAILABLE,
+                "this node's disk did not save the audit entry in time, so nothing was done; ask another node");
+        owed.owe(entry, give, () -> then.accept(unsaved));
     }
 
     private void answer(Outcome outcome, CompletableFuture<Void> reply, Runnable onDone) {
