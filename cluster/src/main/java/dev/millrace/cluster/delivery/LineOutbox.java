@@ -138,11 +138,19 @@ final class LineOutbox {
         return waitingSinceMs() <= clock.steadyMs() - LATE_MS;
     }
 
+    /** Whether it is late because of the subscriber, and not because rows are still being fetched. */
+    boolean isUnread() {
+        return unreadSinceMs() <= clock.steadyMs() - LATE_MS;
+    }
+
+    /** Of the oldest line that has been handed over and not taken. {@link Long#MAX_VALUE} if there is none. */
+    long unreadSinceMs() {
+        return unsent.isEmpty() ? Long.MAX_VALUE : unsent.element().atMs();
+    }
+
     /** Of the oldest line that has been held up or handed over, and not taken. {@link Long#MAX_VALUE} if there is none. */
     long waitingSinceMs() {
-        return Math.min(
-                unsent.isEmpty() ? Long.MAX_VALUE : unsent.element().atMs(),
-                behind.isEmpty() ? Long.MAX_VALUE : behind.element().atMs);
+        return Math.min(unreadSinceMs(), behind.isEmpty() ? Long.MAX_VALUE : behind.element().atMs);
     }
 
     private static long bytesOf(ResultLine line) {

@@ -155,7 +155,11 @@ final class OpenSubscription implements Subscription {
 
     /** Whether it keeps memory from others for a subscriber that does not read. */
     boolean isHoarding() {
-        return outbox.isLate() && allowance.isOverItsPart();
+        return outbox.isUnread() && allowance.isOverItsPart();
+    }
+
+    long unreadSinceMs() {
+        return outbox.unreadSinceMs();
     }
 
     long waitingSinceMs() {

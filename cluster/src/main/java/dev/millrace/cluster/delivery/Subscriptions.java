@@ -39,6 +39,9 @@ final class Subscriptions implements Ticks.Listener {
 
     private static final long RETRY_AFTER_MS = 1_000;
 
+    /** A lone subscription may need this much whatever the share. Ended for it, a slow one would never get past a large window. */
+    private static final long FEW_BYTES = 64 << 10;
+
     private final Environment environment;
 
     private final Ticks ticks;
@@ -243,7 +246,8 @@ final class Subscriptions implements Ticks.Listener {
         Iterator<OpenSubscription> longestFirst = open.stream()
                 .filter(each -> each.waitingSinceMs() < Long.MAX_VALUE
                         && each.allowance().isOverItsPart())
-                .sorted(Comparator.comparingLong(OpenSubscription::waitingSinceMs))
+                .sorted(Comparator.comparingLong(OpenSubscription::unreadSinceMs)
+                        .thenComparingLong(OpenSubscription::waitingSinceMs))
                 .toList()
                 .iterator();
         while (isOverdrawn() && longestFirst.hasNext()) {
@@ -294,7 +298,7 @@ final class Subscriptions implements Ticks.Listener {
             if (cutOff) {
                 subscription.fail(new MillraceException(
                         ErrorCode.UNAVAILABLE, "this node has had no tick for 2 s; resume on another node"));
-            } else if (memory.isFull() && subscription.isHoarding()) {
+            } else if (memory.isFull() && memory.usedBytes() > FEW_BYTES && subscription.isHoarding()) {
                 shed(subscription);
             } else {
                 subscription.beat();

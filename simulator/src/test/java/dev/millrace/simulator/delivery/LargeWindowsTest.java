@@ -62,6 +62,44 @@ final class LargeWindowsTest {
         reader.assertComplete();
     }
 
+    /** A piece for each fills their node's memory for subscribers, and the window takes a second to fetch. */
+    @Test
+    void subscribersThatWaitForTheirNodeAreNotSentAwayForNotReading() {
+        Rig tight = new Rig(1, 5, 4 << 20);
+        QueryInfo query = createLarge(tight);
+        tight.world.network().setSlowLinks((from, to) -> true, 5);
+        tight.world.runFor(2 * Script.TICK_MS);
+
+        List<Reader> readers = IntStream.range(0, 24)
+                .mapToObj(each -> tight.read(3, List.of("large"), 0L))
+                .toList();
+        assertThat(tight.world.runUntil(tight.node(3).share(MemoryUse.SUBSCRIBERS)::isFull, 1_000))
+                .isTrue();
+        tight.script.silence(query);
+        tight.world.runFor(10_000);
+
+        readers.forEach(LargeWindowsTest::assertGivenAll);
+    }
+
+    @Test
+    void oneThatPausesGetsThroughWhereASinglePieceFillsTheShare() {
+        Rig tight = new Rig(1, 5, 128 << 10);
+        QueryInfo query = createLarge(tight);
+        tight.world.runFor(500);
+        tight.script.silence(query);
+
+        Reader reader = tight.read(3, List.of("large"), 0L);
+        for (int pause = 0; pause < 5; pause++) {
+            tight.world.runFor(10);
+            reader.setBlocked(true);
+            tight.world.runFor(1_000);
+            reader.setBlocked(false);
+        }
+        tight.world.runFor(5_000);
+
+        assertGivenAll(reader);
+    }
+
     @Test
     void subscribersThatNeverReadStayWithinTheAccountAndSlowNobody() {
         rig.world.runFor(1_000);
@@ -78,5 +116,17 @@ final class LargeWindowsTest {
         reader.assertComplete();
         assertThat(reader.longestDelayMs).isLessThan(100);
         assertThat(idle).allMatch(each -> each.error == null);
+    }
+
+    private static QueryInfo createLarge(Rig tight) {
+        QueryInfo query = tight.script.create("large", Rig.WINDOWS, Rig.DAY_MS);
+        tight.script.setRowCount(query, ROWS);
+        return query;
+    }
+
+    private static void assertGivenAll(Reader reader) {
+        assertThat(reader.error).isNull();
+        assertThat(reader.linesOf(ResultLine.Window.class)).anyMatch(window -> window.rowCount() == ROWS);
+        reader.assertComplete();
     }
 }
