@@ -30,12 +30,15 @@ that was newer than the jump. The view now has `RowOnTime`, and all jumps since 
 | A stream that was created after the jump had no marks, since its creation counted as a row on time | A third tester | Until it has had one, it takes over the doubt of the older streams on the clock, unless any has had a row on time since (`ClockDoubt`) |
 | A new cluster on fast clocks had no jump to go by | The first list | A stream that has never had a row on time is marked after 5 s of late requests whose stamps keep pace with the clock. History runs faster, and a straggler comes alone |
 | A row that was on time just before a jump acquitted the clocks after it | Reading the code, then a test | A testimony has the time of its view, and counts for no later jump |
+| One row from a meter whose own clock was fast ended the marks for good | A fourth tester | Nodes report counts of their latest rows, and a tenth of them all must be on time. Such a row can also come first, so for 15 minutes after a jump the verdict can be taken back. Ignoring stamps from the future would miss a meter that is just as fast as the nodes |
 
-The cost: one `RowOnTime` for each stream. A stream whose only producer's clock is slow by more than the delay gets `lost` lines, since every row is lost and the nodes cannot tell whose clock is wrong.
+The cost: after a shutdown, a backlog's marks last some seconds longer, and a stream is marked while over nine tenths of its rows are late. One `RowOnTime` for each stream. A stream whose only producer's clock is slow by more than the delay gets `lost` lines, since every row is lost and the nodes cannot tell whose clock is wrong.
 
 ## What is left
 
 - Clocks that are fast by less than the delay make only some rows late. The nodes get the same bytes as with right clocks, a longer shutdown and one straggler, which must mark nothing.
   Comparing a stream's youngest rows before and after the jump would not tell either. Gateways that are set to send less often during the same shutdown age every row alike, and each straggler would then bring `lost` lines for good.
-- With no jump, the first 5 s of late rows mark nothing. Marking at once let one straggler give `lost` lines under right clocks.
+- With no jump, the first 5 s of late rows mark nothing. Marking at once let one straggler give `lost` lines under right clocks. Marking them afterwards is impossible, since their windows had closed before they came
+  (`SmallClockFaultsTest.theFirstRowsOfANewClusterOnFastClocksAreToldOf`).
+- Where over a tenth of the rows come from clocks that are as fast as the nodes', the others look like stragglers.
 - A change of leader can lose up to 200 ms unmarked. That is a stall too short to count.

@@ -30,6 +30,9 @@ with a stopped clock would then hide its gateway's backlog. The view has each st
 **A producer that moved** to a node which had once seen it was not followed there, and any that was new to a node was, which let meters behind a balancer keep a stream marked for 80 s. Another tester found both.
 The view now names who is behind (`Laggards`). While anyone is, a newcomer with unusual lateness is followed too, which covers a new id.
 
+**A second outage of over 20 s** begins a new hold, and rows from before that were taken for stragglers'. The same tester found it. One who is followed now keeps the bound that it began with, or has none.
+Its test showed that a node told the view of only one band of those that came together.
+
 | Rejected | Why |
 |---|---|
 | No limit for one that never gains | A clock that the same outage set back would mark its stream for good. The limit is 10 minutes |

@@ -10,17 +10,20 @@ import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Vouch;
 import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClockDoubt;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Submission;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /** Keeps the nodes' reports, and has each of the leader's controllers review them a few times a second. */
 public final class Controllers implements Control {
     private static final long REVIEW_GAP_MS = 200;
+
+    /** Any large fleet has some meters whose own clocks are fast. */
+    private static final int LATE_FOR_EACH_ON_TIME = 9;
 
     /** So that a leader's successor knows as much of it as of any other node that has died. */
     record LeadersReport(NodeReport report) {}
@@ -125,13 +128,20 @@ public final class Controllers implements Control {
         raft.steerVoters(voters.wantedVoters(raft.voters()));
     }
 
-    /** One row on time, at any node, shows that the others are merely stragglers. It is dated by the view, since this very proposal may jump. */
+    /** A fair share of rows on time shows that the others are merely stragglers. It is dated by the view, since this very proposal may jump. */
     private void reviewJumps(List<Decision> decisions) {
-        Set<Integer> onTime = reports.testifiedTo(view, NodeReport.Testimony::onTime);
-        onTime.forEach(streamId -> decisions.add(new Decision.Make(new Change.RowOnTime(streamId, view.time()))));
-        reports.testifiedTo(view, NodeReport.Testimony::late).stream()
-                .filter(streamId -> !onTime.contains(streamId))
-                .forEach(streamId -> decisions.add(new Decision.ClocksSeemFast(streamId)));
+        ClockDoubt doubt = new ClockDoubt(view);
+        for (NodeReport.Tally tally : reports.tallies(view)) {
+            int streamId = tally.streamId();
+            if (doubt.isAbout(streamId)) {
+                decisions.add(
+                        tally.late() > LATE_FOR_EACH_ON_TIME * tally.onTime()
+                                ? new Decision.ClocksSeemFast(streamId)
+                                : new Decision.Make(new Change.RowOnTime(streamId, view.time())));
+            } else if (tally.late() > LATE_FOR_EACH_ON_TIME * Math.max(1, tally.onTime())) {
+                decisions.add(new Decision.Make(new Change.RowOnTime(streamId, doubt.lastJumpedFrom())));
+            }
+        }
     }
 
     @Override

@@ -8,15 +8,14 @@ import dev.millrace.cluster.view.ClockDoubt;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.Function;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -105,8 +104,8 @@ public final class Reports implements Evidence {
         return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
     }
 
-    /** The streams that any node lists so, while their clocks are in doubt. */
-    Set<Integer> testifiedTo(ClusterView view, Function<NodeReport.Testimony, List<Integer>> list) {
+    /** Over all nodes, for each stream whose clocks are in doubt. */
+    Collection<NodeReport.Tally> tallies(ClusterView view) {
         ClockDoubt doubt = new ClockDoubt(view);
         return view.members().stream()
                 .filter(Member::up)
@@ -114,9 +113,11 @@ public final class Reports implements Evidence {
                 .filter(Objects::nonNull)
                 .map(NodeReport::testimony)
                 .filter(testimony -> testimony.asOf() >= doubt.lastJumpedTo())
-                .flatMap(testimony -> list.apply(testimony).stream())
-                .filter(streamId -> streamId < view.catalog().nextStreamId() && doubt.isAbout(streamId))
-                .collect(Collectors.toCollection(TreeSet::new));
+                .flatMap(testimony -> testimony.tallies().stream())
+                .filter(tally -> tally.streamId() < view.catalog().nextStreamId() && doubt.isOpen(tally.streamId()))
+                .collect(Collectors.toMap(
+                        NodeReport.Tally::streamId, tally -> tally, NodeReport.Tally::plus, TreeMap::new))
+                .values();
     }
 
     /** What the shard's replicas last said of it. Some may have said nothing. */

@@ -53,6 +53,11 @@ final class Backlogs {
             return isRecent(told.behindAt(sender.producer()), acceptedAt);
         }
 
+        /** Older rows were late before the spell. But one that is followed may be behind from before the last hold. */
+        long firstStampOf(Sender sender, long acceptedAt) {
+            return isFollowed(sender, acceptedAt) ? 0 : heldAt;
+        }
+
         boolean isAnyFollowed(long acceptedAt) {
             return isRecent(told.anyBehindAt(), acceptedAt);
         }
@@ -129,15 +134,16 @@ final class Backlogs {
     }
 
     private boolean gainsGround(Sender sender, Stamps stamps, long acceptedAt, Spell spell) {
-        LongSummaryStatistics behindMs = stamps.behindMs(acceptedAt)
-                .filter(ms -> ms > spell.usualMs && ms <= stamps.rule().behind(acceptedAt) - spell.heldAt)
-                .summaryStatistics();
         Standing standing = standings.getAndMoveToLast(sender);
+        long firstStamp = standing != null ? standing.firstStamp : spell.firstStampOf(sender, acceptedAt);
+        LongSummaryStatistics behindMs = stamps.behindMs(acceptedAt)
+                .filter(ms -> ms > spell.usualMs && ms <= stamps.rule().behind(acceptedAt) - firstStamp)
+                .summaryStatistics();
         if (behindMs.getCount() > 0 && (standing == null || standing.stalledFrom != spell.stall.from)) {
             if (standing != null
                     || ((spell.hasDelayed(stamps, acceptedAt) || spell.isFollowed(sender, acceptedAt))
                             && standings.size() < MOST_FOLLOWED)) {
-                standings.put(sender, new Standing(acceptedAt, behindMs, spell.stall.from));
+                standings.put(sender, new Standing(acceptedAt, behindMs, spell.stall.from, firstStamp));
             }
             return false;
         }
@@ -152,13 +158,15 @@ final class Backlogs {
         /** Of the stream's last stall, since another sets the producer back. */
         final long stalledFrom;
 
+        final long firstStamp;
         long heardAt;
         private long leastMeanMs;
         private long leastOldestMs;
         private long roundFrom;
         private long oldestMs;
 
-        Standing(long acceptedAt, LongSummaryStatistics behindMs, long stalledFrom) {
+        Standing(long acceptedAt, LongSummaryStatistics behindMs, long stalledFrom, long firstStamp) {
+            this.firstStamp = firstStamp;
             this.stalledFrom = stalledFrom;
             heardAt = roundFrom = acceptedAt;
             leastMeanMs = (long) behindMs.getAverage();

@@ -225,7 +225,7 @@ final class Intake {
             if (!ack.duplicate()) {
                 backlogs.onAccepted(new Sender(streamId, producer), stamps, ack.acceptedAt(), watermark);
             }
-            clockWitness.onAccepted(streamId, stamps, ack.acceptedAt(), late > 0);
+            clockWitness.onAccepted(streamId, stamps, ack.acceptedAt(), watermark);
             reply.complete(ack.withLate(late));
         }
 

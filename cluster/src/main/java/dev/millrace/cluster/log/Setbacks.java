@@ -9,8 +9,9 @@ import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Stamps;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -83,8 +84,8 @@ final class Setbacks {
 
     private final Object2ObjectLinkedOpenHashMap<Sender, Setback> setbacks = new Object2ObjectLinkedOpenHashMap<>();
 
-    /** The streams of whose lateness the sequencer is being told. */
-    private final Set<Integer> beingTold = new TreeSet<>();
+    /** For each stream of whose lateness the sequencer is being told, the bands that have been seen since. */
+    private final Map<Integer, Long> untold = new TreeMap<>();
 
     Setbacks(Loop loop, Ticks ticks, Consumer<Sender> onBehind) {
         this.loop = loop;
@@ -109,7 +110,7 @@ final class Setbacks {
                 && (isDelayed || goesOnHere(sender, stamps, acceptedAt, unheld, spell))) {
             setback = new Setback(
                     usualOf(sender),
-                    spell.isFollowed(sender, acceptedAt) ? 0 : spell.heldAt(),
+                    spell.firstStampOf(sender, acceptedAt),
                     stamps.rule().followsData() && hasPeers(sender),
                     acceptedAt);
         }
@@ -182,10 +183,21 @@ final class Setbacks {
         if (bands != 0 || !ofStream.isNone() || habits.containsKey(sender)) {
             keep(habits, sender, habits.getOrDefault(sender, Lateness.NONE).and(acceptedAt, bands));
         }
-        if (!ofStream.and(acceptedAt, bands).equals(ofStream)
-                && view.follows(Edition.SIXTH)
-                && beingTold.add(streamId)) {
-            ticks.submit(new Submission.LateAsUsual(streamId, bands), outcome -> beingTold.remove(streamId));
+        if (untold.computeIfPresent(streamId, (id, others) -> others | bands) == null) {
+            tell(streamId, bands, acceptedAt);
+        }
+    }
+
+    private void tell(int streamId, long bands, long time) {
+        Lateness known = view.spells(streamId).lateness();
+        if (!known.and(time, bands).equals(known) && view.follows(Edition.SIXTH)) {
+            untold.put(streamId, 0L);
+            ticks.submit(new Submission.LateAsUsual(streamId, bands), outcome -> {
+                long since = Objects.requireNonNull(untold.remove(streamId));
+                if (since != 0) {
+                    tell(streamId, since, time);
+                }
+            });
         }
     }
 

@@ -41,11 +41,18 @@ public record NodeReport(
     }
 
     /**
-     * Of the streams whose clocks are in doubt: those that have had a row on time here, and those with only rows that a fast clock would explain.
+     * Of the streams whose clocks are in doubt.
      *
      * @param asOf the time of the node's view. It says nothing of a later jump
      */
-    public record Testimony(long asOf, List<Integer> onTime, List<Integer> late) {}
+    public record Testimony(long asOf, List<Tally> tallies) {}
+
+    /** Of a stream's latest rows, those that were on time, and those so late as a fast clock would make them. */
+    public record Tally(int streamId, long onTime, long late) {
+        public Tally plus(Tally other) {
+            return new Tally(streamId, onTime + other.onTime, late + other.late);
+        }
+    }
 
     /**
      * How the node's parts are doing.

@@ -145,7 +145,7 @@ public sealed interface Change
     /** The stream has taken rows with these stamps, too far ahead to move its watermark. */
     record StampsUnbelieved(int streamId, List<MissedRows.Stretch> stamps) implements Change {}
 
-    /** The stream has had a row on time, which shows that no jump before this tick put the clocks ahead. */
+    /** The stream has had rows on time, which show that no jump before this time put the clocks ahead. An earlier time takes that back. */
     record RowOnTime(int streamId, long time) implements Change {}
 
     record LatenessChanged(int streamId, Lateness lateness) implements Change {}

@@ -3,8 +3,11 @@ package dev.millrace.cluster.view;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.records.Watermark;
 
-/** How far ahead of its producers' clocks the cluster's time may be, for a stream whose watermark follows that time. Only a row on time can tell. */
+/** How far ahead of its producers' clocks the cluster's time may be, for a stream whose watermark follows that time. Only rows on time can tell. */
 public final class ClockDoubt {
+    /** For this long after a jump, the first rows on time may turn out to have come from fast clocks too. */
+    private static final long OPEN_MS = 15 * 60_000;
+
     private final ClusterView view;
 
     public ClockDoubt(ClusterView view) {
@@ -15,6 +18,17 @@ public final class ClockDoubt {
     public long lastJumpedTo() {
         Gap last = view.running().lastSkip();
         return last == null ? 0 : last.to();
+    }
+
+    public long lastJumpedFrom() {
+        Gap last = view.running().lastSkip();
+        return last == null ? 0 : last.from();
+    }
+
+    /** Whether its rows can still end a doubt, or bring one back. */
+    public boolean isOpen(int streamId) {
+        return isAbout(streamId)
+                || (view.time() - lastJumpedTo() < OPEN_MS && view.catalog().isLive(view.catalog().stream(streamId)));
     }
 
     /** Whether it has had no row on time since the last jump, or none at all. */

@@ -10,7 +10,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LongSummaryStatistics;
-import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -78,11 +77,6 @@ public final class Stamps {
             late += rule.isLate(stamp, acceptedAt, watermark) ? 1 : 0;
         }
         return late;
-    }
-
-    /** How far even the newest row is behind a watermark on the clock that nothing holds. Empty if there is no such watermark or stamp. */
-    public OptionalLong behindClockMs(long acceptedAt) {
-        return rule.followsData() ? OptionalLong.empty() : behindMs(acceptedAt).min();
     }
 
     /** How far each row is behind where a watermark on the clock would be with no hold. */

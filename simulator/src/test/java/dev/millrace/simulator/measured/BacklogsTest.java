@@ -319,6 +319,28 @@ final class BacklogsTest {
         assertWholeOrMarked();
     }
 
+    /** Stragglers of every age leave only the gateway's gains to go by. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void norDoesOneThatIsLongerThanAHold(boolean restarts, boolean hasStragglers) {
+        begin(false);
+        new Gateway(null, 1, 200, 0).send(0);
+        for (long ageMs = 3_000; hasStragglers && ageMs < 60_000; ageMs += ageMs / 3) {
+            long age = ageMs;
+            desk.world.every(3_000, () -> sendOnce(1, null, desk.now() - age));
+        }
+        for (int outage = 0; outage < 2; outage++) {
+            if (restarts) {
+                restartAll(25_000);
+            } else {
+                pauseAll(25_000);
+            }
+        }
+        desk.world.runFor(60_000);
+
+        assertWholeOrMarked();
+    }
+
     /** Each request is a minute of data, so a hold that stopped this watermark would keep hours of windows open. */
     @Test
     void aHoldDoesNotPileUpTheWindowsOfABackfill() {
@@ -349,7 +371,7 @@ final class BacklogsTest {
         start = desk.now() - desk.now() % 1_000 + 2_000;
     }
 
-    private void sendOnce(int entry, ProducerNumber number, long stamp) {
+    private void sendOnce(int entry, @Nullable ProducerNumber number, long stamp) {
         Bytes row = Bytes.of(("{\"kw\":1,\"ts\":" + stamp + "}").getBytes(StandardCharsets.UTF_8));
         desk.fleet.call(
                 "ingest",

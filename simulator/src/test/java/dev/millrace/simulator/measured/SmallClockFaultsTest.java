@@ -11,6 +11,7 @@ import dev.millrace.simulator.fleet.Host;
 import dev.millrace.testkit.KnownBug;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,6 +51,61 @@ final class SmallClockFaultsTest {
                             ? lost.from() <= at && at < lost.to()
                             : line instanceof ResultLine.Window window && window.start() <= at && at < window.end());
         }
+    }
+
+    /** The meter's clock is as fast as the nodes', or faster. */
+    @ParameterizedTest
+    @CsvSource({"0, 10000", "150, 10000", "150, 30000"})
+    void aFewFastMetersDoNotEndTheMarks(int firstAt, long errorMs) {
+        Desk desk = restartedWithClocksAhead(10_000);
+        desk.world.runFor(30_000);
+        for (int row = 0; row < 400; row++) {
+            if (row >= firstAt && row % 50 == 0) {
+                assertThat(desk.send(desk.now() + errorMs).late()).isZero();
+                desk.world.runFor(1_000);
+            }
+            assertThat(desk.send(desk.now()).late()).isOne();
+            desk.world.runFor(100);
+            assertThat(row < 100
+                            || desk.view(0).spells(0).markedBefore()
+                                    > desk.view(0).time())
+                    .as("row %d", row)
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void theMarksOfABacklogAfterAShutdownEndOnceRowsAreCurrent() {
+        Desk desk = new Desk(ON_CLOCK + countPer("1 s"));
+        desk.send(desk.now());
+        shutDown(desk, 60_000);
+        desk.send(LongStream.range(0, 5_000)
+                .map(row -> desk.now() - 60_000 + 10 * row)
+                .toArray());
+        desk.world.runFor(2_000);
+        assertThat(desk.view(0).spells(0).markedBefore()).isGreaterThan(desk.now());
+        for (int row = 0; row < 100; row++) {
+            desk.send(desk.now());
+            desk.world.runFor(100);
+        }
+
+        assertThat(desk.view(0).spells(0).markedBefore()).isLessThan(desk.now());
+    }
+
+    @KnownBug("W13")
+    @Test
+    void theFirstRowsOfANewClusterOnFastClocksAreToldOf() {
+        Desk desk = new Desk(ON_CLOCK + countPer("1 s"));
+        // What the nodes see if their clocks are 4 s fast.
+        desk.world.runFor(5_000);
+        long first = desk.now() - 4_000;
+        for (int second = 0; second < 15; second++) {
+            desk.send(first + second * 1_000L);
+            desk.world.runFor(1_000);
+        }
+
+        assertThat(desk.follow(new Cursor("q", 0L)))
+                .anyMatch(line -> line instanceof ResultLine.Lost lost && lost.from() <= first && first < lost.to());
     }
 
     @Test
