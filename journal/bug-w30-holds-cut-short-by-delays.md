@@ -26,11 +26,14 @@ An independent tester then put the stall in the event's first window. The key wa
 **Fix,** from the sixth edition. No reading of a marked window can prove that nothing was missed, since the missing rows may be any key's. So `DoubtedWindows` wakes each alarm on windows of `accepted_at` for every marked window,
 even one with no rows, and it gives a marked result or a `lost` line. The windows that end in one outage are told as one, so a cluster that was down for a day does not tell of 86,400.
 
-**Tests.** `WindowAlarmTest`, and every seed: `SerialAlarm` works out these lines, and `Final` demands them.
+An alarm over results misses the same events. Its input's marks may also come from the data, as those of `INCREASE` do, so the alarm cannot go by them. `DerivedRule` instead carries each stall up through the layers,
+and marks it as a loss in the streams that alarms read. Other readers of such a stream then tell of their empty windows too.
+
+**Tests.** `WindowAlarmTest`, `StalledInputsTest.aShortEventInAStall...`, and every seed: `SerialAlarm` works out these lines, and `Final` demands them.
 
 **Failed attempt.** A change inside an outage first told the empty windows before it. A subscriber's progress may have passed those already, which seed 13 showed. The marked result spans their ends, so it now stands for them.
 
 **Cost.** One refusal brings a `lost` line from every such alarm of its stream for each window in about 3 s, and for as long as a sliding window holds them. That is as many lines as queries on the same windows give marked.
 The first fix avoided this, but a needless line is better than an untold miss.
 
-A silence whose last reading was delayed counts from when that landed.
+A query with `HAVING` is left as it is, since a window with no rows gives no line: a rule that must not miss an event should be an alarm. A silence whose last reading was delayed counts from when that landed.

@@ -78,6 +78,7 @@ def losses_have_a_cause(evidence):
         for loss in set().union(*losses):
             _, start, end = loss
             kept = story.clock == "live" and evidence.holds.may_not_have_waited(start, end + layers.DELAY_MS)
+            kept = kept or (story.clock == "arrival" and _may_have_stalled(evidence, start - layers.REACH_MS, end))
             yield unless(kept, lambda: f"{loss} on {story.clock} has no cause")
             yield unless(end > story.until or all(loss in each for each in losses), lambda: f"{loss} came only once")
 
@@ -122,8 +123,11 @@ def _may_have_hidden_a_change(evidence, line):
     if not isinstance(alarm, OnWindows):
         return False
     ends = line["lost"]["from"] + alarm.size, line["lost"]["to"]
-    windows = [{"query": line["query"], "window_start": end - alarm.size, "window_end": end} for end in ends]
-    return all(_quiet_stretches(evidence, window) or _may_have_been_delayed(evidence, window) for window in windows)
+    return all(_may_have_stalled(evidence, end - alarm.size, end) for end in ends)
+
+
+def _may_have_stalled(evidence, start, end):
+    return overlapping(evidence.ticks.quiet + evidence.ticks.elections, start, end) or _may_delay(evidence, start, end)
 
 
 def _extent(evidence, line):
@@ -140,7 +144,10 @@ def _quiet_stretches(evidence, line):
 
 
 def _may_have_been_delayed(evidence, line):
-    start, end = _extent(evidence, line)
+    return _may_delay(evidence, *_extent(evidence, line))
+
+
+def _may_delay(evidence, start, end):
     holds = evidence.holds
     stalled = holds.may_have_stalled(start, end) or holds.may_have_begun_to_stall(end)
     return stalled or holds.may_not_have_waited(start, end)

@@ -138,6 +138,7 @@ final class DerivedRule {
         }
         if (changes.stream().anyMatch(Change.StreamDerived.class::isInstance)) {
             markInputs(view.follows(Edition.FIFTH) ? this::markedSpanOfOpenWindows : this::delayUnderWay);
+            tellAlarms(this::markedSpanOfOpenWindows);
         }
     }
 
@@ -268,7 +269,7 @@ final class DerivedRule {
                     ? skipped.gap()
                     : change instanceof Change.TimeBent bent ? bent.span() : null;
             if (stall != null) {
-                markInputs(input -> input.measured() == null ? stall : null);
+                passOn(input -> input.measured() == null ? stall : null);
             } else if (change instanceof Change.WindowsMarked marked) {
                 markedBefore.merge(marked.streamId(), marked.startsBefore(), Math::max);
             } else if (change instanceof Change.RowsDelayed delayed) {
@@ -276,11 +277,11 @@ final class DerivedRule {
             }
         }
         if (!delays.isEmpty()) {
-            markInputs(input ->
+            passOn(input ->
                     input.measured() == null ? delays.get(input.registration().streamId()) : null);
         }
         if (!markedBefore.isEmpty()) {
-            markInputs(input -> {
+            passOn(input -> {
                 Long before = input.measured() == null
                         ? null
                         : markedBefore.get(input.registration().streamId());
@@ -289,25 +290,77 @@ final class DerivedRule {
         }
     }
 
+    private void passOn(Function<QueryInfo, @Nullable Gap> spans) {
+        markInputs(spans);
+        tellAlarms(spans);
+    }
+
     /** Marks the stamps of each input's windows that overlap its span, if it has one. */
     private void markInputs(Function<QueryInfo, @Nullable Gap> spans) {
         for (DerivedStream stream : view.derived().all()) {
             for (int input = 0; input < stream.lives().length; input++) {
                 QueryInfo query = stream.input(input, view.catalog());
                 Gap span = query == null ? null : spans.apply(query);
-                if (span != null) {
-                    WindowGrid grid =
-                            WindowGrid.of(stream.plan().inputs().get(input).cadence());
-                    Mark mark =
-                            new Mark(grid.firstEndAfter(span.from()) - 1, grid.lastEndHolding(span.to() - 1), false);
-                    if (mark.from() < mark.to()) {
-                        setMarks(
+                Mark mark = span == null ? null : markOf(stream, input, span.from(), span.to(), false);
+                if (mark != null) {
+                    addMark(stream.streamId(), mark);
+                }
+            }
+        }
+    }
+
+    /**
+     * An alarm with no change has no line to carry a mark, so its stream takes the span as a loss. Only those of streams of records count, through
+     * any number of layers, since a layer's own marks may come from its data.
+     */
+    private void tellAlarms(Function<QueryInfo, @Nullable Gap> spans) {
+        if (!view.follows(Edition.SIXTH)) {
+            return;
+        }
+        Map<Integer, Marks> reached = new TreeMap<>();
+        for (DerivedStream stream : view.derived().all()) {
+            for (int input = 0; input < stream.lives().length; input++) {
+                QueryInfo query = stream.input(input, view.catalog());
+                for (Mark below : query == null ? List.<Mark>of() : causesOf(query, spans, reached)) {
+                    Mark mark = markOf(stream, input, below.from(), below.to(), true);
+                    if (mark != null) {
+                        reached.put(
                                 stream.streamId(),
-                                view.derived().state(stream.streamId()).marks().with(mark));
+                                reached.getOrDefault(stream.streamId(), Marks.NONE)
+                                        .with(mark));
                     }
                 }
             }
         }
+        for (QueryInfo query : reached.isEmpty() ? List.<QueryInfo>of() : view.catalog().queries()) {
+            int streamId = query.registration().streamId();
+            // An alarm on an alert's rows judges each of them, whenever it comes.
+            if (query.registration().isAlarm() && !query.isDropped() && query.sizeMs() > 1) {
+                Objects.requireNonNullElse(reached.remove(streamId), Marks.NONE)
+                        .all()
+                        .forEach(mark -> addMark(streamId, mark));
+            }
+        }
+    }
+
+    private List<Mark> causesOf(QueryInfo input, Function<QueryInfo, @Nullable Gap> spans, Map<Integer, Marks> reached) {
+        int streamId = input.registration().streamId();
+        if (view.derived().get(streamId) != null) {
+            return reached.getOrDefault(streamId, Marks.NONE).all();
+        }
+        Gap span = spans.apply(input);
+        return span == null ? List.of() : List.of(new Mark(span.from(), span.to(), true));
+    }
+
+    /** For the stamps of the input's windows that overlap the span. Null if it has none. */
+    private static @Nullable Mark markOf(DerivedStream stream, int input, long from, long to, boolean lost) {
+        WindowGrid grid = WindowGrid.of(stream.plan().inputs().get(input).cadence());
+        Mark mark = new Mark(grid.firstEndAfter(from) - 1, grid.lastEndHolding(to - 1), lost);
+        return mark.from() < mark.to() ? mark : null;
+    }
+
+    private void addMark(int streamId, Mark mark) {
+        setMarks(streamId, view.derived().state(streamId).marks().with(mark));
     }
 
     private void setMarks(int streamId, Marks marks) {

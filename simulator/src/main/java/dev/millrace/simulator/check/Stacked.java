@@ -97,6 +97,9 @@ final class Stacked implements Promise {
             } else if (line instanceof ResultLine.Stopped stopped) {
                 require(mayStop(layer, stopped, passed, history), () -> layer.name() + ": " + stopped.message());
                 return;
+            } else if (line instanceof ResultLine.Lost lost && mayHaveMissedAChange(layer, lost, history)) {
+                require(lost.to() > passed, () -> layer.name() + " had passed " + lost);
+                checkNoneIn(due, Math.max(passed, wholeAfter), lost.to(), layer);
             } else {
                 // A doubt reaches whatever the layers had yet to pass on, however far behind they were.
                 require(
@@ -158,6 +161,13 @@ final class Stacked implements Promise {
             case LAG, INCREASE -> SerialLayers.holdsUnder(layer, 0, end, history::isMarkedIn);
             default -> SerialLayers.holdsUnder(layer, end - SerialLayers.reachOf(layer), end, history::isMarkedIn);
         };
+    }
+
+    /** The first and the last window that an alarm tells of could have had the mark. */
+    private static boolean mayHaveMissedAChange(Layer layer, ResultLine.Lost lost, History history) {
+        return layer.kind() == Layer.Kind.ALARM
+                && mayHaveMark(layer, lost.from() + lost.query().sizeMs(), history)
+                && mayHaveMark(layer, lost.to(), history);
     }
 
     /** A reader trails the log, and the end of a log that may be lost could have had rows for any window that was still open. */

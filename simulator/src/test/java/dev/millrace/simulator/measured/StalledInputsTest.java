@@ -50,6 +50,32 @@ final class StalledInputsTest {
         assertThat(Desk.only(ResultLine.Window.class, lines("a"))).first().matches(ResultLine.Window::gap);
     }
 
+    /** The event is the one second in the middle of the pause, and its readings land among those of the others. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            TUMBLE(s, accepted_at, INTERVAL '1' SECOND) RAISE WHEN AVG(kw) > 7
+            means RAISE WHEN kw > 7
+            (SELECT kw FROM (SELECT kw FROM means WHERE kw > 7)) RAISE WHEN kw > 7
+            TUMBLE(readings, window_end, INTERVAL '1' SECOND) RAISE WHEN AVG(kw) > 7
+            """)
+    void aShortEventInAStallIsRaisedOrToldAsALoss(String rule) {
+        begin(STREAM + "CREATE QUERY readings AS SELECT kw FROM s; CREATE QUERY means AS SELECT AVG(kw) AS kw"
+                + " FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end; CREATE ALARM a ON " + rule);
+        long event = desk.now() + 6_000;
+        sendEvent(time -> time >= 6_000 && time < 7_000);
+        desk.world.runFor(5_000);
+        assertThat(lines("a")).allMatch(ResultLine.Progress.class::isInstance);
+        desk.world.runFor(event - 900 - desk.now());
+        pauseEntry(2_800);
+        desk.world.runFor(12_000);
+
+        List<ResultLine> lines = lines("a");
+        assertThat(Desk.only(ResultLine.Window.class, lines)).isEmpty();
+        assertThat(Desk.only(ResultLine.Lost.class, lines))
+                .anyMatch(lost -> lost.from() <= event && event < lost.to())
+                .allMatch(lost -> lost.from() >= event - 1_000 && lost.to() <= event + 7_000);
+    }
+
     @Test
     void aHoldThatAStallHasTouchedIsToldOfWhenItBreaks() {
         begin(STREAM + SECONDS + "CREATE ALARM a ON seconds RAISE WHEN kw > 40 FOR 10 SECONDS");
@@ -58,7 +84,14 @@ final class StalledInputsTest {
         pauseEntry(2_800);
         desk.world.runFor(12_000);
 
-        assertThat(Desk.only(ResultLine.Lost.class, lines("a"))).hasSize(1);
+        long lastMarked = Desk.only(ResultLine.Window.class, lines("seconds")).stream()
+                .filter(ResultLine.Window::gap)
+                .mapToLong(ResultLine.Window::end)
+                .max()
+                .orElseThrow();
+        assertThat(Desk.only(ResultLine.Lost.class, lines("a")))
+                .filteredOn(lost -> lost.to() > lastMarked)
+                .hasSize(1);
     }
 
     @Test
