@@ -26,11 +26,12 @@ final class KafkaBroker implements AutoCloseable {
     final String address;
     final ChildJvm process;
     private final ChildJvm controller;
+    private final String quorum;
 
     /** Takes two ports. Each further setting is a line of its properties. */
     KafkaBroker(Path dir, int port, String... more) throws Exception {
         address = "127.0.0.1:" + port;
-        String quorum = "127.0.0.1:" + (port + 1);
+        quorum = "127.0.0.1:" + (port + 1);
         controller = start(dir, "controller", 0, "CONTROLLER://" + quorum, quorum, more);
         process = start(dir, "broker", 1, "PLAINTEXT://" + address, quorum, more);
     }
@@ -44,6 +45,18 @@ final class KafkaBroker implements AutoCloseable {
             Thread.sleep(50);
         }
         process.start();
+    }
+
+    /** Starts broker 2, which the caller must close. */
+    ChildJvm addSecond(Path dir, int port) throws Exception {
+        ChildJvm second = start(dir, "broker", 2, "PLAINTEXT://127.0.0.1:" + port, quorum);
+        try (Admin admin = admin()) {
+            while (admin.describeCluster().nodes().get().size() < 2) {
+                second.assertAlive();
+                Thread.sleep(50);
+            }
+        }
+        return second;
     }
 
     private static ChildJvm start(Path dir, String role, int id, String listener, String quorum, String... more)
@@ -88,8 +101,7 @@ final class KafkaBroker implements AutoCloseable {
     }
 
     static void create(Admin admin, NewTopic topic) throws Exception {
-        admin.createTopics(List.of(topic)).all().get();
-        awaitPartitions(admin, topic.name(), topic.numPartitions());
+        awaitPartitions(admin, topic.name(), admin.createTopics(List.of(topic)).numPartitions(topic.name()).get());
     }
 
     /** The controller answers before the broker has made them. A producer that writes meanwhile can lose its first batch. */

@@ -18,13 +18,14 @@ public record TopicImport(String topic, String stream, boolean fromNow, boolean 
         Source.Destination rows = new Source.Destination(client, stream);
         Source.Destination rejected =
                 new Source.Destination(client, client.rejectedOf(stream).name());
+        Outages outages = new Outages(System.nanoTime());
         Attempts.untilDone(
                 () -> {
                     try (Admin admin = brokers.admin()) {
                         SourceTopic source = SourceTopic.find(admin, topic);
                         StreamWriter writer = new StreamWriter(source, rows, rejected, skipsLost);
                         try (KafkaConsumer<byte[], byte[]> consumer = brokers.consumer(source.partitionCount())) {
-                            new TopicReader(this, source, consumer, writer, log).run(brokers.hasGroup());
+                            new TopicReader(this, source, consumer, writer, outages, log).run(brokers.hasGroup());
                         }
                     }
                 },

@@ -4,12 +4,14 @@ import dev.millrace.client.StreamDescription;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
+import dev.millrace.records.Watermark;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -20,6 +22,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt of a {@link TopicImport}. It ends only by throwing. */
@@ -33,6 +36,7 @@ final class TopicReader {
     private final SourceTopic topic;
     private final KafkaConsumer<byte[], byte[]> consumer;
     private final StreamWriter writer;
+    private final Outages outages;
     private final Consumer<String> log;
 
     /** By partition. */
@@ -49,22 +53,34 @@ final class TopicReader {
     private long recheckedAtNanos = System.nanoTime();
     private long unhinderedAtNanos = System.nanoTime();
     private boolean hasBegun;
+    private boolean mergesByStamp;
 
     TopicReader(
             TopicImport job,
             SourceTopic topic,
             KafkaConsumer<byte[], byte[]> consumer,
             StreamWriter writer,
+            Outages outages,
             Consumer<String> log) {
         this.job = job;
         this.topic = topic;
         this.consumer = consumer;
         this.writer = writer;
         this.log = log;
-        merge = new Merge(
-                feeds,
-                partitions -> Topics.endOffsets(topic.admin(), partitions, IsolationLevel.READ_UNCOMMITTED),
-                System.nanoTime());
+        this.outages = outages;
+        merge = new Merge(feeds, this::provenEnds, System.nanoTime());
+    }
+
+    /** It leaves out the partitions that Kafka may be holding up. That may show only while it waits for the answer. */
+    private Map<TopicPartition, Long> provenEnds(List<TopicPartition> partitions) {
+        Set<Integer> before = outages.heldUp(System.nanoTime());
+        Map<TopicPartition, Long> ends = new HashMap<>(Topics.endOffsets(
+                topic.admin(),
+                partitions.stream().filter(each -> !before.contains(each.partition())).toList(),
+                IsolationLevel.READ_UNCOMMITTED));
+        Set<Integer> after = outages.heldUp(System.nanoTime());
+        ends.keySet().removeIf(each -> after.contains(each.partition()));
+        return ends;
     }
 
     /**
@@ -119,7 +135,10 @@ final class TopicReader {
         }
         markNewPartitions();
         writer.adoptTopic();
-        boolean isTable = writer.stream().schema().isTable();
+        Schema schema = writer.stream().schema();
+        Watermark rule = schema.watermark();
+        mergesByStamp = feeds.size() > 1 && rule != null && rule.followsData();
+        boolean isTable = schema.isTable();
         tombstones = isTable && Topics.isCompacted(topic.admin(), topic.name())
                 ? TombstoneWatch.load(topic, writer.readThrough())
                 : null;
@@ -156,8 +175,14 @@ final class TopicReader {
             boolean hasWork = !polled.nextOffsets().isEmpty() || feeds.stream().anyMatch(PartitionFeed::holdsAny);
             boolean isDue = System.nanoTime() - recheckedAtNanos > RECHECK_NANOS;
             // Only now is it known that the messages are this topic's, and that no new partition has earlier ones.
-            if ((hasWork || isDue) && topic.partitionCount() > feeds.size()) {
-                return;
+            if (hasWork || isDue) {
+                List<TopicPartitionInfo> partitions = topic.partitions();
+                if (partitions.size() > feeds.size()) {
+                    return;
+                }
+                if (mergesByStamp) {
+                    outages.watch(partitions, topic, System.nanoTime());
+                }
             }
             moved = hasWork && write(polled);
             writer.showSignOfLife();

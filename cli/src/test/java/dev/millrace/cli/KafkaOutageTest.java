@@ -1,0 +1,94 @@
+package dev.millrace.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cli.local.LocalCluster;
+import dev.millrace.client.MillraceClient;
+import dev.millrace.server.runtime.FreePorts;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code kafka in} beside two real brokers, of which one fails. */
+@Timeout(300)
+class KafkaOutageTest {
+    private static final long YEAR_2020 = 1_577_836_800_000L;
+
+    @TempDir
+    Path dir;
+
+    /** Until Kafka gives the dead follower up, after its default of 9 s, the leader holds the message back and says that there is none. */
+    @Test
+    void aPartitionThatKafkaHoldsUpIsWaitedFor() throws Exception {
+        System.setProperty("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
+        int port = FreePorts.inARow(5);
+        LocalCluster cluster = new LocalCluster(dir.resolve("cluster"), 1, port, null, List.of());
+        cluster.start();
+        URI url = cluster.nodes().get(0).url();
+        try (KafkaBroker broker = new KafkaBroker(dir, port + 2, "broker.session.timeout.ms=9000");
+                ChildJvm follower = broker.addSecond(Files.createDirectory(dir.resolve("second")), port + 4);
+                Admin admin = broker.admin();
+                MillraceClient client = MillraceClient.connect(List.of(url));
+                KafkaProducer<String, String> producer = broker.producer(Map.of());
+                KafkaProducer<String, String> heldUp = broker.producer(Map.of())) {
+            client.sql("CREATE STREAM s (ts TIMESTAMP, WATERMARK FOR ts AS ts)");
+            createTopic(admin);
+            send(producer, 0, 0).get();
+            send(heldUp, 1, 0).get();
+            try (ChildJvm in = new ChildJvm(
+                    dir.resolve("in.log"),
+                    Millrace.class.getName(),
+                    "kafka",
+                    "in",
+                    "s",
+                    "--topic=t",
+                    "--url=" + url,
+                    "--brokers=" + broker.address)) {
+                awaitRows(client, 2, in);
+                follower.close();
+                send(producer, 0, 2).get();
+                send(heldUp, 1, 1).get();
+                send(heldUp, 1, 2).get();
+                awaitRows(client, 5, in);
+            }
+            assertThat(Logs.column(client, "s_late", "ts")).isEmpty();
+        } finally {
+            cluster.stop();
+        }
+    }
+
+    /** Broker 1 leads both partitions, and broker 2 follows partition 1. */
+    private static void createTopic(Admin admin) throws Exception {
+        KafkaBroker.create(admin, new NewTopic("t", Map.of(0, List.of(1), 1, List.of(1))));
+        admin.alterPartitionReassignments(Map.of(new TopicPartition("t", 1), Optional.of(new NewPartitionReassignment(List.of(1, 2)))))
+                .all()
+                .get();
+        while (!admin.listPartitionReassignments().reassignments().get().isEmpty()) {
+            Thread.sleep(10);
+        }
+    }
+
+    private static Future<?> send(KafkaProducer<String, String> producer, int partition, int second) {
+        return producer.send(new ProducerRecord<>("t", partition, null, "{\"ts\": " + (YEAR_2020 + 1000L * second) + "}"));
+    }
+
+    private static void awaitRows(MillraceClient client, int count, ChildJvm connector) throws InterruptedException {
+        while (Logs.sizeOf(client, "s") < count) {
+            connector.assertAlive();
+            Thread.sleep(10);
+        }
+    }
+}
