@@ -15,6 +15,7 @@ import dev.millrace.simulator.fleet.Shape;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -115,6 +116,33 @@ class LargeStateTest {
 
         assertThat(send.apply(1)).isEqualTo(first);
         assertThatThrownBy(() -> send.apply(2)).hasMessageContaining("these rows need");
+    }
+
+    /** Its node pauses with the first copy, and another table takes the room for a while. */
+    @Test
+    void aLoadThatWasRefusedIsNotStoredByACopyThatWasHeldUp() {
+        Scene scene = new Scene(Shape.ofNodes(3).withHeap(64 << 20), "SELECT id FROM s");
+        scene.sql(0, WIDE);
+        scene.world.runFor(1000);
+        BiFunction<Integer, String, CompletableFuture<Ack>> send = (node, csv) -> scene.node(node)
+                .ingest("t", RecordFormat.CSV, Bytes.of(csv.getBytes(StandardCharsets.UTF_8)), new ProducerNumber("p", 1));
+        CompletableFuture<Ack> heldUp = send.apply(2, keys(0, 4500));
+        while (tables(scene, 2).usedBytes() < 1 << 20) {
+            scene.world.runFor(1);
+        }
+        scene.machine(2).pause();
+        scene.sql(0, WIDE.replace("TABLE t", "TABLE u") + "; INSERT INTO u (k) VALUES (0)" + each(1, 4500, k -> ",(" + k + ")"));
+        scene.world.runFor(1000);
+        assertThatThrownBy(() -> scene.await(send.apply(0, keys(0, 4500)))).hasMessageContaining("these rows need");
+
+        scene.sql(0, "DROP TABLE u");
+        scene.world.runFor(4000);
+        scene.machine(2).resume();
+        assertThatThrownBy(() -> scene.await(heldUp)).hasMessageContaining("refused for want of room");
+        scene.world.runFor(1000);
+        Ack fewer = scene.await(send.apply(0, keys(0, 1)));
+        assertThat(fewer).isEqualTo(new Ack(1, fewer.acceptedAt(), 0, false));
+        assertThat(scene.await(send.apply(1, keys(0, 1)))).isEqualTo(new Ack(1, fewer.acceptedAt(), 0, true));
     }
 
     @Test

@@ -5,6 +5,7 @@ import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.TickBatch;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.records.Condition;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.ProducerNumber;
@@ -103,12 +104,18 @@ final class BatchJudge {
                 repeats.isEmpty() ? logged : new Outcome.Sifted(logged, repeats.toIntArray()));
     }
 
-    /** As a batch that has only this request, if that was applied before. */
+    /** As a batch that has only this request, if that was applied before. Otherwise it never will be. */
     Outcome recall(Submission.Recall request, long time) {
-        if (goesByNumber(request.number())
-                && producers.lookUp(request.number(), digestFor(request.streamId(), request.digest()), time)
-                        instanceof ProducerTable.Lookup.Repeat repeat) {
+        if (!goesByNumber(request.number())) {
+            return new Outcome.Done();
+        }
+        long digest = digestFor(request.streamId(), request.digest());
+        ProducerTable.Lookup lookup = producers.lookUp(request.number(), digest, time);
+        if (lookup instanceof ProducerTable.Lookup.Repeat repeat) {
             return new Outcome.Logged(time - 1, 0, repeat.watermark(), List.of(leftOut(0, repeat)));
+        }
+        if (lookup instanceof ProducerTable.Lookup.New && view.follows(Edition.SIXTH)) {
+            producers.rememberNoRoom(request.number(), digest, time);
         }
         return new Outcome.Done();
     }

@@ -29,6 +29,9 @@ final class ProducerTable {
     private static final int WIDTH = 6;
     private static final int REPLY_BYTES = 400;
 
+    /** In place of how many rows were accepted, for a load that had no room. */
+    private static final int REFUSED = -1;
+
     sealed interface Lookup permits Lookup.New, Lookup.Repeat, Lookup.Refusal {
         record New() implements Lookup {}
 
@@ -110,6 +113,14 @@ final class ProducerTable {
                             number,
                             "is too old to check; only the " + Limits.REMEMBERED_SEQUENCES + " highest are remembered");
         }
+        if (entries[at + ACCEPTED] == REFUSED) {
+            return entries[at + DIGEST] != digest
+                    ? NEW
+                    : refusal(
+                            ErrorCode.LIMIT_EXCEEDED,
+                            number,
+                            "was refused for want of room for tables; send these rows under a new number");
+        }
         if (entries[at + DIGEST] != digest) {
             return refusal(ErrorCode.SEQUENCE_REUSED, number, "was already used with other content");
         }
@@ -126,6 +137,11 @@ final class ProducerTable {
             ProducerNumber number, long digest, int accepted, long time, long firstOffset, long watermark) {
         insert(producer(number, time), new long[] {number.sequence(), digest, accepted, time - 1, firstOffset, watermark
         });
+    }
+
+    /** So that no copy which was held up is taken after all. Other content may still have the number. */
+    void rememberNoRoom(ProducerNumber number, long digest, long time) {
+        insert(producer(number, time), new long[] {number.sequence(), digest, REFUSED, 0, 0, 0});
     }
 
     /**
@@ -230,6 +246,11 @@ final class ProducerTable {
     private void place(Producer producer, long[] entry) {
         int at = placeOf(entry[SEQUENCE], producer.entries);
         int length = producer.entries.length;
+        if (at < length && producer.entries[at + SEQUENCE] == entry[SEQUENCE] && producer.entries[at + ACCEPTED] == REFUSED) {
+            producer.entries = producer.entries.clone();
+            System.arraycopy(entry, 0, producer.entries, at, WIDTH);
+            return;
+        }
         if (length < Limits.REMEMBERED_SEQUENCES * WIDTH) {
             producer.entries = Arrays.copyOf(producer.entries, length + WIDTH);
             System.arraycopy(producer.entries, at, producer.entries, at + WIDTH, length - at);
