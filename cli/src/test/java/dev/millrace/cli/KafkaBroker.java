@@ -101,7 +101,10 @@ final class KafkaBroker implements AutoCloseable {
     }
 
     static void create(Admin admin, NewTopic topic) throws Exception {
-        awaitPartitions(admin, topic.name(), admin.createTopics(List.of(topic)).numPartitions(topic.name()).get());
+        awaitPartitions(
+                admin,
+                topic.name(),
+                admin.createTopics(List.of(topic)).numPartitions(topic.name()).get());
     }
 
     /** The controller answers before the broker has made them. A producer that writes meanwhile can lose its first batch. */

@@ -73,7 +73,8 @@ class KafkaOutageTest {
     /** Broker 1 leads both partitions, and broker 2 follows partition 1. */
     private static void createTopic(Admin admin) throws Exception {
         KafkaBroker.create(admin, new NewTopic("t", Map.of(0, List.of(1), 1, List.of(1))));
-        admin.alterPartitionReassignments(Map.of(new TopicPartition("t", 1), Optional.of(new NewPartitionReassignment(List.of(1, 2)))))
+        admin.alterPartitionReassignments(
+                        Map.of(new TopicPartition("t", 1), Optional.of(new NewPartitionReassignment(List.of(1, 2)))))
                 .all()
                 .get();
         while (!admin.listPartitionReassignments().reassignments().get().isEmpty()) {
@@ -82,7 +83,8 @@ class KafkaOutageTest {
     }
 
     private static Future<?> send(KafkaProducer<String, String> producer, int partition, int second) {
-        return producer.send(new ProducerRecord<>("t", partition, null, "{\"ts\": " + (YEAR_2020 + 1000L * second) + "}"));
+        return producer.send(
+                new ProducerRecord<>("t", partition, null, "{\"ts\": " + (YEAR_2020 + 1000L * second) + "}"));
     }
 
     private static void awaitRows(MillraceClient client, int count, ChildJvm connector) throws InterruptedException {

@@ -17,6 +17,7 @@ import dev.millrace.records.Condition;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.server.runtime.FreePorts;
+import dev.millrace.testkit.KnownBug;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.net.URI;
@@ -239,24 +240,43 @@ class ResumingTest {
 
     @Test
     void aCursorOfANameThatCameBackOnAnEarlierClockIsRefused() throws InterruptedException {
-        String cursor;
+        String cursor = cursorFromBeforeItCameBack("came_back", false);
+        assertFails(run("tail", url, "came_back", cursor), 1, "an earlier clock");
+        assertThat(succeed("tail", url, "came_back", "--from-start")).contains("n=1");
+    }
+
+    /** A follower of the new query could have the same cursor. */
+    @Test
+    @KnownBug("E13")
+    void norDoesItSkipWindowsOnceThatClockHasPassedIt() throws InterruptedException {
+        var outcome = run("tail", url, "caught_up", cursorFromBeforeItCameBack("caught_up", true));
+        assertThat(outcome.err() + outcome.out()).containsAnyOf("an earlier clock", "n=1");
+    }
+
+    /** The name's second query gives one window, of a row from before the cursor, and is dropped too. */
+    private static String cursorFromBeforeItCameBack(String name, boolean catchesUp) throws InterruptedException {
         try (MillraceClient client = MillraceClient.connect(List.of(URI.create(address)))) {
-            client.sql("CREATE STREAM present (n INT); CREATE STREAM past (ts TIMESTAMP, WATERMARK FOR ts AS ts);"
-                    + "CREATE QUERY came_back WITH (retention = '1 second') AS SELECT n FROM present");
-            cursor = "--after="
-                    + client.sql("DROP QUERY came_back").get(0).endsAt().getAsLong();
-            String again =
-                    "CREATE QUERY came_back AS SELECT COUNT(*) AS n FROM TUMBLE(past, ts, INTERVAL '1' MINUTE) GROUP BY window_end";
+            client.sql(
+                    ("CREATE STREAM %1$s_present (n INT); CREATE STREAM %1$s_past (ts TIMESTAMP, WATERMARK FOR ts AS ts);"
+                                    + "CREATE QUERY %1$s WITH (retention = '1 second') AS SELECT n FROM %1$s_present")
+                            .formatted(name));
+            long cursor = client.sql("DROP QUERY " + name).get(0).endsAt().getAsLong();
+            String again = ("CREATE QUERY %1$s AS SELECT COUNT(*) AS n"
+                            + " FROM TUMBLE(%1$s_past, ts, INTERVAL '1' MINUTE) GROUP BY window_end")
+                    .formatted(name);
             for (var refusal = run("sql", url, again); refusal.code() != 0; refusal = run("sql", url, again)) {
                 assertThat(refusal.err()).contains("another clock");
                 Thread.sleep(100);
             }
-            client.producer("past").append(1_600_000_020_000L).join();
-            client.producer("past").append(1_600_000_080_000L).join();
-            client.sql("DROP QUERY came_back");
+            client.producer(name + "_past")
+                    .append(catchesUp ? cursor - 120_000 : 1_600_000_020_000L)
+                    .join();
+            client.producer(name + "_past")
+                    .append(catchesUp ? cursor + 500 : 1_600_000_080_000L)
+                    .join();
+            client.sql("DROP QUERY " + name);
+            return "--after=" + cursor;
         }
-        assertFails(run("tail", url, "came_back", cursor), 1, "an earlier clock");
-        assertThat(succeed("tail", url, "came_back", "--from-start")).contains("n=1");
     }
 
     @ParameterizedTest

@@ -53,7 +53,8 @@ final class Outages {
         if (isRound) {
             nextRoundNanos = nowNanos + ROUND_NANOS;
             calls.values().removeIf(call -> call.endedAtNanos.isDone());
-            if (partitions.stream().anyMatch(each -> each.isr().size() < each.replicas().size())) {
+            if (partitions.stream()
+                    .anyMatch(each -> each.isr().size() < each.replicas().size())) {
                 leastInStep = kafka.leastInStep();
             }
         }

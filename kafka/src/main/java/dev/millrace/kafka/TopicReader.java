@@ -76,7 +76,9 @@ final class TopicReader {
         Set<Integer> before = outages.heldUp(System.nanoTime());
         Map<TopicPartition, Long> ends = new HashMap<>(Topics.endOffsets(
                 topic.admin(),
-                partitions.stream().filter(each -> !before.contains(each.partition())).toList(),
+                partitions.stream()
+                        .filter(each -> !before.contains(each.partition()))
+                        .toList(),
                 IsolationLevel.READ_UNCOMMITTED));
         Set<Integer> after = outages.heldUp(System.nanoTime());
         ends.keySet().removeIf(each -> after.contains(each.partition()));

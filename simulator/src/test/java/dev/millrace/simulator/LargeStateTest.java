@@ -125,13 +125,20 @@ class LargeStateTest {
         scene.sql(0, WIDE);
         scene.world.runFor(1000);
         BiFunction<Integer, String, CompletableFuture<Ack>> send = (node, csv) -> scene.node(node)
-                .ingest("t", RecordFormat.CSV, Bytes.of(csv.getBytes(StandardCharsets.UTF_8)), new ProducerNumber("p", 1));
+                .ingest(
+                        "t",
+                        RecordFormat.CSV,
+                        Bytes.of(csv.getBytes(StandardCharsets.UTF_8)),
+                        new ProducerNumber("p", 1));
         CompletableFuture<Ack> heldUp = send.apply(2, keys(0, 4500));
         while (tables(scene, 2).usedBytes() < 1 << 20) {
             scene.world.runFor(1);
         }
         scene.machine(2).pause();
-        scene.sql(0, WIDE.replace("TABLE t", "TABLE u") + "; INSERT INTO u (k) VALUES (0)" + each(1, 4500, k -> ",(" + k + ")"));
+        scene.sql(
+                0,
+                WIDE.replace("TABLE t", "TABLE u") + "; INSERT INTO u (k) VALUES (0)"
+                        + each(1, 4500, k -> ",(" + k + ")"));
         scene.world.runFor(1000);
         assertThatThrownBy(() -> scene.await(send.apply(0, keys(0, 4500)))).hasMessageContaining("these rows need");
 

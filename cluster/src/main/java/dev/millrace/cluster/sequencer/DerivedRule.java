@@ -332,7 +332,8 @@ final class DerivedRule {
                 }
             }
         }
-        for (QueryInfo query : reached.isEmpty() ? List.<QueryInfo>of() : view.catalog().queries()) {
+        for (QueryInfo query :
+                reached.isEmpty() ? List.<QueryInfo>of() : view.catalog().queries()) {
             int streamId = query.registration().streamId();
             // An alarm on an alert's rows judges each of them, whenever it comes.
             if (query.registration().isAlarm() && !query.isDropped() && query.sizeMs() > 1) {
@@ -343,7 +344,8 @@ final class DerivedRule {
         }
     }
 
-    private List<Mark> causesOf(QueryInfo input, Function<QueryInfo, @Nullable Gap> spans, Map<Integer, Marks> reached) {
+    private List<Mark> causesOf(
+            QueryInfo input, Function<QueryInfo, @Nullable Gap> spans, Map<Integer, Marks> reached) {
         int streamId = input.registration().streamId();
         if (view.derived().get(streamId) != null) {
             return reached.getOrDefault(streamId, Marks.NONE).all();

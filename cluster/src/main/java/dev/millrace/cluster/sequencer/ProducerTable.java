@@ -246,7 +246,9 @@ final class ProducerTable {
     private void place(Producer producer, long[] entry) {
         int at = placeOf(entry[SEQUENCE], producer.entries);
         int length = producer.entries.length;
-        if (at < length && producer.entries[at + SEQUENCE] == entry[SEQUENCE] && producer.entries[at + ACCEPTED] == REFUSED) {
+        if (at < length
+                && producer.entries[at + SEQUENCE] == entry[SEQUENCE]
+                && producer.entries[at + ACCEPTED] == REFUSED) {
             producer.entries = producer.entries.clone();
             System.arraycopy(entry, 0, producer.entries, at, WIDTH);
             return;
