@@ -6,4 +6,4 @@
 
 **Fix.** It stands above the rows.
 
-**Test.** "the editor shows a notice beside the rows of a SELECT" in `pages.test.js` fails without the fix. It cost nothing.
+**Test.** "the editor says that a name was dropped, beside the rows of a SELECT" in `names.test.js` fails without the fix. It cost nothing.

@@ -74,3 +74,12 @@ describe("names that differ only by quotes", () => {
     }
   });
 });
+
+test("the editor says that a name was dropped, beside the rows of a SELECT", async (context) => {
+  await cluster.sql("CREATE STREAM gone_in (id INT); CREATE QUERY gone AS SELECT id FROM gone_in; DROP QUERY gone");
+  const page = await visit(context, "sql");
+  await page.fill("#statements", "SELECT count(*) FROM gone");
+  await page.keyboard.press("Control+Enter");
+
+  await sees(page, "#answers .warn", "gone was dropped");
+});

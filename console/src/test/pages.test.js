@@ -76,15 +76,6 @@ describe("the pages", { concurrency: true }, () => {
     await seesOnlyText("#sql-error", HOSTILE);
   });
 
-  test("the editor shows a notice beside the rows of a SELECT", async (context) => {
-    await cluster.sql("CREATE QUERY gone AS SELECT id FROM s; DROP QUERY gone");
-    const page = await visit(context, "#/sql");
-    await page.fill("#statements", "SELECT count(*) FROM gone");
-    await page.keyboard.press("Control+Enter");
-
-    await sees(page, "#answers .warn", "gone was dropped");
-  });
-
   test("the editor marks an error in place, and leads to the new query's exact results", async (context) => {
     const page = await visit(context, "#/sql");
     const run = async (column) => {
