@@ -508,6 +508,7 @@ components:
                 type: [integer, "null"]
                 description: The last window_end or progress handled. 0 is the query's start, and none is now
               raised: {type: boolean, description: Begin with what an alarm has raised}
+              ended: {type: boolean, description: "If the name is unknown, await its next query"}
     ResultLine:
       type: object
       description: A window, a loss, progress, what is raised, a query's end, or an error

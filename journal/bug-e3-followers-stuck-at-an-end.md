@@ -32,7 +32,7 @@ it just reads on.
 
 ## Tests
 
-`SubscriptionTest.aNameIsFollowedFromQueryToQueryUntilTheClusterForgetsIt`, and in `ResumingTest`: `tailGoesOnThroughADropAndACreate`, `tailGoesOnThroughAStopAndAReplacement` and
+`SubscriptionTest.aNameIsFollowedFromQueryToQueryEvenOnceTheClusterHasForgottenIt`, and in `ResumingTest`: `tailGoesOnThroughADropAndACreate`, `tailGoesOnThroughAStopAndAReplacement` and
 `tailSavesItsCursorWhileItsReaderIsStuck`.
 
 One assertion of `resumesElsewhereAfterAnErrorASilenceAndABrokenLine` changed. It required the client to leave an ended name out when it resumes, which is this bug. It now requires that name, at its exact cursor.

@@ -704,6 +704,34 @@ class KafkaTest {
         assertThat(messagesOf("both")).hasSize(1);
     }
 
+    @Test
+    void anExportTakesUpAQueryThatWasLongGoneWhenItIsCreatedAgain() throws Exception {
+        client.sql("""
+                CREATE STREAM back_in (id BIGINT);
+                CREATE QUERY back WITH (retention = '1 second') AS SELECT id FROM back_in WHERE id = 1;
+                CREATE QUERY beside AS SELECT id FROM back_in WHERE id = 2""");
+        ChildJvm out = connector("out", "back", "beside", "--topic=back");
+        out.awaitOutput("Writing to");
+        client.sql("DROP QUERY back");
+        out.awaitOutput("back was dropped");
+        await(() -> catchThrowable(() -> client.cursorsOfKept(List.of("back"))) != null);
+        try (KafkaProducer<String, String> rival = broker.producer(Map.of("transactional.id", "millrace-back"))) {
+            rival.initTransactions();
+        }
+        out.awaitOutput("Standing by");
+        client.producer("back_in").append(2L).join();
+        while (messagesOf("back").isEmpty()) {
+            Thread.sleep(100);
+        }
+
+        client.sql("CREATE QUERY back AS SELECT id FROM back_in WHERE id = 1");
+        client.producer("back_in").append(1L).join();
+        client.sql("DROP QUERY beside; DROP QUERY back");
+
+        out.assertExits(0, "beside was dropped");
+        assertThat(messagesOf("back")).hasSize(2);
+    }
+
     /** By the epoch, Kafka tells if the log is later cut back and grows again. */
     @Test
     void aStartFromNowKeepsTheLeadersEpochAndAnEarlyTimeMayBeText() throws Exception {

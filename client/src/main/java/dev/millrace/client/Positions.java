@@ -22,7 +22,7 @@ final class Positions {
     private final long[] after;
     private final BitSet live = new BitSet();
 
-    /** Those that have ended are still asked for, since a later query may take the name, until the cluster has forgotten them. */
+    /** Those that have ended are still asked for, since a later query may take the name. The cluster may have forgotten these. */
     private final BitSet forgotten = new BitSet();
 
     /** The lines that have told of each name's ends since its last window. A node that is resumed on may send them again. */
@@ -72,15 +72,16 @@ final class Positions {
         after[index] = windowEnd;
         awaitingRaised.clear(index);
         if (!live.get(index) || !endsTold.isEmpty()) {
-            renew(index);
+            goOn(index);
+            endsTold.remove(index);
         }
     }
 
     /** The name has a later query than any whose end has been told. */
-    synchronized void renew(int index) {
+    synchronized void goOn(int index) {
         live.set(index);
         inDoubt.clear(index);
-        endsTold.remove(index);
+        forgotten.clear(index);
     }
 
     synchronized void skipThrough(int index, long windowEnd) {
@@ -107,29 +108,25 @@ final class Positions {
         return isNews;
     }
 
-    /** Stops asking for the ended queries that a refusal is about, or for all of them. Returns whether to ask again. */
-    synchronized boolean forgetEnded(String refusal) {
-        List<Integer> ended = IntStream.range(0, names.size())
-                .filter(index -> !live.get(index) && !forgotten.get(index))
-                .boxed()
-                .toList();
-        List<String> words = List.of(refusal.split("\\s"));
-        List<Integer> named =
-                ended.stream().filter(index -> words.contains(names.get(index))).toList();
-        (named.isEmpty() ? ended : named).forEach(forgotten::set);
-        inDoubt.andNot(forgotten);
-        return !ended.isEmpty() && forgotten.cardinality() < names.size();
+    /** For a refusal of an unknown name, which may be any of those that have ended. Returns whether to ask again. */
+    synchronized boolean forgetEnded() {
+        int before = forgotten.cardinality();
+        forgotten.set(0, names.size());
+        forgotten.andNot(live);
+        inDoubt.clear();
+        return forgotten.cardinality() > before;
     }
 
-    /** Gives what to ask a node for. */
+    synchronized boolean isForgotten(int index) {
+        return forgotten.get(index);
+    }
+
+    /** Gives what to ask a node for, by index. */
     synchronized List<Cursor> resume() {
         inDoubt.set(0, names.size());
         inDoubt.andNot(live);
         inDoubt.andNot(forgotten);
-        return IntStream.range(0, names.size())
-                .filter(index -> !forgotten.get(index))
-                .mapToObj(this::cursor)
-                .toList();
+        return IntStream.range(0, names.size()).mapToObj(this::cursor).toList();
     }
 
     synchronized boolean allEnded() {
@@ -148,7 +145,7 @@ final class Positions {
     }
 
     private Cursor cursor(int index) {
-        if (awaitingRaised.get(index)) {
+        if (awaitingRaised.get(index) && !forgotten.get(index)) {
             return Cursor.fromRaised(names.get(index));
         }
         long position = Math.max(after[index], progress);

@@ -29,6 +29,10 @@ final class ResultLine {
     Map<String, Object> after = Map.of();
     Map<String, Object> lost = Map.of();
     long endsAt = ABSENT;
+
+    /** Tells the stops of a name's queries apart. */
+    long life = ABSENT;
+
     final List<String> goingOn = new ArrayList<>();
     boolean partial;
     boolean gap;
@@ -58,6 +62,7 @@ final class ResultLine {
                 case "after" -> line.after = Json.readObject(parser);
                 case "lost" -> line.lost = Json.readObject(parser);
                 case "ends_at" -> line.endsAt = parser.getLongValue();
+                case "life" -> line.life = parser.getLongValue();
                 case "error" ->
                     line.error = Refusal.of(
                             value == JsonToken.VALUE_STRING

@@ -63,13 +63,18 @@ final class ResultReader implements LineFeed.Reader {
         try (JsonGenerator json = Json.FACTORY.createGenerator(body)) {
             json.writeStartObject();
             json.writeArrayFieldStart("queries");
-            for (Cursor cursor : positions.resume()) {
+            List<Cursor> cursors = positions.resume();
+            for (int index = 0; index < cursors.size(); index++) {
+                Cursor cursor = cursors.get(index);
                 json.writeStartObject();
                 json.writeStringField("name", cursor.query());
                 if (cursor.raised()) {
                     json.writeBooleanField("raised", true);
                 } else if (cursor.after().isPresent()) {
                     json.writeNumberField("after", cursor.after().getAsLong());
+                }
+                if (positions.isForgotten(index)) {
+                    json.writeBooleanField("ended", true);
                 }
                 json.writeEndObject();
             }
@@ -169,11 +174,10 @@ final class ResultReader implements LineFeed.Reader {
         if (line.error == null && line.endsAt == ResultLine.ABSENT) {
             return false;
         }
-        List<Integer> goingOn = line.goingOn.stream().map(positions::indexOf).toList();
-        boolean goesOn = goingOn.contains(index);
-        goingOn.stream().filter(other -> other != index).forEach(positions::renew);
+        boolean goesOn = !line.goingOn.isEmpty();
         MillraceException stop = line.error == null ? null : line.error.error();
-        boolean isNews = positions.end(index, stop == null ? Long.toString(line.endsAt) : stop.toString(), goesOn);
+        boolean isNews =
+                positions.end(index, stop == null ? Long.toString(line.endsAt) : line.life + " " + stop, goesOn);
         boolean isReplaced = stop == null && goesOn && stopped.get(index);
         stopped.set(index, stop != null);
         if (isNews && isReplaced) {
@@ -204,6 +208,7 @@ final class ResultReader implements LineFeed.Reader {
     /** A watermark may stand still while all is well, so the log's own progress is news too. */
     private boolean onProgress(ResultLine line) {
         hadProgress = true;
+        line.goingOn.forEach(query -> positions.goOn(positions.indexOf(query)));
         for (String query : line.after.keySet()) {
             positions.skipThrough(positions.indexOf(query), Json.field(line.after, query, Long.class));
         }
@@ -225,8 +230,7 @@ final class ResultReader implements LineFeed.Reader {
 
     @Override
     public boolean recoversFrom(MillraceException refusal) {
-        return (refusal.code() == ErrorCode.UNKNOWN_QUERY || refusal.code() == ErrorCode.PAST_RETENTION)
-                && positions.forgetEnded(String.valueOf(refusal.getMessage()));
+        return refusal.code() == ErrorCode.UNKNOWN_QUERY && positions.forgetEnded();
     }
 
     @Override

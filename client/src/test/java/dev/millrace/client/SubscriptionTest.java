@@ -12,6 +12,7 @@ import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
@@ -251,7 +252,42 @@ class SubscriptionTest {
     }
 
     @Test
-    void aNameIsFollowedFromQueryToQueryUntilTheClusterForgetsIt() throws Exception {
+    void aLaterQuerysStopIsToldThoughItReadsLikeAnEarlierOne() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(1)) {
+            Subscription subscription =
+                    cluster.client.subscribe(List.of(Cursor.fromStart("a"), Cursor.fromStart("b")), recorder);
+            cluster.next().write("""
+                    {'query':'a','error':{'code':'limit_exceeded'},'life':1}
+                    {'query':'a','ends_at':15}
+                    {'progress':10,'going_on':['a']}
+                    {'query':'a','error':{'code':'limit_exceeded'},'life':2}
+                    {'query':'b','ends_at':25}
+                    """);
+            subscription.await();
+
+            assertThat(events)
+                    .filteredOn(event -> event.contains(" "))
+                    .containsExactly("a stopped LIMIT_EXCEEDED", "a stopped LIMIT_EXCEEDED", "b ended 25");
+        }
+    }
+
+    @Test
+    void resultsThatExpiredUnseenEndItThoughTheirNameSeemedOver() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(1)) {
+            Subscription subscription =
+                    cluster.client.subscribe(List.of(Cursor.fromStart("a"), Cursor.fromStart("b")), recorder);
+            cluster.next().write("{'query':'a','ends_at':15}\n" + Received.error(ErrorCode.UNAVAILABLE));
+            cluster.next().refuse(ErrorCode.PAST_RETENTION);
+
+            assertThat(subscription.done())
+                    .failsWithin(Duration.ofSeconds(30))
+                    .withThrowableThat()
+                    .withCauseInstanceOf(MillraceException.class);
+        }
+    }
+
+    @Test
+    void aNameIsFollowedFromQueryToQueryEvenOnceTheClusterHasForgottenIt() throws Exception {
         try (FakeCluster cluster = new FakeCluster(2)) {
             Subscription subscription =
                     cluster.client.subscribe(List.of(Cursor.fromStart("a"), Cursor.fromStart("b")), recorder);
@@ -266,7 +302,8 @@ class SubscriptionTest {
                     + "{'query':'a','ends_at':35}\n");
             subscription.await();
 
-            assertThat(last.json()).isEqualTo("{'queries':[{'name':'a','after':0}]}");
+            assertThat(last.json())
+                    .isEqualTo("{'queries':[{'name':'a','after':0},{'name':'b','after':20,'ended':true}]}");
             assertThat(events)
                     .filteredOn(event -> event.contains(" "))
                     .containsExactly(

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -74,21 +75,34 @@ public final class QueryExport {
         // An unknown query is found here, before a writer that works is fenced off.
         List<Cursor> now = cursorsOfNow();
         asWriter((cursors, producer) -> {
-            List<Cursor> resumed = resume(now, recoverCursors(cursors, producer, fromStart), fromStart);
-            new Transaction(producer)
-                    .commitWith(Stream.concat(
-                            Stream.of(cursors.anchor(), cursors.endsAfter(List.of())),
-                            resumed.stream()
-                                    .map(at ->
-                                            cursors.entry(at.query(), at.after().getAsLong()))));
-            hasStoredCursors = true;
-            log.accept("Writing to " + topic);
-            List<Cursor> known =
-                    resumed.stream().filter(at -> !isForgotten(at.query())).toList();
-            if (!known.isEmpty()) {
-                follow(known, cursors, producer);
+            boolean hasMore = true;
+            while (hasMore) {
+                hasMore = export(now, fromStart, cursors, producer);
             }
         });
+    }
+
+    /** Goes on from the stored cursors. Returns whether to do so again, since a name that was left out has a query once more. */
+    private boolean export(
+            List<Cursor> now, boolean fromStart, CursorTopic cursors, KafkaProducer<byte[], byte[]> producer) {
+        List<Cursor> resumed = resume(now, recoverCursors(cursors, producer, fromStart), fromStart);
+        new Transaction(producer)
+                .commitWith(Stream.concat(
+                        Stream.of(cursors.anchor(), cursors.endsAfter(List.of())),
+                        resumed.stream()
+                                .map(at -> cursors.entry(at.query(), at.after().getAsLong()))));
+        hasStoredCursors = true;
+        log.accept("Writing to " + topic);
+        Set<String> leftOut = queries.stream()
+                .filter(query -> finished.contains(query) && isUnknown(query))
+                .collect(Collectors.toSet());
+        BooleanSupplier anyIsBack = () -> !leftOut.stream().allMatch(this::isUnknown);
+        List<Cursor> known =
+                resumed.stream().filter(at -> !leftOut.contains(at.query())).toList();
+        if (!known.isEmpty()) {
+            follow(known, anyIsBack, cursors, producer);
+        }
+        return anyIsBack.getAsBoolean();
     }
 
     /** Drops the queries' cursors, so that each begins anew on the next run. */
@@ -233,7 +247,8 @@ public final class QueryExport {
         }
     }
 
-    private void follow(List<Cursor> from, CursorTopic cursors, KafkaProducer<byte[], byte[]> producer) {
+    private void follow(
+            List<Cursor> from, BooleanSupplier anyIsBack, CursorTopic cursors, KafkaProducer<byte[], byte[]> producer) {
         try (Outbox outbox = new Outbox(log);
                 Subscription subscription = client.subscribe(from, outbox)) {
             boolean ended;
@@ -243,6 +258,9 @@ public final class QueryExport {
                 if (System.nanoTime() - checkedAtNanos > RECHECK_NANOS) {
                     cursors.check();
                     cursors.checkEnds();
+                    if (anyIsBack.getAsBoolean()) {
+                        return;
+                    }
                     checkedAtNanos = System.nanoTime();
                 }
                 ended = subscription.done().isDone();
@@ -274,18 +292,16 @@ public final class QueryExport {
     }
 
     /** A dropped query is unknown once its results have expired. Asking for it would then end the export of the others. */
-    private boolean isForgotten(String query) {
-        if (finished.contains(query)) {
-            try {
-                client.cursorsOfKept(List.of(query));
-            } catch (MillraceException failure) {
-                if (failure.code() != ErrorCode.UNKNOWN_QUERY) {
-                    throw failure;
-                }
-                return true;
+    private boolean isUnknown(String query) {
+        try {
+            client.cursorsOfKept(List.of(query));
+            return false;
+        } catch (MillraceException failure) {
+            if (failure.code() != ErrorCode.UNKNOWN_QUERY) {
+                throw failure;
             }
+            return true;
         }
-        return false;
     }
 
     private void write(List<WindowMessages> windows, CursorTopic cursors, KafkaProducer<byte[], byte[]> producer) {

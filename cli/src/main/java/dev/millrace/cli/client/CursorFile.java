@@ -11,8 +11,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Where each query's printing has got to, as one JSON object of names and positions. Thread-safe. */
@@ -35,6 +37,19 @@ final class CursorFile {
         // Finds out, before anything is printed, whether it can be written.
         changed = true;
         save();
+    }
+
+    /** Names that differ only in case may be one query or two, so a position can be neither taken for the other's nor passed over. */
+    synchronized void checkSpellings(List<String> queries) {
+        Map<String, String> others = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        Set<String> asked = Set.copyOf(queries);
+        positions.keySet().stream().filter(name -> !asked.contains(name)).forEach(name -> others.put(name, name));
+        for (String query : queries) {
+            if (!positions.containsKey(query) && others.containsKey(query)) {
+                throw new CommandFailure(path + " has a position for " + others.get(query) + ", and none for " + query
+                        + ". Spell it as before, or if it is another query, use another file");
+            }
+        }
     }
 
     synchronized Optional<Cursor> cursorOf(String query) {

@@ -79,6 +79,9 @@ public final class TailCommand extends ClientCommand {
             throw misuse("--count must be at least 1");
         }
         CursorFile saved = cursorFile == null ? null : new CursorFile(cursorFile);
+        if (saved != null) {
+            saved.checkSpellings(queries);
+        }
         Function<String, Optional<Cursor>> resumed = query -> saved == null ? Optional.empty() : saved.cursorOf(query);
         Iterator<Cursor> beginnings = beginningsOf(
                         queries.stream()

@@ -85,7 +85,7 @@ public final class RaisedAlarms {
                         namesakes.spell(raised.query(), cursor.name()), raised.asOf(), raised.keys()));
                 placed.add(new Cursor(cursor.name(), raised.asOf()));
             } else {
-                placed.add(new Cursor(cursor.name(), cursor.after()));
+                placed.add(new Cursor(cursor.name(), cursor.after(), false, cursor.ended()));
             }
         }
         delivery.subscribe(placed, (more, sent) -> subscriber.deliver(openWith(opening, more), sent), reply);

@@ -7,6 +7,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.WindowNote;
+import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
@@ -15,7 +16,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 
 /** One subscription: its names, the legs that bring their windows, and its progress. */
@@ -24,7 +24,6 @@ final class OpenSubscription implements Subscription {
     private static final int PAGE_BYTES_PER_QUERY = 128;
     private static final int LARGEST_PAGE_BYTES = 1 << 20;
 
-    private final Set<String> namesGoingOn = new TreeSet<>();
     private final Subscriptions all;
     private final Loop loop;
     private final ClusterView view;
@@ -38,6 +37,7 @@ final class OpenSubscription implements Subscription {
     private final boolean isForUser;
     private final boolean hasCursorFromNow;
     private final Progress progress;
+    private final AwaitedNames awaited;
 
     /** So many of the tracks follow the catalog, and have their legs. Progress stands still until all do. */
     private int begun;
@@ -47,7 +47,13 @@ final class OpenSubscription implements Subscription {
 
     /** Each of the starts must then be given to {@link #addTrack}. */
     OpenSubscription(
-            Subscriptions all, Environment environment, ClusterView view, List<Start> starts, Subscriber subscriber) {
+            Subscriptions all,
+            Environment environment,
+            ClusterView view,
+            List<Start> starts,
+            AwaitedNames awaited,
+            Subscriber subscriber) {
+        this.awaited = awaited;
         this.all = all;
         isForUser = subscriber.isUser();
         loop = environment.loop().ahead();
@@ -75,9 +81,14 @@ final class OpenSubscription implements Subscription {
             }
             started = true;
             all.add(this);
+            if (awaited.anyIsBack(view.catalog())) {
+                sendAwayToResume();
+                return;
+            }
             if (hasCursorFromNow || progress.isMeasured()) {
                 send(progress.opening());
             }
+            sendGoingOn(awaited.followedAgain());
             all.instalments().run(tracks.size(), this::begin, () -> {});
         });
     }
@@ -101,6 +112,15 @@ final class OpenSubscription implements Subscription {
 
     List<Track> tracks() {
         return tracks;
+    }
+
+    Set<String> awaitedKeys() {
+        return awaited.forgotten();
+    }
+
+    void sendAwayToResume() {
+        fail(new MillraceException(
+                ErrorCode.UNAVAILABLE, "a name that had ended has a query again; resume to follow it"));
     }
 
     boolean isForUser() {
@@ -179,6 +199,10 @@ final class OpenSubscription implements Subscription {
 
     /** Reads every name's lives from the catalog again. */
     void refresh() {
+        if (awaited.anyIsBack(view.catalog())) {
+            sendAwayToResume();
+            return;
+        }
         refresh(tracks.subList(0, begun));
     }
 
@@ -186,9 +210,11 @@ final class OpenSubscription implements Subscription {
         return view;
     }
 
-    /** Those that have had a later query since their last line. The next line that ends any query tells of them. */
-    Set<String> namesGoingOn() {
-        return namesGoingOn;
+    /** Tells that these have a later query than the subscriber last heard of. */
+    void sendGoingOn(List<String> names) {
+        if (isForUser && !names.isEmpty()) {
+            send(progress.again(names));
+        }
     }
 
     void onLivesChanged() {
@@ -238,7 +264,7 @@ final class OpenSubscription implements Subscription {
         }
         settle();
         if (begun < tracks.size()) {
-            send(progress.again());
+            send(progress.again(List.of()));
             return;
         }
         long through = view.time();

@@ -66,9 +66,9 @@ final class Progress {
         return new ResultLine.Progress(time, logTime, aheadAmong(tracks.stream()));
     }
 
-    /** A sign of life that says no more than the opening. */
-    ResultLine again() {
-        return new ResultLine.Progress(time, openedMeasured ? logTime : null, List.of());
+    /** A sign of life that says no more of time than the last line. */
+    ResultLine again(List<String> goingOn) {
+        return new ResultLine.Progress(time, openedMeasured ? logTime : null, List.of(), goingOn);
     }
 
     /** Every window whose place is at or before this has been sent. */

@@ -62,24 +62,29 @@ public sealed interface ResultLine
      *
      * @param logTime only where a query is on measured time: all that the log had closed by then has been sent
      * @param ahead the queries that begin later than {@code time}, in such a subscription's first line or the first after a name went on to its next query
+     * @param goingOn the names that have come to an end, and are since known to have a later query
      */
-    record Progress(long time, @Nullable Long logTime, List<Cursor> ahead) implements ResultLine {
+    record Progress(long time, @Nullable Long logTime, List<Cursor> ahead, List<String> goingOn) implements ResultLine {
         public Progress(long time) {
             this(time, null, List.of());
         }
-    }
 
-    /** {@code goingOn} has the names that have come to an end, this one too, and are since known to have a later query. */
-    record Ended(QueryInfo query, List<String> goingOn) implements ResultLine {
-        public Ended(QueryInfo query) {
-            this(query, List.of());
+        public Progress(long time, @Nullable Long logTime, List<Cursor> ahead) {
+            this(time, logTime, ahead, List.of());
         }
     }
 
-    /** For {@code goingOn}, see {@link Ended}. */
-    record Stopped(QueryInfo query, String message, List<String> goingOn) implements ResultLine {
+    /** {@code goesOn} says that the name is known to have a later query. */
+    record Ended(QueryInfo query, boolean goesOn) implements ResultLine {
+        public Ended(QueryInfo query) {
+            this(query, false);
+        }
+    }
+
+    /** For {@code goesOn}, see {@link Ended}. */
+    record Stopped(QueryInfo query, String message, boolean goesOn) implements ResultLine {
         public Stopped(QueryInfo query, String message) {
-            this(query, message, List.of());
+            this(query, message, false);
         }
     }
 

@@ -53,6 +53,7 @@ final class Subscriptions implements Ticks.Listener {
     private final Set<OpenSubscription> open = new LinkedHashSet<>();
     private final Map<String, List<Track>> tracksByName = new HashMap<>();
     private final Set<OpenSubscription> unsettled = new LinkedHashSet<>();
+    private final Set<OpenSubscription> awaiting = new LinkedHashSet<>();
     private final Pulse progress;
 
     /** Of users' subscriptions, as is the next. */
@@ -76,25 +77,27 @@ final class Subscriptions implements Ticks.Listener {
     }
 
     /** The view must be fresh. */
-    void subscribe(List<Cursor> cursors, Subscriber subscriber, CompletableFuture<Subscription> reply) {
+    void subscribe(List<Cursor> asked, Subscriber subscriber, CompletableFuture<Subscription> reply) {
+        AwaitedNames awaited = AwaitedNames.among(asked, view.catalog());
+        List<Cursor> cursors = awaited.known();
         List<Start> starts;
         try {
             starts = Start.resolve(cursors, view);
             if (subscriber.isUser()) {
-                checkRoomFor(starts.size());
+                checkRoomFor(starts.size() + awaited.forgotten().size());
             }
         } catch (MillraceException e) {
             reply.completeExceptionally(e);
             return;
         }
-        OpenSubscription subscription = new OpenSubscription(this, environment, view, starts, subscriber);
-        Namesakes namesakes = new Namesakes(cursors);
+        OpenSubscription subscription = new OpenSubscription(this, environment, view, starts, awaited, subscriber);
+        Namesakes namesakes = new Namesakes(asked);
         instalments.run(
                 starts.size(),
                 (from, to) -> {
                     for (int index = from; index < to; index++) {
-                        String asked = cursors.get(index).name();
-                        subscription.addTrack(starts.get(index), life -> namesakes.spell(life, asked));
+                        String name = cursors.get(index).name();
+                        subscription.addTrack(starts.get(index), life -> namesakes.spell(life, name));
                     }
                 },
                 () -> offer(subscription, starts, reply));
@@ -137,6 +140,13 @@ final class Subscriptions implements Ticks.Listener {
         }
 
         for (Change change : tick.changes()) {
+            if (change instanceof Change.QueryCreated created && !awaiting.isEmpty()) {
+                String key = created.query().name().key();
+                awaiting.stream()
+                        .filter(each -> each.awaitedKeys().contains(key))
+                        .toList()
+                        .forEach(OpenSubscription::sendAwayToResume);
+            }
             for (long queryId : queriesIn(change)) {
                 QueryInfo query = view.catalog().query(queryId);
                 for (Track track : query == null
@@ -162,12 +172,16 @@ final class Subscriptions implements Ticks.Listener {
 
     void add(OpenSubscription subscription) {
         open.add(subscription);
+        if (!subscription.awaitedKeys().isEmpty()) {
+            awaiting.add(subscription);
+        }
         count(subscription, 1);
         progress.start();
     }
 
     void remove(OpenSubscription subscription) {
         open.remove(subscription);
+        awaiting.remove(subscription);
         unsettled.remove(subscription);
         count(subscription, -1);
     }
@@ -271,7 +285,8 @@ final class Subscriptions implements Ticks.Listener {
     private void count(OpenSubscription subscription, int step) {
         if (subscription.isForUser()) {
             userCount += step;
-            trackCount += (long) step * subscription.tracks().size();
+            trackCount += (long) step
+                    * (subscription.tracks().size() + subscription.awaitedKeys().size());
         }
     }
 

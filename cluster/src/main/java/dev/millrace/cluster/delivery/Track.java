@@ -10,10 +10,8 @@ import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.WindowGrid;
 import java.util.List;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One name in one subscription, through the lives that it has yet to finish. */
@@ -175,7 +173,7 @@ final class Track {
         }
         if (seemsOver && !lives.isEmpty() && (!lives.containsKey(life.id()) || hasLaterQuery())) {
             seemsOver = false;
-            subscription.namesGoingOn().add(nameOf(lives.lastEntry().getValue()));
+            subscription.sendGoingOn(List.of(nameOf(lives.lastEntry().getValue())));
         }
         life = lives.getOrDefault(life.id(), life);
         for (QueryInfo pending : lives.values()) {
@@ -203,16 +201,17 @@ final class Track {
         if (stop != null && !stopped && stop.at() <= life.endsAt() && through >= stop.at() - 1) {
             stopped = true;
             leaveLegs();
-            subscription.send(
-                    new ResultLine.Stopped(spelling.apply(life), stop.message(), namesGoingOn(hasLaterQuery())));
+            seemsOver = !hasLaterQuery();
+            subscription.send(new ResultLine.Stopped(spelling.apply(life), stop.message(), !seemsOver));
         }
         if (life.isDropped() && (stopped || through >= life.endsAt()) && lives.remove(life.id()) != null) {
             leaveLegs();
             if (life.ending() == QueryInfo.Ending.DROPPED && !wasAbandoned()) {
+                seemsOver = lives.isEmpty();
                 subscription.send(new ResultLine.Ended(
                         spelling.apply(life)
                                 .endingAt(subscription.view().catalog().toldEnd(life)),
-                        namesGoingOn(!lives.isEmpty())));
+                        !seemsOver));
             }
         }
         if (lives.isEmpty()) {
@@ -236,17 +235,6 @@ final class Track {
 
     private String nameOf(QueryInfo query) {
         return spelling.apply(query).name().written();
-    }
-
-    private List<String> namesGoingOn(boolean goesOn) {
-        Set<String> untold = subscription.namesGoingOn();
-        untold.remove(nameOf(life));
-        seemsOver = !goesOn;
-        List<String> names = Stream.concat(
-                        untold.stream(), Stream.of(nameOf(life)).filter(own -> goesOn))
-                .toList();
-        untold.clear();
-        return names;
     }
 
     /** A life that only moved is the same query as the next. The last may have ended before its stop is heard of. */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
@@ -29,13 +30,15 @@ final class ResultText {
     record ProgressLine(
             long progress,
             @Nullable Long logProgress,
-            @Nullable Map<String, Long> after) {}
+            @Nullable Map<String, Long> after,
+            @Nullable List<String> goingOn) {}
 
     record EndLine(String query, long endsAt, @Nullable List<String> goingOn) {}
 
     record StopLine(
             String query,
             ErrorDocument.Detail error,
+            @Nullable Long life,
             @Nullable List<String> goingOn) {}
 
     private final Map<List<String>, SerializableString[]> escapedNames = new HashMap<>();
@@ -126,7 +129,9 @@ final class ResultText {
         } else if (line instanceof ResultLine.Lost lost) {
             WindowJson.writeLoss(lost.query().name().written(), lost.from(), lost.to(), out);
             out.writeRaw('\n');
-        } else if (line instanceof ResultLine.Progress progress && progress.logTime() == null) {
+        } else if (line instanceof ResultLine.Progress progress
+                && progress.logTime() == null
+                && progress.goingOn().isEmpty()) {
             out.writeStartObject();
             out.writeFieldName(PROGRESS);
             out.writeNumber(progress.time());
@@ -159,19 +164,26 @@ final class ResultText {
         if (line instanceof ResultLine.Progress progress) {
             Map<String, Long> after = new LinkedHashMap<>();
             progress.ahead().forEach(cursor -> after.put(cursor.name(), cursor.after()));
-            return new ProgressLine(progress.time(), progress.logTime(), after.isEmpty() ? null : after);
+            return new ProgressLine(
+                    progress.time(), progress.logTime(), after.isEmpty() ? null : after, told(progress.goingOn()));
         }
         if (line instanceof ResultLine.Ended ended) {
-            return new EndLine(ended.query().name().written(), ended.query().endsAt(), told(ended.goingOn()));
+            return new EndLine(
+                    ended.query().name().written(), ended.query().endsAt(), told(ended.query(), ended.goesOn()));
         }
         if (line instanceof ResultLine.Stopped stopped) {
             MillraceException error = new MillraceException(ErrorCode.LIMIT_EXCEEDED, stopped.message());
             return new StopLine(
                     stopped.query().name().written(),
                     ErrorDocument.of(null, error).error(),
-                    told(stopped.goingOn()));
+                    frames == null ? null : stopped.query().id(),
+                    told(stopped.query(), stopped.goesOn()));
         }
         return ErrorDocument.of(null, ((ResultLine.Failed) line).error());
+    }
+
+    private @Nullable List<String> told(QueryInfo query, boolean goesOn) {
+        return told(goesOn ? List.of(query.name().written()) : List.of());
     }
 
     /** Whether a name goes on depends on when it is asked. A plain line is the same for ever, so only the compact form tells. */

@@ -60,9 +60,10 @@ final class SubscribeBody {
         String name = "";
         Long after = null;
         boolean raised = false;
+        boolean ended = false;
         for (String field = in.nextFieldName(); field != null; field = in.nextFieldName()) {
             expect(
-                    List.of("name", "after", "raised").contains(field),
+                    List.of("name", "after", "raised", "ended").contains(field),
                     "\"raised\", \"name\" or \"after\", not \"" + field + "\"");
             JsonToken value = in.nextToken();
             if (field.equals("name")) {
@@ -71,6 +72,9 @@ final class SubscribeBody {
             } else if (field.equals("raised")) {
                 expect(value.isBoolean(), "true or false for \"raised\"");
                 raised = in.getBooleanValue();
+            } else if (field.equals("ended")) {
+                expect(value.isBoolean(), "true or false for \"ended\"");
+                ended = in.getBooleanValue();
             } else if (value != JsonToken.VALUE_NULL) {
                 expect(
                         value == JsonToken.VALUE_NUMBER_INT && in.getLongValue() >= 0,
@@ -80,7 +84,7 @@ final class SubscribeBody {
         }
         expect(!name.isEmpty(), "the field \"name\"");
         expect(!raised || after == null, "\"raised\" or \"after\", not both");
-        return new Cursor(name, after, raised);
+        return new Cursor(name, after, raised, ended);
     }
 
     private void expect(boolean found, String what) {
