@@ -9,6 +9,8 @@ In 16 of 40 such changes a whole body got 204 and was stored with `kw` as `volta
 
 A second fault was found by reading beside it. If one stream refused its part and another's outcome was unknown, the reply could be the refusal, which says that nothing was applied. Unstamped points would then count twice. Now any unknown outcome decides the reply.
 
+A tester of the fix found that a stream which is created again with one more column still gave 400. Its first columns matched the claim, as they do after `ADD COLUMN`. A claim of fewer columns than the stream began with is now refused as changed, for every client.
+
 **Tests.** `LineWriteTest`: both new ones fail without the fix. Its older test now takes the claim off before it compares the rows.
 
 **Cost.** One more copy of each part. With `unknown_fields = 'ignore'`, a body that meets `ADD COLUMN` gets a 503, since a field that was left out may belong in the new column.

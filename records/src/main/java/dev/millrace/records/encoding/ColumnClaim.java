@@ -82,7 +82,7 @@ public final class ColumnClaim {
         List<Column> columns = schema.columns();
         List<Column> claimed =
                 (kind & OF_ALL_COLUMNS) != 0 ? columns : columns.subList(0, Math.min(count, columns.size()));
-        if (!new ColumnClaim(kind, claimed).encoded.equals(body.slice(0, BYTES))) {
+        if (count < schema.widthAt(0) || !new ColumnClaim(kind, claimed).encoded.equals(body.slice(0, BYTES))) {
             throw new MillraceException(
                     ErrorCode.COLUMNS_CHANGED,
                     "the stream's columns have changed since these rows were encoded; nothing was applied");

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LineWriteTest extends HttpFixture {
     @Test
@@ -42,13 +42,18 @@ class LineWriteTest extends HttpFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"s kw=2.5,voltage=230 1800000000000000000", "s kw=2.5,voltage=230"})
-    void pointsThatMeetOtherColumnsOfTheSameTypesAreRefusedAndMayBeSentAgain(String point) throws Exception {
+    @CsvSource({
+        "'s kw=2.5,voltage=230 1800000000000000000', voltage kw",
+        "'s kw=2.5,voltage=230', voltage kw",
+        "'s kw=2.5,voltage=230', kw voltage amps"
+    })
+    void pointsThatMeetOtherColumnsOfTheSameTypesAreRefusedAndMayBeSentAgain(String point, String others)
+            throws Exception {
         node.schema = doubles("kw", "voltage");
         client.request("POST /write", point);
         FakeNode.Ingest points = node.ingests.take();
 
-        Throwable refusal = catchThrowable(() -> RowsChecker.checkBody(doubles("voltage", "kw"), points.body()));
+        Throwable refusal = catchThrowable(() -> RowsChecker.checkBody(doubles(others.split(" ")), points.body()));
 
         assertThat(refusal).hasMessageContaining("columns have changed");
         points.ack().completeExceptionally(refusal);
