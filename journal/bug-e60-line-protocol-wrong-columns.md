@@ -11,7 +11,9 @@ A second fault was found by reading beside it. If one stream refused its part an
 
 A tester of the fix found that a stream which is created again with one more column still gave 400. Its first columns matched the claim, as they do after `ADD COLUMN`. A claim of fewer columns than the stream began with is now refused as changed, for every client.
 
-**Tests.** `LineWriteTest`: both new ones fail without the fix. Its older test now takes the claim off before it compares the rows.
+And unstamped points got `outcome_unknown` where the sequencer had said that nothing was applied. They are now retryable.
+
+**Tests.** `LineWriteTest`: the three new ones fail without the fix. Its older test now takes the claim off before it compares the rows.
 
 **Cost.** One more copy of each part. With `unknown_fields = 'ignore'`, a body that meets `ADD COLUMN` gets a 503, since a field that was left out may belong in the new column.
 

@@ -8,4 +8,4 @@
 
 **Test.** `AccessTest.aCopyOfTheAuditRecordThatGoesOnAfterARestoreMissesNothingAndShowsTheLoss` fails without the fix.
 
-**Cost.** Numbers then have 13 digits. A loss that only [cannot be ruled out](bug-l9-old-disk-beside-a-lost-one.md) makes them jump too, so the promise checker now allows a jump to that entry, and no other.
+**Cost.** Numbers then have 13 digits. A loss that only [cannot be ruled out](bug-l9-old-disk-beside-a-lost-one.md) makes them jump too. The promise checker was first changed to allow such a jump. Its reviewer found that this would pass a needless one, and its runs lose no end of the log, so it is back as it was.

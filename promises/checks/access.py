@@ -18,14 +18,12 @@ def revoked_tokens_stay_revoked(evidence):
 
 
 def each_change_is_audited_once(evidence):
-    """However often a CREATE or a DROP was sent. The entries' numbers have no gaps, but before one that tells of a lost end."""
+    """However often a CREATE or a DROP was sent. The entries' numbers have no gaps."""
     made = Counter(life.name for life in evidence.events["life"] + evidence.events["drop"])
     replaced = {replacement.name for replacement in evidence.events["replacement"]}
     for read in evidence.events["audit"]:
         numbers = [entry["number"] for entry in read.entries]
-        gapless = all(
-            entry["number"] == before + 1 or (entry["number"] > before and entry.get("action") == "end_of_log_lost")
-            for before, entry in zip(numbers, read.entries[1:]))
+        gapless = all(number == numbers[0] + index for index, number in enumerate(numbers))
         yield unless(gapless, lambda: f"{read.node} gave the numbers {numbers}")
         audited = Counter(subject for entry in read.entries for subject in entry["subjects"])
         for name in made.keys() - replaced:

@@ -38,6 +38,11 @@ public class MillraceException extends RuntimeException {
         return retryAfterMs;
     }
 
+    /** Whether the refused attempt may have been applied, though it is retryable. A 503 that is sure that it was not says so. */
+    public boolean leavesDoubt() {
+        return code == ErrorCode.UNAVAILABLE && !getMessage().contains("; nothing was applied");
+    }
+
     @Override
     public String getMessage() {
         return Objects.requireNonNull(super.getMessage());

@@ -143,13 +143,13 @@ final class Call {
             fail(refusal.error());
         } else if (!refusal.retryable() || finalRefusal != null) {
             finalRefusal = refusal.retryable() ? finalRefusal : refusal.error();
-            mayBeApplied |= refusal.leavesDoubt();
+            mayBeApplied |= refusal.error().leavesDoubt();
             onTimer();
         } else if (refusal.isBackpressure()) {
             onBackpressure(refusal.error());
         } else {
             // A node calls a request with no number retryable only if it applied nothing.
-            mayBeApplied |= request.number() != null && refusal.leavesDoubt();
+            mayBeApplied |= request.number() != null && refusal.error().leavesDoubt();
             node.onFailedToServe();
             wakeIn(Dispatcher.backoffMs(failures++));
         }

@@ -31,12 +31,6 @@ public record Refusal(MillraceException error, boolean retryable) {
         }
     }
 
-    /** Whether the refused attempt may have been applied. A 503 that is sure that it was not says so. */
-    boolean leavesDoubt() {
-        return error.code() == ErrorCode.UNAVAILABLE
-                && !String.valueOf(error.getMessage()).contains("; nothing was applied");
-    }
-
     /** Whether the node is well, applied nothing, and asks for a wait. */
     boolean isBackpressure() {
         return error.code().httpStatus() == 429;

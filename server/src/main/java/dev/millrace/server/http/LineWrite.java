@@ -163,7 +163,7 @@ final class LineWrite {
         return node.ingest(stream.key(), RecordFormat.BINARY, rows, number).handle((ack, failure) -> {
             if (failure != null) {
                 MillraceException refusal = refusalIn(failure);
-                if (refusal.code() == ErrorCode.UNAVAILABLE || refusal.code() == ErrorCode.OUTCOME_UNKNOWN) {
+                if (refusal.leavesDoubt() || refusal.code() == ErrorCode.OUTCOME_UNKNOWN) {
                     perhapsApplied = true;
                 }
                 throw refusal;

@@ -74,6 +74,20 @@ class LineWriteTest extends HttpFixture {
         assertThat(client.read().body()).contains("outcome_unknown");
     }
 
+    @Test
+    void pointsThatWouldCountAgainMayBeSentAgainIfTheLogIsSureThatItRefusedThem() throws Exception {
+        node.schema = doubles("kw");
+        client.request("POST /write", "s kw=1");
+
+        node.ingests
+                .take()
+                .ack()
+                .completeExceptionally(
+                        new MillraceException(ErrorCode.UNAVAILABLE, "s changed meanwhile; nothing was applied"));
+
+        assertError(client, 503, "\"unavailable\"");
+    }
+
     private static Schema doubles(String... names) {
         return new Schema(
                 Stream.of(names)
