@@ -5,11 +5,21 @@ It got only `progress`, so it held the key as raised for good. An alarm from bef
 
 **Cause.** Shards tell of a loss to the queries that they have. The restored log had never known this one, so the cursor was taken for an early one of the new query.
 
-**Fix.** A cursor that lies in a lost end, for a query that began after it, first gets a `lost` line from the start of that end to the query's start. If the query began while its watermark was behind the cursor,
-the line ends 1 ms after the cursor, so that it covers none of the new windows. A 409 was the other choice, but it would end the subscription's other queries, and a controller already handles `lost`.
+**Fix.** A 409 would end the subscription's other queries, and a controller already handles `lost`. So it is a line, in one of three ways.
 
-**Test.** `LostEndTest.soIsOneWhoseQueryWasNewer...`, on each kind of clock.
+| The new query | What tells |
+|---|---|
+| Began past the cursor | A cursor that lies in a lost end, by the slowest clock under the query, first gets a line from the start of that end to the query's start |
+| Began while its watermark was still held in the lost end | From the sixth edition its windows there are marked, or `lost` lines, for every subscriber. Its readers get the same |
+| Has yet to reach the cursor | A line that ends 1 ms after the cursor, so that it covers none of the new windows. It comes again at each resume until then |
 
-**Limits.** The line depends on the cursor, so a reading from 0 does not have it, and a cursor that was made by hand can get it needlessly. On a watermark that follows the data, a cursor is a stamp.
-It is told only if that stamp lies in the lost end, and until the new watermark reaches it. Otherwise it is just what the new query would give out, or what a user would choose before loading history.
-Nor is a cursor told that is at or past the new query's start, and 1 ms before a window's end.
+**What did not work.** The first fix judged the cursor in the second case too. Another independent tester found that the query's own cursors then got false lines over its results, and that sessions and readers of results
+got none, since their clock hides their root's delay.
+
+**Tests.** `LostEndTest.soIsOneWhoseQueryWasNewer...`, on each kind of clock, and `aQueryThatBeginsInTheHold...`.
+
+**Cost.** A query on measured time that is created in the hold after a possible loss has marks on windows that are partial anyway. The first and third lines depend on the cursor, so a reading from 0 does not have them,
+and a cursor that was made by hand can get them needlessly.
+
+**Still open.** On a watermark that follows the data, a cursor is a stamp. It is told only if that stamp lies in the lost end, and the new query did not begin behind it and pass it. Otherwise it is just what the new query would give out,
+or what a user would choose before loading history. Marking every later query would undo the fix that spares new queries on history. `LostEndTest.andOnceNewDataHasPassedItsCursor` shows it.

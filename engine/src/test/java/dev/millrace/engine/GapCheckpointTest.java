@@ -74,6 +74,26 @@ final class GapCheckpointTest {
                         new WindowNote(START + 4000, START + 8000, true));
     }
 
+    /** Alerts take no step between two epochs if they are behind, as in a replay. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoLostEndsAreToldApartWhateverTheSteps(boolean stepsBetween) {
+        RegisteredQuery alert = TestStream.of(0, "n BIGINT").query(0, START, 1, "SELECT n FROM s");
+        WindowShard shard = Engine.newShard(alert.lane());
+        shard.add(alert);
+        shard.markLoss(0, new Gap(START + 100, START + 200));
+        List<WindowNote> told = new ArrayList<>(notesOf(shard.advanceTo(START + (stepsBetween ? 500 : 101))));
+        shard.markLoss(0, new Gap(START + 500, START + 600));
+        told.addAll(notesOf(shard.advanceTo(START + 1000)));
+
+        assertThat(told)
+                .containsExactly(
+                        new WindowNote(START + 100, START + 199, true),
+                        new WindowNote(START + 199, START + 200, true),
+                        new WindowNote(START + 500, START + 599, true),
+                        new WindowNote(START + 599, START + 600, true));
+    }
+
     private static List<WindowNote> notesOf(ResultBlock block) {
         return IntStream.range(0, block.windowCount())
                 .mapToObj(window -> block.describe(window, 4000))

@@ -400,7 +400,7 @@ class LostEndTest {
         assertThat(losses()).anyMatch(lost -> lost.from() < cursor && cursor < lost.to());
     }
 
-    /** With no wait, a watermark on the clock is still held when the query is created again. */
+    /** After the wait, the watermark of {@code m} is no longer held. */
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
@@ -408,17 +408,17 @@ class LostEndTest {
                 "0    | ALARM newer ON s PER id RAISE WHEN id > 0",
                 "0    | QUERY newer AS SELECT COUNT(*) FROM TUMBLE(s, accepted_at, INTERVAL '1 s') GROUP BY window_end",
                 "0    | QUERY newer AS SELECT COUNT(*) FROM TUMBLE(q, window_end, INTERVAL '1 s') GROUP BY window_end",
-                "0    | QUERY newer AS SELECT COUNT(*) FROM TUMBLE(m, ts, INTERVAL '1 s') GROUP BY window_end",
+                "9000 | QUERY newer AS SELECT COUNT(*) FROM SESSION(m, ts, INTERVAL '100 ms') GROUP BY window_end",
                 "9000 | QUERY newer AS SELECT COUNT(*) FROM TUMBLE(m, ts, INTERVAL '1 s') GROUP BY window_end",
                 "0    | QUERY newer AS SELECT COUNT(*) FROM TUMBLE(d, ts, INTERVAL '1 s') GROUP BY window_end"
             })
     void soIsOneWhoseQueryWasNewerThanTheBackup(long waitMs, String definition) {
         scene.sql(0, """
-                CREATE STREAM m (ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '2' SECOND);
+                CREATE STREAM m (ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '20' SECOND);
                 CREATE STREAM d (ts TIMESTAMP, WATERMARK FOR ts AS ts - INTERVAL '2' SECOND)""");
         List<FakeDisk.Image> backup = backUp(3);
         scene.sql(0, "CREATE " + definition);
-        long cursor = scene.world.wallMs() / 1000 * 1000 + 1000;
+        long cursor = scene.world.wallMs() / 1000 * 1000 + 1000 - (definition.contains("(m,") ? 20_000 : 0);
         scene.world.runFor(5000);
         IntStream.range(0, 3).forEach(node -> restoreFolder(node, backup.get(node)));
         scene.awaitReady();
@@ -439,6 +439,71 @@ class LostEndTest {
                 .allMatch(line -> line instanceof ResultLine.Progress progress
                         && progress.time() <= cursor
                         && progress.ahead().stream().allMatch(ahead -> Objects.equals(ahead.after(), cursor)));
+    }
+
+    @Test
+    @KnownBug("L41")
+    void andOnceNewDataHasPassedItsCursor() {
+        String create = "CREATE ALARM newer ON TUMBLE(d, ts, INTERVAL '1 s') RAISE WHEN COUNT(*) > 1";
+        scene.sql(0, "CREATE STREAM d (ts TIMESTAMP, WATERMARK FOR ts AS ts)");
+        List<FakeDisk.Image> backup = backUp(3);
+        scene.sql(0, create);
+        long cursor = scene.world.wallMs() / 1000 * 1000 + 1000;
+        scene.world.runFor(3000);
+        restore(backup);
+        scene.sql(0, create);
+        for (int second = 0; second < 5; second++) {
+            Bytes row = Bytes.of(("ts\n" + scene.world.wallMs() + "\n").getBytes(StandardCharsets.UTF_8));
+            scene.await(scene.node(0).ingest("d", RecordFormat.CSV, row, null));
+            scene.world.runFor(1000);
+        }
+
+        scene.subscribe(0, "newer", cursor);
+        scene.world.runFor(500);
+
+        assertThat(losses()).isNotEmpty();
+    }
+
+    /** Its own windows then lie in the lost stretch, so a cursor does not show which history it is from. One of them has a row. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "QUERY newer AS SELECT COUNT(*) FROM TUMBLE(m, ts, INTERVAL '1 s') GROUP BY window_end",
+                "QUERY newer AS SELECT COUNT(*) FROM SESSION(m, ts, INTERVAL '100 ms') GROUP BY window_end",
+                "QUERY n AS SELECT COUNT(*) AS n FROM TUMBLE(m, ts, INTERVAL '1 s') GROUP BY window_end; CREATE ALARM newer ON n RAISE WHEN n > 0"
+            })
+    void aQueryThatBeginsInTheHoldAfterALossTellsEverySubscriberAlike(String definition) {
+        scene.sql(0, "CREATE STREAM m (ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '2' SECOND)");
+        List<FakeDisk.Image> backup = backUp(3);
+        long cursor = scene.world.wallMs() / 1000 * 1000 + 1000;
+        scene.world.runFor(8000);
+        IntStream.range(0, 3).forEach(node -> restoreFolder(node, backup.get(node)));
+        scene.awaitReady();
+        scene.sql(0, "CREATE " + definition);
+        Bytes row = Bytes.of(("ts\n" + (cursor + 2500) + "\n").getBytes(StandardCharsets.UTF_8));
+        scene.await(scene.node(0).ingest("m", RecordFormat.CSV, row, null));
+        scene.world.runFor(9000);
+
+        scene.subscribe(0, "newer", 0);
+        scene.world.runFor(500);
+        List<ResultLine.Lost> all = losses();
+
+        assertThat(all).anyMatch(lost -> lost.from() <= cursor && cursor < lost.to());
+        // An alarm passes over windows that began before it did.
+        assertThat(scene.windows()).hasSize(definition.contains("ALARM") ? 0 : 1);
+        for (long after : LongStream.concat(
+                        LongStream.of(cursor), scene.windows().mapToLong(ResultLine.Window::end))
+                .toArray()) {
+            scene.lines.clear();
+            scene.subscribe(0, "newer", after);
+            scene.world.runFor(500);
+            assertThat(losses())
+                    .map(ResultLine.Lost::to)
+                    .isEqualTo(all.stream()
+                            .map(ResultLine.Lost::to)
+                            .filter(to -> to > after)
+                            .toList());
+        }
     }
 
     /** With a restart, the later queries' windows come from a checkpoint. */

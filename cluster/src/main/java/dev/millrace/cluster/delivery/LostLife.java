@@ -2,6 +2,7 @@ package dev.millrace.cluster.delivery;
 
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.RootClocks;
 import dev.millrace.cluster.view.WindowClock;
 import dev.millrace.engine.time.WindowGrid;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +14,15 @@ import org.jspecify.annotations.Nullable;
 record LostLife(long from, long to) {
     /** Null unless the cursor lies in a lost end, and the life that it leads to began later. */
     static @Nullable LostLife before(QueryInfo life, long cursor, ClusterView view) {
-        boolean isOnData = life.clock() instanceof WindowClock.OfData;
-        long place = isOnData ? cursor : life.clock().placeOf(cursor, view);
+        if (view.losses().lostEnds() == 0) {
+            return null;
+        }
+        // The time at which the slowest clock under it would have come to the cursor. Live data keeps to the log's.
+        long place = new RootClocks.Finder(view)
+                .of(life).all().stream()
+                        .mapToLong(clock -> clock instanceof WindowClock.OfData ? cursor : clock.placeOf(cursor, view))
+                        .max()
+                        .orElse(cursor);
         long lostAfter = view.losses().outsideLostEnds(place);
         if (lostAfter == place || life.startsAt() <= lostAfter) {
             return null;
@@ -23,8 +31,8 @@ record LostLife(long from, long to) {
         if (cursor < life.givesEndsAfter()) {
             return new LostLife(from, life.givesEndsAfter());
         }
-        // The life began while its watermark was behind the cursor, and the line must not pass for one of its windows.
-        boolean mayBeOwn = isOnData && cursor <= life.passedEnd(view);
+        // The life began behind the cursor, and the line must not pass for one of its windows.
+        boolean mayBeOwn = cursor <= life.passedEnd(view);
         return mayBeOwn || WindowGrid.of(life.registration().plan()).firstEndAfter(cursor) == cursor + 1
                 ? null
                 : new LostLife(from, cursor + 1);

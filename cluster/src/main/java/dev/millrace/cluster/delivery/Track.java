@@ -85,7 +85,9 @@ final class Track {
         if (life.measured() == null) {
             return new Cursor(nameOf(life), Math.max(after, clientAfter));
         }
-        return new Cursor(nameOf(life), followsADrop() ? Math.max(clientAfter, life.givesEndsAfter()) : clientAfter);
+        // A slower query's progress could otherwise lead it into a lost end from before this life.
+        boolean skipsToStart = followsADrop() || subscription.view().losses().lostEnds() > 0;
+        return new Cursor(nameOf(life), skipsToStart ? Math.max(clientAfter, life.givesEndsAfter()) : clientAfter);
     }
 
     /** If so, a cursor from before this life's start would hear of that drop. */

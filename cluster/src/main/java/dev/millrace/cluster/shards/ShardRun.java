@@ -160,7 +160,9 @@ final class ShardRun {
     }
 
     private void add(QueryInfo query, RegisteredQuery registration) {
-        windows.add(registration, ticks.view().missedRows().spansOf(query));
+        List<Gap> missed = new ArrayList<>(ticks.view().losses().missedBy(query, ticks.view()));
+        missed.addAll(ticks.view().missedRows().spansOf(query));
+        windows.add(registration, missed);
         awaitsSeal = awaitsSeal || registration.timesArrivals();
     }
 

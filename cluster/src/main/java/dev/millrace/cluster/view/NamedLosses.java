@@ -1,5 +1,7 @@
 package dev.millrace.cluster.view;
 
+import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.Gap;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -69,6 +71,26 @@ public final class NamedLosses {
     /** Whether a tick with this time can only be from an end of the log that the voters have lost. */
     public boolean hasNoTickAt(long time) {
         return outsideLostEnds(time) != time;
+    }
+
+    /**
+     * The stamps, if any, that a query has windows for since it began while its watermark was still held in a lost end. The lost log may have
+     * given those windows under the same name, and a cursor does not show which it came from.
+     */
+    public List<Gap> missedBy(QueryInfo query, ClusterView view) {
+        if (all.isEmpty()
+                || !(query.clock() instanceof WindowClock.Held held)
+                || query.registration().takesOver()
+                || query.startsAt() < view.rulesChangedAt(Edition.SIXTH)) {
+            return List.of();
+        }
+        long resumedAt = all.stream()
+                .filter(loss -> loss.shard() == null && loss.at() <= query.startsAt())
+                .mapToLong(Change.LossNamed::at)
+                .max()
+                .orElse(0);
+        long lostBefore = held.unheld().endAt(resumedAt, view);
+        return lostBefore > query.givesEndsAfter() ? List.of(new Gap(query.givesEndsAfter(), lostBefore)) : List.of();
     }
 
     /** This time, or the start of the lost end that it lies in. */

@@ -168,6 +168,11 @@ public final class Shard {
     }
 
     public void markLoss(int streamId, Gap accepted) {
+        long epochStart = lane.epochStart(accepted.from());
+        if (closedThrough < epochStart && results.rules.appliesToRecord(Edition.SIXTH, accepted.from())) {
+            // An earlier loss must be told first, whether or not an advance has come between the two.
+            closeThrough(epochStart);
+        }
         markWindows(accepted);
         for (StandingQuery query : queries.values()) {
             if (query.fold.identity.example().streamId() == streamId && query.startsAt <= accepted.from()) {
