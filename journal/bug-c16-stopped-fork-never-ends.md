@@ -19,3 +19,16 @@ The marked test had asked for an end with no operator, which would have lost win
 **A way not taken.** Restarting the shard from nothing, as for a lost checkpoint, rests on one replica's word, and would have had to make the others' good checkpoints void.
 
 **Cost.** The log is held until an operator acts. A new leader counts the minute again.
+
+## On three nodes the way out never opened
+
+An independent tester of the core repeated the scene on three nodes. They ran out of heap 39 times in five minutes, with no line in their logs, and `status` never named the fork.
+
+**Cause.** Fifteen seconds after each start, a leaving fork restored its checkpoint whatever its size. Heap dumps showed one of about 55 MB being restored or stepped on a heap of 80 MB. That work
+is tried again when it finds no room, but any other thread that finds none ends the node. The minute needs every replica up. The last line of the log found no room either.
+
+**Fix.** That last resort is only for windows that would fit in the room by themselves, and that bring it to half as much again at most. On an unchanged heap both always hold. The last line is made in advance.
+
+**Test.** `RestoredForksTest.aStoppedForkThatIsLargerThanAllTheRoom...`. The line was seen on a real node, and has no test.
+
+**Cost.** A checkpoint of over 40% of the heap, which might just have been restored, now needs a larger heap or an operator. On 80 MB a node can still run out of heap with restores that are within its share.

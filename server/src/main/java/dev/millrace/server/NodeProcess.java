@@ -11,6 +11,7 @@ import dev.millrace.server.security.Identity;
 import io.netty.util.ResourceLeakDetector;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -27,6 +28,10 @@ public final class NodeProcess {
     private static final int EXIT_BUG = 70;
     private static final int EXIT_DISK_FAILED = 74;
     private static final long STOP_WITHIN_MS = 1000;
+
+    /** Made in advance, for a heap that has no room to format a line. */
+    private static final byte[] OUT_OF_HEAP_LINE =
+            "ERROR NodeProcess - Stopping, because the heap is full\n".getBytes(StandardCharsets.US_ASCII);
 
     private NodeProcess() {}
 
@@ -98,6 +103,9 @@ public final class NodeProcess {
             } else {
                 LOG.error("Stopping, because of {}", failure.toString(), failure);
             }
+        } catch (OutOfMemoryError noRoomToLog) {
+            System.err.write(OUT_OF_HEAP_LINE, 0, OUT_OF_HEAP_LINE.length);
+            System.err.flush();
         } finally {
             Runtime.getRuntime()
                     .halt(

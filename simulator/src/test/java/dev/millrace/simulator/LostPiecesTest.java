@@ -2,9 +2,14 @@ package dev.millrace.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.Node;
 import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
+import dev.millrace.cluster.results.ReplicaRead;
+import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.simulator.workload.WholeWindows;
+import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -44,6 +49,30 @@ final class LostPiecesTest {
         IntStream.range(0, NODES).forEach(this::readWindowOn);
 
         assertThat(scene.world.network().bytesSent() - before - once).isLessThan(2 * once);
+    }
+
+    /** The node still gets ticks, so it takes itself for well. */
+    @KnownBug("C43")
+    @Test
+    void aWindowThatNoReplicaCanFinishGivesWayToAnErrorBeforeTheBeatIsMissed() {
+        ClusterView view = ((Node) scene.node(0)).view();
+        List<String> replicas = ReplicaRead.replicasOf(view.catalog().query(0).shard(), view);
+        int node = IntStream.range(0, NODES)
+                .filter(each -> !replicas.contains(scene.machine(each).address()))
+                .findFirst()
+                .orElseThrow();
+        WholeWindows whole = new WholeWindows((lines, sent) -> {
+            scene.lines.addAll(lines);
+            sent.run();
+        });
+        scene.await(scene.node(node).subscribe(List.of(new Cursor("q", 0L)), whole))
+                .start();
+        assertThat(scene.world.runUntil(whole::isInsideWindow, 1000)).isTrue();
+
+        scene.world.network().partitionOneWay(List.of(scene.machine(node).address()), replicas);
+        scene.world.runFor(400);
+
+        assertThat(scene.lines).anyMatch(line -> line instanceof ResultLine.Window || line instanceof ResultLine.Failed);
     }
 
     private void readWindowOn(int node) {

@@ -2,10 +2,12 @@ package dev.millrace.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.simulator.check.Accounted;
 import dev.millrace.simulator.fleet.Shape;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -45,6 +47,37 @@ class RestoredForksTest {
                 .allMatch(stop -> stop.reason().contains("no node has room"));
         assertThat(status(scene).problems()).noneMatch(problem -> problem.contains("wait for room"));
         assertThat(status(scene).shards()).allMatch(shard -> shard.lagMs() < 2000);
+    }
+
+    /** To try it would end a real node, and again after each start, so that the way out would never open. */
+    @Test
+    void aStoppedForkThatIsLargerThanAllTheRoomWaitsForAnOperator() {
+        Scene scene = new Scene(
+                Shape.ofNodes(3).withHeap(4 * HEAP_BYTES),
+                "SELECT COUNT(*) AS n FROM HOP(s, accepted_at, INTERVAL '1' SECOND, INTERVAL '1' HOUR)"
+                        + " GROUP BY window_end, id ORDER BY n LIMIT 1");
+        scene.subscribe(1);
+        for (long first = 0; windowBytes(scene) < HEAP_BYTES / 4; first += 500) {
+            scene.await(scene.ingest(0, LongStream.range(first, first + 500)));
+            scene.world.runFor(300);
+        }
+        scene.world.runFor(25_000);
+        List<Long> given = scene.windows().map(ResultLine.Window::end).toList();
+
+        long smallBytes = windowBytes(scene) * 5 / 4;
+        IntStream.range(0, 3).forEach(node -> restart(scene, node, smallBytes));
+        assertThat(scene.world.runUntil(() -> scene.machine(0).isUp(), 10_000)).isTrue();
+        assertThat(scene.world.runUntil(() -> windowBytes(scene) > smallBytes / 2, 70_000))
+                .isFalse();
+        assertThat(status(scene).problems()).anyMatch(problem -> problem.contains("accept-loss"));
+
+        IntStream.range(0, 3).forEach(node -> restart(scene, node, 4 * HEAP_BYTES));
+        scene.world.runFor(20_000);
+        scene.lines.clear();
+        scene.subscribe(1);
+        scene.world.runFor(2000);
+        assertThat(scene.windows().map(ResultLine.Window::end)).containsAll(given);
+        assertThat(scene.lines).anyMatch(ResultLine.Stopped.class::isInstance);
     }
 
     private static Scene sceneOfForkedAlarms() {

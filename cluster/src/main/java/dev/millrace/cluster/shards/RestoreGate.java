@@ -85,7 +85,12 @@ final class RestoreGate {
     private boolean hasRoom() {
         long growingBytes = context.growingBytes().get();
         return room.usedBytes() + growingBytes + wantedBytes <= room.limitBytes()
-                || (isLastResort() && growingBytes == 0 && !room.isFull());
+                || (isLastResort() && growingBytes == 0 && !room.isFull() && heapCanBearIt());
+    }
+
+    /** Only a checkpoint from a much larger heap fails this. Restored, it would leave other threads no memory, which ends the node. */
+    private boolean heapCanBearIt() {
+        return wantedBytes <= room.mostBytes() && room.usedBytes() + wantedBytes <= room.mostBytes() * 3 / 2;
     }
 
     /** A query that was stopped or dropped still owes windows. If no replica has room to give them, it passes the share until it has. */
