@@ -24,7 +24,9 @@ The allowance `UNFED_FORKS` is gone: about 150 seeds that plan on under 16 MB, n
 - A block of rows takes 16 kB for each column whatever the heap, and one fork folds whatever room there is. On a heap of 1.5 MB that alone can pass the share for folds.
   Windows can pass theirs by a step there. `SimulationTest.sharesKeepToTheirLimitsOnATinyHeap` fails on whichever comes first.
 - On a heap of 1.3 MB a query was still stopped, for taking 38% of the room for windows, when queries kept their values. `SimulationTest.aQueryThatKeepsItsValuesIsNotStoppedOnATinyHeap` shows it.
+  Traced since, its four slices hold 311 of the room's 509 kB, over three times as much as any other query, when the room is full. So the rule chose rightly. A small query that was stopped in another's place was [C41](bug-c41-stops-by-stale-sizes.md).
 - With 400 kB of planned memory, 369 forks under steady load go at about a fifth of real time. `ForkTest.aCrowdOfForksInLittleMemoryKeepsUp` shows it.
   Longer turns to pull batches, 30 times as many of them, and both together did not cure it. The shares for inboxes and results, of 16 and 20 kB, were then over their limits.
+  Nor did 16 reruns at once beside those: after 6 s the median fork was 4.2 s behind, against 5.0. Forks also wait while the share for results is full. Without that wait too it was 1.6 s behind, but the worst 6.6 s, and the share held 32 times its limit.
 
 **Cost.** On a node whose windows fill much of their room, a sliding window closes without having been prepared, and so later. That was not measured.

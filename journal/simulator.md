@@ -178,6 +178,19 @@ At f1d9017, 4,989 of seeds 1 to 5,000 passed. None of the other 11 shows a wrong
 At cda5560, 9,999 of 10,000 passed. Only the first kind above was mended in between, and a commit changes a seed's course, so the others may remain.
 After the change to `Budget`, 8,750 of those seeds were run again, and again only 6106 failed.
 
+## Seeds that failed in release 0.3.0's last runs
+
+| Seed | Check | Cause |
+|---|---|---|
+| 770164 at ff47c21c | `Converges` | [C40](bug-c40-reader-sent-away.md), mended |
+| 351 at ff47c21c | `Final` | [C41](bug-c41-stops-by-stale-sizes.md), mended |
+| 770091 at ff47c21c | `NeverSilentlyStale` | [C43](bug-c43-window-stands-in-a-partition.md), open |
+| 315 at ff47c21c, 482 at 4049e60b | `Prompt` | A fork was still working off its backlog when the calm began |
+
+A fork may catch up before it is judged, but the simulator waits only until it passes the moment at which the cluster was ready. By then it is behind by as long as that took: 2.2 s in 315, and 4.3 s in 482,
+which plan on 372 and 146 kB. In 315 it went at eight times real time, and half a second later its windows took 26 to 61 ms. In 482 it was still gaining when the load ended.
+The check was left as it is, so such a seed can fail again.
+
 ## Seeds until each planted bug was caught
 
 The counts are from several commits, and change with the code.

@@ -72,7 +72,8 @@ final class LostPiecesTest {
         scene.world.network().partitionOneWay(List.of(scene.machine(node).address()), replicas);
         scene.world.runFor(400);
 
-        assertThat(scene.lines).anyMatch(line -> line instanceof ResultLine.Window || line instanceof ResultLine.Failed);
+        assertThat(scene.lines)
+                .anyMatch(line -> line instanceof ResultLine.Window || line instanceof ResultLine.Failed);
     }
 
     private void readWindowOn(int node) {
