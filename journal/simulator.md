@@ -186,6 +186,7 @@ After the change to `Budget`, 8,750 of those seeds were run again, and again onl
 | 351 at ff47c21c | `Final` | [C41](bug-c41-stops-by-stale-sizes.md), mended |
 | 770091 at ff47c21c | `NeverSilentlyStale` | [C43](bug-c43-window-stands-in-a-partition.md), open |
 | 315 at ff47c21c, 482 at 4049e60b | `Prompt` | A fork was still working off its backlog when the calm began |
+| 880445, just after C40's fix | `Stacked` | On a heap of 1 MB, a subquery's window of 38 KiB passed the 2.5% that another query may read. The query stopped and said so, which the check does not allow |
 
 A fork may catch up before it is judged, but the simulator waits only until it passes the moment at which the cluster was ready. By then it is behind by as long as that took: 2.2 s in 315, and 4.3 s in 482,
 which plan on 372 and 146 kB. In 315 it went at eight times real time, and half a second later its windows took 26 to 61 ms. In 482 it was still gaining when the load ended.
