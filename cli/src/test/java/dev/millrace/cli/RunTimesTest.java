@@ -126,6 +126,17 @@ class RunTimesTest {
         assertThat(lastColumn(sql, readings, "1,1,\n")).hasSize(4).containsOnly("" + 15 * meters);
     }
 
+    @ParameterizedTest
+    @CsvSource({"LAST_VALUE(k), 3", "FIRST_VALUE(k) FILTER (WHERE k > 1), 2"})
+    void aRecordWithNoStampKeepsItsPlaceAmongFirstAndLastValues(String value, String expected) throws IOException {
+        String sql = SOURCES.formatted(", WATERMARK FOR ts AS ts") + "CREATE QUERY q AS SELECT "
+                + value
+                + " AS v FROM TUMBLE(r, accepted_at, INTERVAL '1' HOUR) WHERE k < 4 GROUP BY window_end";
+        String readings = "ts,k\n2026-03-01T08:00:00Z,1\n,2\n2026-03-01T08:10:00Z,3\n2026-03-01T08:20:00Z,4\n";
+
+        assertThat(lastColumn(sql, readings, "1,1,\n")).containsExactly(expected);
+    }
+
     private List<String> lastColumn(String sql, String readings, String prices) throws IOException {
         return run(sql, readings, prices, "--as=csv")
                 .lines()

@@ -1,6 +1,7 @@
 package dev.millrace.cli.run;
 
 import dev.millrace.sql.Statement;
+import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.Cadence;
 import dev.millrace.sql.plan.Expr;
@@ -41,7 +42,7 @@ final class Precision {
             return query.derived().derivation().inputs().stream()
                     .mapToLong(input -> input.cadence().grainMs())
                     .reduce(COARSEST_MS, Cadence::commonGrain);
-        } else if (readsArrival(query)) {
+        } else if (readsArrival(query) || ordersByArrival(query)) {
             return 1;
         } else if (plan.source() instanceof QueryPlan.Windowed) {
             return Cadence.of(plan).grainMs();
@@ -62,6 +63,21 @@ final class Precision {
         }
         return overRecords.stream()
                 .anyMatch(expr -> reads(expr, query.schema().columns().size()));
+    }
+
+    /** First and last values go by a record's stamp, or by its arrival if it has none. A window on measured time has no such record. */
+    private static boolean ordersByArrival(Statement.CreateQuery query) {
+        return query.schema().watermark() != null
+                && query.plan().source() instanceof QueryPlan.Windowed windowed
+                && windowed.timing().watermark() == null
+                && windowed.aggregates().stream().anyMatch(Precision::goesByStamps);
+    }
+
+    private static boolean goesByStamps(Aggregate aggregate) {
+        return switch (aggregate.kind()) {
+            case FIRST_VALUE, LAST_VALUE, LATER_SUM -> Aggregate.Ordered.of(aggregate.argument()) == null;
+            default -> false;
+        };
     }
 
     private static boolean reads(Expr expr, int column) {
