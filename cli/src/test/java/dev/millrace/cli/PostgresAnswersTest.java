@@ -177,6 +177,21 @@ class PostgresAnswersTest {
     }
 
     @Test
+    void anIntervalScaledByAParameterOrInAnotherQueryMovesATime() throws IOException, SQLException {
+        String moved = "SELECT TO_CHAR(ts + INTERVAL '1 hour' * ?, 'HH24:MI') FROM t WHERE id = 1";
+        assertThat(ask(moved, 0.5)).containsExactly("08:30");
+        assertThat(ask(moved, new BigDecimal("1.25"))).containsExactly("09:15");
+
+        execute(jdbc, """
+                CREATE STREAM runs (ts TIMESTAMP, hours DOUBLE);
+                CREATE QUERY spans AS SELECT ts, hours * INTERVAL '1' HOUR AS span, ts + hours * INTERVAL '1' HOUR AS ends FROM runs;
+                CREATE QUERY halves AS SELECT ends, ts + span / 2 AS half, (ends - ts) / 1000.0 AS seconds FROM spans""");
+        cluster.ingest("runs", "ts,hours\n2026-07-01T08:00:00Z,1.5\n");
+        assertThat(rows(jdbc, "SELECT TO_CHAR(ends, 'HH24:MI'), TO_CHAR(half, 'HH24:MI'), seconds FROM halves"))
+                .containsExactly("09:30|08:45|5400.0");
+    }
+
+    @Test
     void aColumnOfResultsKeepsWhatItsTypeMeans() throws IOException, SQLException {
         String kinds =
                 "ts::date AS day, ts AT TIME ZONE 'Europe/Paris' AS wall, INTERVAL '2' DAY AS span, ROUND(n) AS whole";

@@ -125,12 +125,12 @@ final class AlarmPlanner {
     List<Flavour> flavours() {
         List<Flavour> all = new ArrayList<>(Collections.nCopies(columnNames().size(), Flavour.PLAIN));
         for (int key = 0; key < keys.size(); key++) {
-            all.set(key, from.scope.flavours().of(keys.get(key)));
+            all.set(key, from.scope.flavours().toStore(keys.get(key)));
         }
         for (int value = 0; value < report.size(); value++) {
             all.set(
                     keys.size() + CHANGE_COLUMNS.size() + value,
-                    from.scope.flavours().of(report.get(value)));
+                    from.scope.flavours().toStore(report.get(value)));
         }
         return all;
     }

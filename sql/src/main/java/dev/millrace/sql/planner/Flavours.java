@@ -27,6 +27,11 @@ final class Flavours {
         return byExpr.getOrDefault(expr, Flavour.PLAIN);
     }
 
+    /** For a column of a query's results. A DOUBLE has none there, so that a query's text gives the columns that it was stored with. */
+    Flavour toStore(Expr column) {
+        return column.type() == ColumnType.DOUBLE ? Flavour.PLAIN : of(column);
+    }
+
     /** Gives an equal expression, and leaves this one as it is. */
     Expr as(Flavour flavour, Expr expr) {
         if (of(expr) == flavour) {
@@ -74,7 +79,8 @@ final class Flavours {
                 .filter(each -> each.type() != ColumnType.VARCHAR)
                 .map(this::of)
                 .toList();
-        return as(common(picked.type(), all), picked);
+        boolean isScaled = picked.type() == ColumnType.DOUBLE && all.contains(Flavour.INTERVAL);
+        return as(isScaled ? Flavour.INTERVAL : common(picked.type(), all), picked);
     }
 
     /** Of a value of this type that is picked from among values with these flavours. */
@@ -132,7 +138,7 @@ final class Flavours {
     Expr toShow(Expr value, Token place) {
         requireTold(value, place);
         if (of(value) == Flavour.INTERVAL) {
-            throw SqlErrors.bad(place, "an interval cannot become text; cast it to BIGINT for its milliseconds");
+            throw SqlErrors.bad(place, "an interval cannot become text; cast it to BIGINT or DOUBLE for its milliseconds");
         }
         return of(value) == Flavour.DATE
                 ? Functions.call("TO_CHAR", List.of(value, new Expr.TextLiteral("YYYY-MM-DD")), place)
@@ -187,7 +193,18 @@ final class Flavours {
             return movedFrom(left.type() == ColumnType.TIMESTAMP ? left : right, result);
         }
         boolean ofTimes = left.type() == ColumnType.TIMESTAMP && right.type() == ColumnType.TIMESTAMP;
-        return as(ofTimes ? Flavour.INTERVAL : ofNumber(result.type(), sides), result);
+        boolean isScaled = result.type() == ColumnType.DOUBLE && givesInterval(operator, left, right);
+        return as(ofTimes || isScaled ? Flavour.INTERVAL : ofNumber(result.type(), sides), result);
+    }
+
+    private boolean givesInterval(Operator operator, Expr left, Expr right) {
+        boolean first = of(left) == Flavour.INTERVAL;
+        boolean second = of(right) == Flavour.INTERVAL;
+        return switch (operator) {
+            case MULTIPLY -> first != second;
+            case DIVIDE -> first && !second;
+            default -> first && second;
+        };
     }
 
     private boolean mayBeLocal(Expr time) {

@@ -283,7 +283,7 @@ final class Layers {
                 List.of(),
                 plan,
                 columns.stream().map(column -> column.name().written()).toList(),
-                outputs.stream().map(from.scope.flavours()::of).toList());
+                outputs.stream().map(from.scope.flavours()::toStore).toList());
     }
 
     private Origin originOf(SourceContext source, @Nullable NameContext alias, List<JoinContext> joins) {

@@ -65,7 +65,7 @@ final class QueryPlanner {
 
     List<Flavour> flavours() {
         return outputs.stream()
-                .map(output -> from.scope.flavours().of(output.expr))
+                .map(output -> from.scope.flavours().toStore(output.expr))
                 .toList();
     }
 
