@@ -1,5 +1,7 @@
 package dev.millrace.cluster.shards;
 
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.Lookup;
 import dev.millrace.engine.QueryStop;
@@ -43,5 +45,26 @@ public record AskRaised(
             }
         }
         return new Answer(asOf, alarms, stops);
+    }
+
+    /** The view must be the replica's own, which knows every loss that the replica has gone past. */
+    Reply markingLosses(Reply reply, ClusterView view) {
+        if (lookup == null || !(reply instanceof Answer answer)) {
+            return reply;
+        }
+        List<OfAlarm> marked = answer.alarms().stream()
+                .map(rows -> mayLackRecords(view.catalog().query(rows.queryId()), view)
+                        ? new OfAlarm(rows.queryId(), rows.raised().withGap())
+                        : rows)
+                .toList();
+        return new Answer(answer.asOf(), marked, answer.stops());
+    }
+
+    /** A lost record may be its key's last, so this never ends. The view forgets which forks a query has passed through. */
+    private static boolean mayLackRecords(@Nullable QueryInfo query, ClusterView view) {
+        return query != null
+                && (view.shardMap().hasForked(query.id())
+                        ? view.losses().latestAt() > query.startsAt()
+                        : view.losses().soundThrough(query.shard(), query.startsAt()) != Long.MAX_VALUE);
     }
 }
