@@ -426,6 +426,24 @@ class AccessTest {
         assertThat(rest.get(0).number()).isGreaterThan(next);
     }
 
+    @Test
+    void aStatementIsRecordedAsItsOwnDeedAlone() {
+        Session root = user("root", Role.ADMIN);
+        String count = " AS SELECT COUNT(*) AS n FROM TUMBLE(m, ts, INTERVAL '1' SECOND) GROUP BY window_end";
+        for (String statement : List.of(
+                "CREATE STREAM m (ts TIMESTAMP, WATERMARK FOR ts AS ts)",
+                "CREATE QUERY counts" + count,
+                "CREATE QUERY reader AS SELECT n FROM (SELECT n FROM counts) AS inside",
+                "DROP QUERY reader",
+                "PURGE QUERY counts")) {
+            scene.await(root.sql(statement, null));
+        }
+        assertThat(scene.await(root.audit(0)))
+                .filteredOn(entry -> entry.user().equals("root"))
+                .extracting(entry -> entry.action() + " " + entry.subjects())
+                .containsExactly("create_stream [m]", "create_query [counts]", "create_query [reader]", "drop_query [reader]", "purge_query [counts]");
+    }
+
     @KnownBug("S4")
     @Test
     void aUserCannotPushItsOwnDeedsOutOfTheAuditRecord() {

@@ -6,7 +6,9 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.Submission;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.records.Limits;
+import dev.millrace.records.Name;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,7 +31,16 @@ import java.util.TreeMap;
 public final class AuditLog {
     private static final int PAGE_CHARS = 256 << 10;
 
-    private record Deed(String action, String subject) {}
+    /** One that is internal is only a means to another, of the same request. */
+    private record Deed(String action, String subject, boolean isInternal) {
+        Deed(String action, String subject) {
+            this(action, subject, false);
+        }
+
+        Deed(String action, Name subject) {
+            this(action, subject.written(), subject.isInternal());
+        }
+    }
 
     private static final class Share {
         final ArrayDeque<AuditEntry> entries = new ArrayDeque<>();
@@ -58,6 +69,10 @@ public final class AuditLog {
                 continue;
             }
             Deed deed = describe(change, view);
+            // Earlier editions gave these numbers, which a replay must give again.
+            if (deed.isInternal() && view.follows(Edition.SIXTH)) {
+                continue;
+            }
             subjectsByAction
                     .computeIfAbsent(deed.action(), action -> new LinkedHashSet<>())
                     .add(deed.subject());
@@ -139,42 +154,40 @@ public final class AuditLog {
 
     private static Deed describe(Change change, ClusterView view) {
         if (change instanceof Change.StreamCreated created) {
-            return new Deed("create_stream", created.stream().name().written());
+            return new Deed("create_stream", created.stream().name());
         } else if (change instanceof Change.StreamAltered altered) {
             return new Deed(
                     "alter_stream",
-                    view.catalog().stream(altered.streamId()).name().written());
+                    view.catalog().stream(altered.streamId()).name());
         } else if (change instanceof Change.StreamDropped dropped) {
             return new Deed(
                     "drop_stream",
-                    view.catalog().stream(dropped.streamId()).name().written());
+                    view.catalog().stream(dropped.streamId()).name());
         } else if (change instanceof Change.RowsWritten written) {
             return new Deed(
                     "write_rows",
-                    view.catalog().stream(written.tableId()).name().written());
+                    view.catalog().stream(written.tableId()).name());
         } else if (change instanceof Change.QueryCreated created) {
             return new Deed(
                     created.query().isUnderstudy() ? "replace_query" : "create_query",
-                    created.query().name().written());
+                    created.query().name());
         } else if (change instanceof Change.QueryDropped dropped) {
             QueryInfo query = Objects.requireNonNull(view.catalog().query(dropped.queryId()));
             return new Deed(
                     query.isUnderstudy() ? "replace_query" : "drop_query",
-                    query.name().written());
+                    query.name());
         } else if (change instanceof Change.RuleReplaced rule) {
             return new Deed(
                     "replace_query",
                     Objects.requireNonNull(view.catalog().query(rule.queryId()))
-                            .name()
-                            .written());
+                            .name());
         } else if (change instanceof Change.AlarmHandled handled) {
             return new Deed(handled.action().kind().name().toLowerCase(Locale.ROOT) + "_alarm", handled.statement());
         } else if (change instanceof Change.ResultsPurged purged) {
             return new Deed(
                     "purge_query",
                     Objects.requireNonNull(view.catalog().query(purged.queryId()))
-                            .name()
-                            .written());
+                            .name());
         } else if (change instanceof Change.TokenChanged changed) {
             return new Deed(
                     changed.token().isLive() ? "create_token" : "revoke_token",
@@ -185,7 +198,7 @@ public final class AuditLog {
         } else if (change instanceof Change.LossAccepted accepted) {
             return new Deed("accept_loss", "through tick " + accepted.throughTick());
         }
-        return new Deed("other", change.getClass().getSimpleName());
+        return new Deed("other", change.getClass().getSimpleName(), true);
     }
 
     private static String actionOf(Member.Standing standing) {
