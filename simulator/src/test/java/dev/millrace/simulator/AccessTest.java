@@ -441,7 +441,12 @@ class AccessTest {
         assertThat(scene.await(root.audit(0)))
                 .filteredOn(entry -> entry.user().equals("root"))
                 .extracting(entry -> entry.action() + " " + entry.subjects())
-                .containsExactly("create_stream [m]", "create_query [counts]", "create_query [reader]", "drop_query [reader]", "purge_query [counts]");
+                .containsExactly(
+                        "create_stream [m]",
+                        "create_query [counts]",
+                        "create_query [reader]",
+                        "drop_query [reader]",
+                        "purge_query [counts]");
     }
 
     @KnownBug("S4")

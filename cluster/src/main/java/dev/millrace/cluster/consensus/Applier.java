@@ -24,6 +24,7 @@ final class Applier implements StateMachine {
     private final LoopExecutor executor;
     private final RaftStorage storage;
     private final VoteGate gate;
+    private final BlockedElection blockedElection;
     private final Supplier<RaftNodeImpl> node;
     private final Deque<Runnable> waiting = new ArrayDeque<>();
     private List<Long> electors = List.of();
@@ -36,11 +37,13 @@ final class Applier implements StateMachine {
             LoopExecutor executor,
             RaftStorage storage,
             VoteGate gate,
+            BlockedElection blockedElection,
             Supplier<RaftNodeImpl> node) {
         this.state = state;
         this.executor = executor;
         this.storage = storage;
         this.gate = gate;
+        this.blockedElection = blockedElection;
         this.node = node;
     }
 
@@ -65,6 +68,7 @@ final class Applier implements StateMachine {
     @Override
     public Object runOperation(long index, Object operation) {
         executor.unswallowed(() -> gate.onCommitted((Operation) operation));
+        blockedElection.onCommitted();
         int term = node.get().state().log().getLogEntry(index).getTerm();
         inOrder(() -> {
             if (Elections.followsALoss(term, appliedTerm)) {

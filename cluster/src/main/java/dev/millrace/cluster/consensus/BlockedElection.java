@@ -18,7 +18,7 @@ final class BlockedElection {
     private static final long REPEAT_GAP_MS = 500;
     private static final long NEWS_LIFETIME_MS = 3 * REPEAT_GAP_MS;
 
-    /** Long enough for an election, and too short to excuse a later loss. */
+    /** Long enough for an election. */
     private static final long CONSENT_LIFETIME_MS = 10_000;
 
     record LogsLost(List<String> voters) {}
@@ -56,6 +56,11 @@ final class BlockedElection {
         if (problem() != null) {
             acceptedUntilMs = clock.steadyMs() + CONSENT_LIFETIME_MS;
         }
+    }
+
+    /** The election has been won, and what it commits may be lost in turn. That takes another word. */
+    void onCommitted() {
+        acceptedUntilMs = Long.MIN_VALUE;
     }
 
     boolean isAccepted() {

@@ -80,7 +80,7 @@ final class Voter {
         clock = new PatientClock(environment.clock());
         executor = new LoopExecutor(environment.loop(), this::status);
         storage = new RaftStorage(environment, host.diskQueue(), files, stored, gate::onAppended);
-        applier = new Applier(host.state(), executor, storage, gate, this::node);
+        applier = new Applier(host.state(), executor, storage, gate, host.blockedElection(), this::node);
         outbox = new RaftOutbox(host, executor, cluster.clusterId(), gate, storage, this::raft);
         node = (RaftNodeImpl) RaftNode.newBuilder()
                 .setGroupId(RaftModels.GROUP)

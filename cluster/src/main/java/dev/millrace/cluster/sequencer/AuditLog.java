@@ -157,30 +157,24 @@ public final class AuditLog {
             return new Deed("create_stream", created.stream().name());
         } else if (change instanceof Change.StreamAltered altered) {
             return new Deed(
-                    "alter_stream",
-                    view.catalog().stream(altered.streamId()).name());
+                    "alter_stream", view.catalog().stream(altered.streamId()).name());
         } else if (change instanceof Change.StreamDropped dropped) {
             return new Deed(
-                    "drop_stream",
-                    view.catalog().stream(dropped.streamId()).name());
+                    "drop_stream", view.catalog().stream(dropped.streamId()).name());
         } else if (change instanceof Change.RowsWritten written) {
             return new Deed(
-                    "write_rows",
-                    view.catalog().stream(written.tableId()).name());
+                    "write_rows", view.catalog().stream(written.tableId()).name());
         } else if (change instanceof Change.QueryCreated created) {
             return new Deed(
                     created.query().isUnderstudy() ? "replace_query" : "create_query",
                     created.query().name());
         } else if (change instanceof Change.QueryDropped dropped) {
             QueryInfo query = Objects.requireNonNull(view.catalog().query(dropped.queryId()));
-            return new Deed(
-                    query.isUnderstudy() ? "replace_query" : "drop_query",
-                    query.name());
+            return new Deed(query.isUnderstudy() ? "replace_query" : "drop_query", query.name());
         } else if (change instanceof Change.RuleReplaced rule) {
             return new Deed(
                     "replace_query",
-                    Objects.requireNonNull(view.catalog().query(rule.queryId()))
-                            .name());
+                    Objects.requireNonNull(view.catalog().query(rule.queryId())).name());
         } else if (change instanceof Change.AlarmHandled handled) {
             return new Deed(handled.action().kind().name().toLowerCase(Locale.ROOT) + "_alarm", handled.statement());
         } else if (change instanceof Change.ResultsPurged purged) {

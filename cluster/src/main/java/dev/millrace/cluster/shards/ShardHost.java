@@ -232,7 +232,9 @@ public final class ShardHost implements Ticks.Listener {
     private void answer(AskRaised request, Consumer<AskRaised.Reply> reply) {
         Optional.ofNullable(replicas.get(request.shard()))
                 .map(Replica::run)
-                .ifPresentOrElse(run -> run.answer(request, given -> reply.accept(request.markingLosses(given, ticks.view()))), () -> reply.accept(new AskRaised.NotNow()));
+                .ifPresentOrElse(
+                        run -> run.answer(request, given -> reply.accept(request.markingLosses(given, ticks.view()))),
+                        () -> reply.accept(new AskRaised.NotNow()));
     }
 
     private void freshCheckpoint(ShardId shard, long laterThan, Consumer<@Nullable Bytes> then) {

@@ -138,7 +138,8 @@ final class Flavours {
     Expr toShow(Expr value, Token place) {
         requireTold(value, place);
         if (of(value) == Flavour.INTERVAL) {
-            throw SqlErrors.bad(place, "an interval cannot become text; cast it to BIGINT or DOUBLE for its milliseconds");
+            throw SqlErrors.bad(
+                    place, "an interval cannot become text; cast it to BIGINT or DOUBLE for its milliseconds");
         }
         return of(value) == Flavour.DATE
                 ? Functions.call("TO_CHAR", List.of(value, new Expr.TextLiteral("YYYY-MM-DD")), place)

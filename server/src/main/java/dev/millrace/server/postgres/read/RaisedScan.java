@@ -102,9 +102,12 @@ final class RaisedScan implements Source {
         String name = query.name().written();
         if (keys.gap() && !toldOfGap) {
             toldOfGap = true;
-            context.notices().accept(query.registration().keepsLatestRows()
-                    ? "records may have been lost since " + name + " was created, so a key's row may be old or missing"
-                    : "records were lost or made late, so the keys of " + name + " rest on a gap");
+            context.notices()
+                    .accept(
+                            query.registration().keepsLatestRows()
+                                    ? "records may have been lost since " + name
+                                            + " was created, so a key's row may be old or missing"
+                                    : "records were lost or made late, so the keys of " + name + " rest on a gap");
         }
         if (keys.heldBack() > 0) {
             context.notices().accept(name + " is holding back; keys that a gap leaves in doubt: " + keys.heldBack());
