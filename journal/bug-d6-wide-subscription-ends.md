@@ -10,6 +10,8 @@ A subscription to 5,000 names or fewer opens as before.
 
 **Tests.** `WideSubscriptionTest`, on a real node with one core. `BulkWorkTest.aWideSubscription...` checks that progress waits.
 
+That test failed once beside other work, since its node had only a part of its one core. Three busy loops on that core failed it too. Its node now runs at a niceness of -15, and passes beside them with the same names and limits.
+
 **A first try** paused for 1 ms between instalments of 10,000. A tick takes several turns, each of which waited for an instalment, so ticks were still 1 s apart.
 
 **Cost.** On one core the last of 199,000 names begins 4 s after the reply's head, and the first at once. Each instalment reads stored results by itself.

@@ -4,6 +4,7 @@ import dev.millrace.client.transport.Json;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,7 +23,8 @@ final class Positions {
     private final long[] after;
     private final BitSet live = new BitSet();
 
-    /** Those that have ended are still asked for, since a later query may take the name. The cluster may have forgotten these. */
+    /** Those that have ended are still asked for, since a later query may take the name. The cluster may have forgotten these,
+     * so its progress says nothing of them. */
     private final BitSet forgotten = new BitSet();
 
     /** The lines that have told of each name's ends since its last window. A node that is resumed on may send them again. */
@@ -65,7 +67,7 @@ final class Positions {
     }
 
     synchronized boolean isNew(int index, long windowEnd) {
-        return windowEnd > Math.max(after[index], progress);
+        return windowEnd > position(index);
     }
 
     synchronized void onWindowHandled(int index, long windowEnd) {
@@ -79,6 +81,9 @@ final class Positions {
 
     /** The name has a later query than any whose end has been told. */
     synchronized void goOn(int index) {
+        if (forgotten.get(index)) {
+            settleProgress();
+        }
         live.set(index);
         inDoubt.clear(index);
         forgotten.clear(index);
@@ -111,6 +116,7 @@ final class Positions {
     /** For a refusal of an unknown name, which may be any of those that have ended. Returns whether to ask again. */
     synchronized boolean forgetEnded() {
         int before = forgotten.cardinality();
+        settleProgress();
         forgotten.set(0, names.size());
         forgotten.andNot(live);
         inDoubt.clear();
@@ -140,6 +146,18 @@ final class Positions {
                 .toList();
     }
 
+    private long position(int index) {
+        return forgotten.get(index) ? after[index] : Math.max(after[index], progress);
+    }
+
+    /** Puts the progress into each position, before the names that it speaks for change. */
+    private void settleProgress() {
+        if (progress != UNKNOWN) {
+            Arrays.setAll(after, this::position);
+            progress = UNKNOWN;
+        }
+    }
+
     private boolean isOpen(int index) {
         return live.get(index) || inDoubt.get(index);
     }
@@ -148,7 +166,7 @@ final class Positions {
         if (awaitingRaised.get(index) && !forgotten.get(index)) {
             return Cursor.fromRaised(names.get(index));
         }
-        long position = Math.max(after[index], progress);
+        long position = position(index);
         return position == UNKNOWN ? Cursor.fromNow(names.get(index)) : Cursor.after(names.get(index), position);
     }
 }

@@ -252,6 +252,28 @@ class SubscriptionTest {
     }
 
     @Test
+    void progressPassesNoWindowOfANameThatTheClusterHadForgotten() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(1)) {
+            Subscription subscription =
+                    cluster.client.subscribe(List.of(Cursor.fromStart("a"), Cursor.fromStart("b")), recorder);
+            String resume = Received.error(ErrorCode.UNAVAILABLE);
+            cluster.next().write("{'query':'a','ends_at':15}\n{'progress':20}\n" + resume);
+            cluster.next().refuse(ErrorCode.UNKNOWN_QUERY);
+            cluster.next().write("{'progress':90}\n" + resume);
+            Received last = cluster.next();
+            last.write("{'progress':20,'going_on':['a']}\n" + window("a", 50) + window("b", 80) + window("b", 100)
+                    + "{'query':'a','ends_at':105}\n{'query':'b','ends_at':105}\n");
+            subscription.await();
+
+            assertThat(last.json())
+                    .isEqualTo("{'queries':[{'name':'a','after':20,'ended':true},{'name':'b','after':90}]}");
+            assertThat(events)
+                    .filteredOn(event -> event.contains("n=1"))
+                    .containsExactly("a 50 [{n=1}]", "b 100 [{n=1}]");
+        }
+    }
+
+    @Test
     void aLaterQuerysStopIsToldThoughItReadsLikeAnEarlierOne() throws Exception {
         try (FakeCluster cluster = new FakeCluster(1)) {
             Subscription subscription =

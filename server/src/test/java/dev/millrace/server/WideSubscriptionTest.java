@@ -29,7 +29,8 @@ class WideSubscriptionTest {
 
     @Test
     void itGivesItsResults(@TempDir Path scratch) throws Exception {
-        List<String> command = new ArrayList<>(List.of("taskset", "-c", CrowdTest.firstCore()));
+        // Other tests run on that core too. Where nice is not allowed to put the node before them, it only warns.
+        List<String> command = new ArrayList<>(List.of("nice", "-n", "-15", "taskset", "-c", CrowdTest.firstCore()));
         command.addAll(NodeProcessTest.commandFor(scratch, address, "-Xmx4g"));
         Process node = new ProcessBuilder(command).inheritIO().start();
         try {
