@@ -10,3 +10,10 @@ between them. A subscriber's `progress` could skip the first line.
 **Test.** `GapCheckpointTest.twoLostEndsAreToldApart...`.
 
 **Cost.** None.
+
+## Two more from the same runs
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| An alarm on windows gave no line for a marked window just after a loss, if one step closed both | It left the window to the loss's notice, which had ended before it and was only waiting for the step's end | Such a notice is told first | `GapCheckpointTest.anAlarmTellsOf...` |
+| A query whose replacement took over inside a lost end told nothing of the time before the handover | Its joined line ended after the handover, so all of it was left to the heir | From the sixth edition it keeps the first part, and the heir's line begins at the heir's first window | `LostEndTest.aReplacementThatTakesOver...` |

@@ -94,6 +94,20 @@ final class GapCheckpointTest {
                         new WindowNote(START + 599, START + 600, true));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1000, 5000})
+    void anAlarmTellsOfTheMarkedWindowsAfterALossWhateverTheSteps(int firstStepMs) {
+        RegisteredQuery alarm = TestStream.of(0, "n BIGINT").query(0, START, 1, "ON TUMBLE(s, accepted_at, INTERVAL '1 s') RAISE WHEN AVG(n) > 9");
+        WindowShard shard = Engine.newShard(alarm.lane());
+        shard.add(alarm);
+        shard.markDelay(0, new Gap(START + 100, START + 3000));
+        shard.markLoss(0, new Gap(START + 100, START + 200));
+        List<WindowNote> told = new ArrayList<>(notesOf(shard.advanceTo(START + firstStepMs)));
+        told.addAll(notesOf(shard.advanceTo(START + 6000)));
+
+        assertThat(told).map(note -> note.end() - START).containsExactly(1000L, 2000L, 3000L);
+    }
+
     private static List<WindowNote> notesOf(ResultBlock block) {
         return IntStream.range(0, block.windowCount())
                 .mapToObj(window -> block.describe(window, 4000))

@@ -541,6 +541,26 @@ class LostEndTest {
         assertNoLostLineCoversAResultOf("CUMULATE(s, accepted_at, INTERVAL '1' SECOND, INTERVAL '2' SECOND)");
     }
 
+    /** The new definition is due at the next multiple of 4 s, which comes in the outage. */
+    @Test
+    void aReplacementThatTakesOverInALostEndLeavesNoWindowUntold() {
+        String define = "CREATE OR REPLACE QUERY n AS SELECT COUNT(*) FROM TUMBLE(s, accepted_at, INTERVAL '%d s') GROUP BY window_end";
+        scene.sql(0, define.formatted(4));
+        scene.world.runFor(8100 - scene.world.wallMs() % 4000);
+        long from = scene.world.wallMs() / 4000 * 4000;
+        scene.sql(0, define.formatted(1));
+        scene.fleet.hosts().forEach(Host::hold);
+        scene.fleet.hosts().forEach(host -> host.machine().cutPower());
+        scene.machine(0).disk().wipe();
+        scene.world.runFor(12_000);
+        scene.fleet.hosts().forEach(Host::release);
+        scene.awaitReady();
+
+        assertThat(windowsOf("n")).isEmpty();
+        assertThat(losses().subList(0, 2)).map(ResultLine.Lost::from).containsExactly(from, from + 4000);
+        assertThat(losses().get(0).to()).isEqualTo(from + 4000);
+    }
+
     /** Its first window in the lost stretch has a row from before it. */
     private void assertNoLostLineCoversAResultOf(String windows) {
         scene.sql(0, "CREATE QUERY n AS SELECT COUNT(*) AS n FROM " + windows + " GROUP BY window_end");

@@ -32,7 +32,7 @@ final class Track {
     /** Nor is any that ends at or before this. It matters only on measured time, where windows share places. */
     private long afterEnd;
 
-    /** Of the life's last line, even if the subscriber did not want it, or 0. */
+    /** Of the life's last line, even if the subscriber did not want it. Before that it is the end of its handover, or 0. */
     private long lastEnd;
 
     /** Those that give the next window, in order of key. */
@@ -141,9 +141,9 @@ final class Track {
         lastEnd = Math.max(lastEnd, first.end());
     }
 
-    /** A slice joins its own empty windows, among which another may have had a result. */
+    /** A slice joins its own empty windows, among which another may have had a result. So does an heir, from before its handover. */
     private long earliestLoss(List<WindowPart> parts) {
-        if (join == null
+        if ((join == null && lastEnd > life.givesEndsAfter())
                 || lastEnd == 0
                 || parts.stream().anyMatch(part -> part.window().rowCount() > 0)
                 || parts.get(0).window().place() <= subscription.view().rulesChangedAt(Edition.SIXTH)) {
@@ -293,7 +293,7 @@ final class Track {
         Bookmark first = Bookmark.of(life, clientAfter, subscription.view());
         after = first.place();
         afterEnd = first.end();
-        lastEnd = 0;
+        lastEnd = life.registration().takesOver() ? life.givesEndsAfter() : 0;
         if (subscription.view().shardMap().hasForked(life.id())) {
             // Where a line of several slices begins depends on the one before it.
             after = Math.max(subscription.view().losses().outsideLostEnds(after), life.givesAfter());

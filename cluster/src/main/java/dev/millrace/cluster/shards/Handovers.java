@@ -2,6 +2,10 @@ package dev.millrace.cluster.shards;
 
 import dev.millrace.engine.BlockBuilder;
 import dev.millrace.engine.ResultBlock;
+import dev.millrace.engine.WindowNote;
+import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.RuleChange;
+import dev.millrace.records.wire.Bytes;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -10,6 +14,11 @@ final class Handovers {
     private record Cut(long lastEnd, long tickTime) {}
 
     private final Map<Long, Cut> byQuery = new HashMap<>();
+    private final RuleChange rules = new RuleChange();
+
+    void changeRulesAt(Edition edition, long time) {
+        rules.setTime(edition, time);
+    }
 
     void add(long queryId, long lastEnd, long tickTime) {
         byQuery.put(queryId, new Cut(lastEnd, tickTime));
@@ -30,8 +39,19 @@ final class Handovers {
         BlockBuilder kept = new BlockBuilder();
         for (int window = 0; window < results.windowCount(); window++) {
             Cut cut = byQuery.get(results.queryIds()[window]);
-            if (cut == null || results.describe(window, 0).end() <= cut.lastEnd) {
+            WindowNote note = results.describe(window, 0);
+            if (cut == null || note.end() <= cut.lastEnd) {
                 kept.add(results, window);
+            } else if (results.rowCounts()[window] == 0
+                    && note.start() < cut.lastEnd
+                    && rules.appliesToClose(Edition.SIXTH, cut.tickTime)) {
+                // A loss that spans the handover keeps its first part.
+                kept.add(
+                        results.queryIds()[window],
+                        results.windowEnds()[window],
+                        new WindowNote(note.start(), cut.lastEnd, true),
+                        0,
+                        Bytes.EMPTY);
             }
         }
         return kept.build();

@@ -190,7 +190,10 @@ final class Windows {
     }
 
     void changeRulesAt(Edition edition, long time) {
-        step(() -> shard.changeRulesAt(edition, time));
+        step(() -> {
+            shard.changeRulesAt(edition, time);
+            handovers.changeRulesAt(edition, time);
+        });
     }
 
     void stop(Change.QueryStopped stopped) {

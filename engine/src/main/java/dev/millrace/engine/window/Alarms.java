@@ -530,7 +530,7 @@ final class Alarms {
             doubted.onTold(end);
         } else if (changes.tellsOfLoss() || !doubted.waitsForNext(end)) {
             // A notice of lost records tells its own windows.
-            if (!results.losses.touches(query, end)) {
+            if (!results.losses.willTell(query, end)) {
                 results.addLoss(query, query.grid.startOf(doubted.firstUntold(end)), end);
             }
             doubted.onTold(end);

@@ -95,6 +95,15 @@ final class LossNotices {
         }
     }
 
+    /** Whether a notice will tell of this window, which has no result. One that ends before it is told first. */
+    boolean willTell(StandingQuery query, long end) {
+        Pending pending = byQuery.get(query.id);
+        if (pending != null && pending.lastEnd < end) {
+            tell(pending, end);
+        }
+        return touches(query, end);
+    }
+
     boolean touches(StandingQuery query, long end) {
         Pending pending = byQuery.isEmpty() ? null : byQuery.get(query.id);
         return pending != null && (pending.nextEnd <= end || parts(pending, end));
