@@ -50,6 +50,10 @@ and all else follows from that. One fault alone never does it (`LostEndTest.oneF
 **Checks that changed.** `LostEndTest.oneRestoredFolder...` and `NamedLossTest.aReplicaThatWasDown...` forbade any `lost` line after such pairs of faults. They now require the lines, and every row as before. The simulator takes a span in doubt
 as cause for a mark or a `lost` line, and still requires every record and window. To try that, every election among restarted voters was made to doubt for 70 seeds. None lost a record or a window.
 
+At first those checks passed any `lost` line in a doubt, and demanded none. `Final` now wants exactly the lines of `SerialLosses`, `Seamless` and `Stacked` want a line for each window in a doubt, and a doubt needs a damaged disk and a restart
+that the simulator made. Bits that are flipped under a running node count as a cause for the rest of the run. About one seed in ten has a doubt, so every election was again made to doubt, for 45 seeds.
+That found [three bugs](bug-l42-two-losses-told-as-one.md), and [L43](bug-l43-reader-untold-after-a-loss.md).
+
 ## A replica that is down
 
 The cut followed the two quickest replicas, so it passed the checkpoint of one that was down. If the other two then lost their disks, that checkpoint could not be used,

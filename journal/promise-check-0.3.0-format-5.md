@@ -50,7 +50,7 @@ No judge was changed to reach a verdict. `twin.py` was mended to read a lone nod
 | `local` | An alarm's timers were marked just before a listed hold | The check was wrong: P23 marks a stall from its start. All three histories pass the check of e5cec8b8 |
 | `check.py` | "A lost line covers a window" | The line's `from` reached back over marked windows that had been delivered. Order and finality held, so P10 was kept, but the manual says that such a stretch has no results. It did not recur on ac88ac22, and L32 lists what is left |
 | `check.py` | `lost` lines with no late row | A copy of the judge that sets aside the reach of each logged doubt, and streams of history, found no other fault of P10 or P25 in three histories. It still found the one of P26 |
-| `partitions.py` | `lost` lines over 20 s after a hold that ran to its bound | **Not settled.** The manual marks "until the signs stop", with no bound, and faults went on. But before the line on ac88ac22, the producers once went 4.8 s with no wait of 0.5 s |
+| `partitions.py` | `lost` lines over 20 s after a hold that ran to its bound | **Not settled.** The manual marks "until the signs stop", with no bound, and faults went on. But before the line on ac88ac22, the producers once went 4.8 s with no wait of 0.5 s. [A later trace](lost-lines-after-a-hold.md) found no fault |
 | `twin.py`, `days` | The watermark stayed 8.5 hours behind the newest stamp | The same requests, with no fault, do the same on b0c2a939. Stamps that step unevenly are not believed at once. By the manual a pause should have released them, and that was **not traced** |
 
 ## Each promise

@@ -97,7 +97,8 @@ final class GapCheckpointTest {
     @ParameterizedTest
     @ValueSource(ints = {1000, 5000})
     void anAlarmTellsOfTheMarkedWindowsAfterALossWhateverTheSteps(int firstStepMs) {
-        RegisteredQuery alarm = TestStream.of(0, "n BIGINT").query(0, START, 1, "ON TUMBLE(s, accepted_at, INTERVAL '1 s') RAISE WHEN AVG(n) > 9");
+        RegisteredQuery alarm = TestStream.of(0, "n BIGINT")
+                .query(0, START, 1, "ON TUMBLE(s, accepted_at, INTERVAL '1 s') RAISE WHEN AVG(n) > 9");
         WindowShard shard = Engine.newShard(alarm.lane());
         shard.add(alarm);
         shard.markDelay(0, new Gap(START + 100, START + 3000));

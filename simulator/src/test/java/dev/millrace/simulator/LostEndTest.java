@@ -541,10 +541,29 @@ class LostEndTest {
         assertNoLostLineCoversAResultOf("CUMULATE(s, accepted_at, INTERVAL '1' SECOND, INTERVAL '2' SECOND)");
     }
 
+    @Test
+    @KnownBug("L43")
+    void aReaderTellsOfEachWindowThatALossLeftShort() {
+        scene.sql(0, """
+                CREATE QUERY n AS SELECT COUNT(*) AS n FROM HOP(s, accepted_at, INTERVAL '1 s', INTERVAL '30 s') GROUP BY window_end;
+                CREATE QUERY many AS SELECT n FROM n WHERE n > 1""");
+        long keptAt = scene.await(scene.ingest(0, 1, 1)).acceptedAt();
+        List<FakeDisk.Image> backup = backUp(3);
+        scene.await(scene.ingest(0, 2, 1));
+        restore(backup);
+        scene.world.runFor(30_000);
+
+        assertThat(windowsOf("many")).isEmpty();
+        assertThat(losses())
+                .anyMatch(lost ->
+                        lost.from() < keptAt + 25_000 && keptAt + 25_000 <= lost.to() && lost.to() < keptAt + 30_000);
+    }
+
     /** The new definition is due at the next multiple of 4 s, which comes in the outage. */
     @Test
     void aReplacementThatTakesOverInALostEndLeavesNoWindowUntold() {
-        String define = "CREATE OR REPLACE QUERY n AS SELECT COUNT(*) FROM TUMBLE(s, accepted_at, INTERVAL '%d s') GROUP BY window_end";
+        String define =
+                "CREATE OR REPLACE QUERY n AS SELECT COUNT(*) FROM TUMBLE(s, accepted_at, INTERVAL '%d s') GROUP BY window_end";
         scene.sql(0, define.formatted(4));
         scene.world.runFor(8100 - scene.world.wallMs() % 4000);
         long from = scene.world.wallMs() / 4000 * 4000;

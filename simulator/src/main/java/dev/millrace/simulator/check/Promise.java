@@ -17,6 +17,7 @@ public interface Promise {
                         new RefusedNotDropped(),
                         new NoAmnesia(),
                         new Seen(),
+                        new DoubtsOnlyWithCause(),
                         new Final(),
                         new Marked(),
                         new NotOurDelay(),

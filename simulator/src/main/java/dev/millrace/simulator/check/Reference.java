@@ -15,11 +15,13 @@ import dev.millrace.simulator.history.StreamSpec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -37,6 +39,8 @@ public final class Reference {
     private final History history;
     private final Map<StreamSpec, Map<Long, Logged>> logs = new HashMap<>();
     private final Map<String, List<Result>> results = new HashMap<>();
+    private final Map<String, List<Result>> lines = new HashMap<>();
+    private final Map<String, Map<Long, Long>> losses = new HashMap<>();
 
     /** Where two sources differ, the first is kept, and {@link Saved} finds the other. */
     Reference(History history) {
@@ -78,6 +82,38 @@ public final class Reference {
                 unused -> history.livesOf(name).stream()
                         .flatMap(life -> run(life).stream())
                         .toList());
+    }
+
+    /** The {@code from} of each {@code lost} line that a doubt calls for, by its {@code to}. */
+    Map<Long, Long> losses(String name) {
+        lines(name);
+        return losses.getOrDefault(name, Map.of());
+    }
+
+    /** The results, and among them those lines, which have no rows. */
+    List<Result> lines(String name) {
+        return lines.computeIfAbsent(name, unused -> {
+            List<Result> all = new ArrayList<>(results(name));
+            all.removeIf(this::isToldByADoubt);
+            Set<Long> ends = all.stream().map(Result::end).collect(Collectors.toSet());
+            for (Life life : history.livesOf(name)) {
+                SerialLosses.of(life, ends, history).forEach((to, from) -> {
+                    all.add(new Result(life, to, 0, List.of(), true));
+                    losses.computeIfAbsent(name, none -> new HashMap<>()).put(to, from);
+                });
+            }
+            all.sort(Comparator.comparingLong(Result::end));
+            return all;
+        });
+    }
+
+    /** An alarm's window with no change needs no line of its own there. */
+    private boolean isToldByADoubt(Result result) {
+        QuerySpec.Window window = result.life().spec().window();
+        return result.rowCount() == 0
+                && window != null
+                && history.hasDoubtIn(
+                        Math.max(result.end() - window.sizeMs(), result.life().startsAt()), result.end());
     }
 
     private List<Result> run(Life life) {

@@ -14,13 +14,15 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A query over queries gives a serial run's windows, in order and once each. One that draws on a partial window is partial, and one that
- * draws on a window with a gap has the mark. Neither is so without a cause nearby.
+ * draws on a window with a gap has the mark. One that ends in a span in doubt has a line. None is so without a cause nearby.
  */
 final class Stacked implements Promise {
     private static final int ALARM_COLUMNS = 5;
@@ -51,6 +53,9 @@ final class Stacked implements Promise {
                             .<Object>flatMap(row -> Stream.of(row.k(), row.n(), row.ids()))
                             .toList()));
         }
+        NavigableSet<Long> owed = endsInDoubt(layer, history);
+        owed.addAll(due.keySet());
+        NavigableMap<Long, Long> losses = new TreeMap<>();
         long passed = 0;
         long lastEnd = 0;
         long owedThrough = owedThrough(query);
@@ -61,7 +66,7 @@ final class Stacked implements Promise {
             if (line instanceof ResultLine.Window window) {
                 long end = window.end();
                 require(end > passed, () -> layer.name() + " repeats the window at " + end);
-                checkNoneIn(due, Math.max(passed, wholeAfter), end - 1, layer);
+                checkNoneIn(owed, Math.max(passed, wholeAfter), end - 1, layer);
                 passed = end;
                 lastEnd = end;
                 List<@Nullable Object> values = Reference.valuesOf(window.rows());
@@ -84,30 +89,56 @@ final class Stacked implements Promise {
             } else if (line instanceof ResultLine.Ended ended && history.droppedReaders.contains(layer.name())) {
                 long endsAt = ended.query().endsAt();
                 require(lastEnd <= endsAt, () -> layer.name() + " gave a window after its end at " + endsAt);
-                checkNoneIn(due, Math.max(lastEnd, wholeAfter), endsAt, layer);
+                checkNoneIn(owed, Math.max(lastEnd, wholeAfter), endsAt, layer);
                 return;
             } else if (line instanceof ResultLine.Progress progress) {
                 checkNoneIn(
-                        due,
+                        owed,
                         Math.max(passed, wholeAfter),
                         Math.min(owedThrough, Objects.requireNonNull(progress.logTime())),
                         layer);
-                checkNoneIn(due, Math.max(passed, wholeAfter), progress.time(), layer);
+                checkNoneIn(owed, Math.max(passed, wholeAfter), progress.time(), layer);
                 passed = Math.max(passed, progress.time());
             } else if (line instanceof ResultLine.Stopped stopped) {
                 require(mayStop(layer, stopped, passed, history), () -> layer.name() + ": " + stopped.message());
                 return;
-            } else if (line instanceof ResultLine.Lost lost && mayHaveMissedAChange(layer, lost, history)) {
+            } else if (line instanceof ResultLine.Lost lost) {
                 require(lost.to() > passed, () -> layer.name() + " had passed " + lost);
-                checkNoneIn(due, Math.max(passed, wholeAfter), lost.to(), layer);
-            } else {
-                // A doubt reaches whatever the layers had yet to pass on, however far behind they were.
                 require(
-                        line instanceof ResultLine.Failed
-                                || (line instanceof ResultLine.Lost && !history.doubts.isEmpty()),
-                        () -> layer.name() + " gave " + line);
+                        mayHaveMissedAChange(layer, lost, history)
+                                || wasOpenInADoubt(lost.to() - reachMs, heard, history),
+                        () -> layer + " gave " + lost);
+                checkNoneIn(
+                        due.navigableKeySet(),
+                        Math.max(Math.min(passed, lost.from() + reachMs), wholeAfter),
+                        lost.to(),
+                        layer);
+                checkNoneIn(owed, Math.max(passed, wholeAfter), lost.from(), layer);
+                owed.headSet(lost.to(), true).clear();
+                checkAgrees(lost, losses);
+            } else {
+                require(line instanceof ResultLine.Failed, () -> layer.name() + " gave " + line);
             }
         }
+    }
+
+    /** A subscriber resumes from its last window or progress, so it may be given a line again. */
+    private void checkAgrees(ResultLine.Lost lost, NavigableMap<Long, Long> fromByTo) {
+        boolean isNew = fromByTo.ceilingKey(lost.to()) == null;
+        require(
+                isNew || Objects.equals(fromByTo.get(lost.to()), lost.from()),
+                () -> lost + " is not among those given before, " + fromByTo.tailMap(lost.from()));
+        fromByTo.put(lost.to(), lost.from());
+    }
+
+    /** Each window that ends in a span in doubt has a result, or is in a {@code lost} line. */
+    private static NavigableSet<Long> endsInDoubt(Layer layer, History history) {
+        NavigableSet<Long> ends = new TreeSet<>();
+        history.doubts.forEach((from, to) -> LongStream.rangeClosed(from + 1, to)
+                .filter(end ->
+                        SerialLayers.drawsOn(layer, end, (stream, start, last) -> history.hasDoubtIn(start, last)))
+                .forEach(ends::add));
+        return ends;
     }
 
     /** A subscription's first line comes before the line that tells of an end, and its log's time may be past that. */
@@ -181,8 +212,8 @@ final class Stacked implements Promise {
                 .isEmpty();
     }
 
-    private void checkNoneIn(NavigableMap<Long, List<Object>> due, long after, long through, Layer layer) {
-        Long next = due.higherKey(after);
+    private void checkNoneIn(NavigableSet<Long> ends, long after, long through, Layer layer) {
+        Long next = ends.higher(after);
         require(next == null || next > through, () -> layer + " skips the window at " + next);
     }
 

@@ -7,6 +7,7 @@ import dev.millrace.simulator.fleet.Dice;
 import dev.millrace.simulator.fleet.Fleet;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Operator;
+import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.world.FakeDisk;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,6 +27,7 @@ final class Losses {
     private final Dice dice;
     private final Spells spells;
     private final Operator operator;
+    private final BadDisks badDisks;
     private boolean mended;
     private boolean hadSpareCopies;
     private boolean allowed = true;
@@ -33,7 +35,8 @@ final class Losses {
     private boolean reshaped;
     private int joins;
 
-    Losses(Fleet fleet, Spells spells, Operator operator) {
+    Losses(Fleet fleet, Spells spells, Operator operator, History history) {
+        badDisks = new BadDisks(fleet, history);
         this.fleet = fleet;
         this.spells = spells;
         this.operator = operator;
@@ -65,6 +68,7 @@ final class Losses {
         };
         if (dice.chance(0.3)) {
             mended = false;
+            badDisks.onHiddenDamage();
             flipBits.run();
             awaitMending();
         } else {
@@ -230,6 +234,7 @@ final class Losses {
             return;
         }
         mended = false;
+        badDisks.onDamage(victim);
         spells.knockOut(victim, "to change its disk", () -> {});
         fleet.note("the disk of " + victim + " is now " + how);
         victim.machine().kill();
@@ -252,6 +257,7 @@ final class Losses {
             fleet.note("the cluster is ready");
             hadSpareCopies = enoughHosts;
             mended = true;
+            badDisks.onMended();
         });
     }
 }

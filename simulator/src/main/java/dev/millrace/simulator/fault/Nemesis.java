@@ -34,7 +34,7 @@ public final class Nemesis {
         spells = new Spells(fleet);
         machines = new MachineFaults(fleet, spells, history);
         network = new NetworkFaults(fleet, spells);
-        losses = new Losses(fleet, spells, operator);
+        losses = new Losses(fleet, spells, operator, history);
         splits = new SplitFaults(
                 fleet, victim -> strike(dice.oneOf(List.of(Fault.CRASH, Fault.POWER_CUT, Fault.PAUSE)), victim));
         kinds = dice.someOf(List.of(Fault.values()), dice.anyScale(15, 90) / 100.0);

@@ -52,6 +52,9 @@ public final class History {
         }
     }
 
+    /** The log's times between which one disk was bad, and another node may not have caught up from a restart. */
+    public record CauseOfDoubt(long from, long through) {}
+
     public record RaisedRead(ResultLine.Raised line, long askedAt) {}
 
     /**
@@ -77,6 +80,10 @@ public final class History {
 
     /** The spans in which, by the ticks, the voters could not rule out a loss. They are among the marks too. */
     public final NavigableMap<Long, Long> doubts = new TreeMap<>();
+
+    /** As the faults were made, and not as the cluster tells them. */
+    public final List<CauseOfDoubt> causesOfDoubt = new ArrayList<>();
+
     /** As the ticks tell them, as are the stops. */
     public final List<Fork> forks = new ArrayList<>();
 
