@@ -14,6 +14,8 @@ import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.Reach;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.ShardMap;
+import dev.millrace.cluster.view.Spells;
+import dev.millrace.cluster.view.Stranded.Sender;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
@@ -29,6 +31,7 @@ import dev.millrace.records.wire.Codec;
 import dev.millrace.sql.Inquiry;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +54,9 @@ public final class SequencerState {
             @Appended List<Instalments.Saved> instalments,
             @Appended List<Watermarks.Learnt> learnt,
             @Appended List<LongReplies.Saved> replies,
-            @Appended boolean hasLostEnd) {
+            @Appended boolean hasLostEnd,
+@Appended List<Paces.Pace> paces,
+@Appended List<Sharing> sharing) {
         static final Codec<Saved> CODEC = Codec.of(Saved.class);
     }
 
@@ -67,6 +72,7 @@ public final class SequencerState {
     private final DerivedRule derived = new DerivedRule(view, registry, this::make);
     private final BatchJudge judge = new BatchJudge(view, registry, producers, conditions, derived);
     private final HoldRule holdRule = new HoldRule(view, this::make);
+    private final Paces paces = new Paces();
     private final LossRule lossRule = new LossRule(view, origins, registry, audit, this::make);
     private final Membership membership = new Membership(view, origins, this::make);
 
@@ -165,6 +171,7 @@ public final class SequencerState {
                 long firstOffset = nextOffsets.computeIfAbsent(batch.streamId(), view::nextOffset);
                 BatchJudge.Verdict verdict = judge.log(batch, time, firstOffset);
                 batches.add(verdict.batch());
+                noteProducers(batch, verdict.batch(), time);
                 nextOffsets.put(batch.streamId(), firstOffset + verdict.batch().rowCount());
                 receipts.add(receipt(envelope, verdict.outcome()));
             } else {
@@ -182,7 +189,7 @@ public final class SequencerState {
                 noteOutOfStep(outOfStep, new Gap(lastTime, time));
             }
         }
-        registry.watermarks().move(time, this::make);
+        registry.watermarks().move(lastTime, time, this::make);
         derived.move(changes, lastTime);
         carryOut(others, inInstalments, receipts);
         Lookalikes.splitOff(changes, view, this::split);
@@ -198,6 +205,30 @@ public final class SequencerState {
         return tick;
     }
 
+    /** Of the requests that added rows. */
+    private void noteProducers(Submission.DurableBatch batch, TickBatch logged, long time) {
+        int streamId = batch.streamId();
+        if (!view.follows(Edition.SIXTH) || view.derived().get(streamId) != null) {
+            return;
+        }
+        BitSet skipped = new BitSet();
+        for (int pair = 0; pair < logged.skipped().length; pair += 2) {
+            skipped.set(logged.skipped()[pair], logged.skipped()[pair + 1]);
+        }
+        Spells spells = view.spells(streamId);
+        int row = 0;
+        for (Submission.Request request : batch.requests()) {
+            int taken = request.rowCount() - skipped.get(row, row + request.rowCount()).cardinality();
+            row += request.rowCount();
+            if (taken > 0) {
+                registry.watermarks().noteProducer(streamId, request, batch.id().incarnation(), time);
+                if (paces.makesUp(new Sender(streamId, Sender.producerOf(request.number())), taken, time, spells)) {
+                    holdRule.lengthenDelay(view.catalog().stream(streamId), time);
+                }
+            }
+        }
+    }
+
     Saved snapshot() {
         return new Saved(
                 view.snapshot(),
@@ -211,7 +242,7 @@ public final class SequencerState {
                 instalments.snapshot(),
                 registry.watermarks().learnt(),
                 producers.longReplies().snapshot(),
-                hasLostEnd);
+                hasLostEnd, paces.snapshot(), registry.watermarks().sharing());
     }
 
     void restore(Saved saved) {
@@ -227,6 +258,8 @@ public final class SequencerState {
         points.restore(saved.points());
         instalments.restore(saved.instalments());
         hasLostEnd = saved.hasLostEnd();
+        paces.restore(saved.paces());
+        registry.watermarks().restoreSharing(saved.sharing());
     }
 
     private void noteOutOfStep(Decision.OutOfStep outOfStep, Gap span) {

@@ -6,9 +6,12 @@ import dev.millrace.cluster.view.Measured;
 import dev.millrace.cluster.view.MissedRows;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.WindowClock;
+import dev.millrace.engine.Lane;
 import dev.millrace.engine.time.DataClock;
 import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.StampSummary;
 import dev.millrace.records.Watermark;
 import java.util.ArrayList;
@@ -29,7 +32,11 @@ final class Watermarks {
 
     record Learnt(int streamId, DataClock.Learnt clock) {}
 
+    /** A producer that has been silent for longer than this when a hold begins is taken to have finished. */
+    private static final long SHARED_FOR_MS = 60_000;
+
     private final ClusterView view;
+    private final Map<Integer, Sharing> sharing = new TreeMap<>();
     private final Map<Integer, DataClock> clocks = new TreeMap<>();
 
     /** The streams whose watermarks the next tick may move. */
@@ -70,8 +77,18 @@ final class Watermarks {
         }
     }
 
+    /** For each request that has been observed. The node is the one that took it. */
+    void noteProducer(int streamId, Submission.Request request, int node, long time) {
+        StampSummary stamps = request.stamps();
+        if (stamps != null) {
+            boolean isOlder = stamps.runs().stream().allMatch(run -> clockOf(streamId).believes(run.to() + 1));
+            Sharing before = sharing.getOrDefault(streamId, new Sharing(streamId, node, 0));
+            sharing.put(streamId, before.and(request.number(), node, isOlder, time));
+        }
+    }
+
     /** After the tick's batches, and before its definitions. */
-    void move(long time, Consumer<Change> make) {
+    void move(long lastTime, long time, Consumer<Change> make) {
         if (view.follows(Edition.THIRD)) {
             outdated.forEach(streamId -> renew(streamId, time, make));
             outdated.clear();
@@ -83,12 +100,16 @@ final class Watermarks {
                 clock.noteDelay(time);
             }
             long clockTime = clockAt(streamId, time - 1);
-            if (isHeld(streamId, time - 1) ? clock.tickHeld(clockTime, time - 1) : clock.tick(clockTime)) {
+            boolean isHeld = isHeld(streamId, time - 1);
+            if (isHeld ? clock.tickHeld(clockTime, time - 1) : clock.tick(clockTime)) {
+                if (isHeld && isShared(streamId, clockTime)) {
+                    markOvertaken(streamId, lastTime, time, make);
+                }
                 make.accept(new Change.WatermarkMoved(streamId, time, clock.watermark()));
             }
             long unheld = clock.unheldAt(time - 1);
             if (view.follows(Edition.SIXTH)
-                    && isHeld(streamId, time - 1)
+                    && isHeld
                     && unheld
                             > Math.max(clock.watermark(), view.spells(streamId).unheldBy(time))) {
                 make.accept(new Change.MoveHeldBack(streamId, time, unheld));
@@ -99,6 +120,19 @@ final class Watermarks {
         }
         ahead.forEach((streamId, runs) -> tellOfUnbelieved(streamId, runs, time, make));
         ahead.clear();
+    }
+
+    /** Fast data takes a held watermark past rows that may be waiting. */
+    private void markOvertaken(int streamId, long lastTime, long time, Consumer<Change> make) {
+        make.accept(new Change.WindowsLost(streamId, lastTime, clockOf(streamId).watermark()));
+        if (time > view.spells(streamId).timersMarkedBefore()) {
+            make.accept(new Change.TimersMarked(streamId, new Holds.Hold(lastTime, Lane.WHOLE_SECONDS.epochEnd(time))));
+        }
+    }
+
+    private boolean isShared(int streamId, long heldFrom) {
+        Sharing known = sharing.get(streamId);
+        return known != null && heldFrom - known.sharedAt() <= SHARED_FOR_MS;
     }
 
     /** Live data may run well behind the clock, so to stop the clock is not enough. */
@@ -158,6 +192,7 @@ final class Watermarks {
     /** For a dropped stream that leaves the view. */
     void forget(int streamId) {
         clocks.remove(streamId);
+        sharing.remove(streamId);
         restless.remove(streamId);
         outdated.remove(streamId);
     }
@@ -179,6 +214,15 @@ final class Watermarks {
             restless.add(saved.streamId);
             outdated.add(saved.streamId);
         }
+    }
+
+    List<Sharing> sharing() {
+        return List.copyOf(sharing.values());
+    }
+
+    void restoreSharing(List<Sharing> all) {
+        sharing.clear();
+        all.forEach(each -> sharing.put(each.streamId(), each));
     }
 
     List<Learnt> learnt() {

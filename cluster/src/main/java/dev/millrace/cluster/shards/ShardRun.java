@@ -140,7 +140,7 @@ final class ShardRun {
             ticks.view().spells(stream.id()).holds().all().stream()
                     .filter(hold -> hold.until() >= start.time())
                     .forEach(hold -> windows.hold(stream.id(), hold));
-            ticks.view().spells(stream.id()).marks().all().forEach(spell -> windows.markTimers(stream.id(), spell));
+            ticks.view().spells(stream.id()).markedTimers().forEach(spell -> windows.markTimers(stream.id(), spell));
         }
         for (QueryInfo query : map.queriesOf(shard)) {
             if (query.registration().startsAt() <= start.time() && start.time() < namedUntil(query)) {
@@ -438,6 +438,8 @@ final class ShardRun {
                 windows.markOpenWindows(marked);
             } else if (change instanceof Change.WatermarkMoved moved && followsMoves(moved.streamId())) {
                 windows.moveWatermark(moved);
+            } else if (change instanceof Change.TimersMarked marked) {
+                windows.markTimers(marked.streamId(), marked.spell());
             } else if (change instanceof Change.WindowsLost lost) {
                 windows.markOpenWindowsLost(lost);
             }

@@ -77,7 +77,8 @@ public sealed interface Change
                 Change.SendersChanged,
                 Change.LatenessChanged,
                 Change.MoveHeldBack,
-                Change.ProducersBehind {
+                Change.ProducersBehind,
+                Change.TimersMarked {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -155,6 +156,9 @@ public sealed interface Change
 
     /** See {@link Submission.Behind}. */
     record ProducersBehind(int streamId, long time, List<Integer> producers) implements Change {}
+
+    /** What {@link WindowsMarked} says of alarms' timers, with no mark on windows. */
+    record TimersMarked(int streamId, Holds.Hold spell) implements Change {}
 
     /** What data format 4 has in place of {@link SendersChanged}. It names no producer. */
     record StreamsServed(int memberId, List<Integer> streamIds) implements Change {}
@@ -274,7 +278,8 @@ public sealed interface Change
      */
     record HandoverBackdated(long queryId, long heirId, long end, long place) implements Change {}
 
-    /** As {@link WindowsMarked}, and it comes with one. Each of those windows gives a result, even with no rows. */
+    /** As {@link WindowsMarked}, and each of those windows gives a result, even with no rows. It comes with one, unless it is only for the
+     * windows that the same tick's {@link WatermarkMoved} reaches. */
     record WindowsLost(int streamId, long time, long startsBefore) implements Change {}
 
     /** The statement is for the audit record. */

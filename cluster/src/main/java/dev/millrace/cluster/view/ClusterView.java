@@ -424,6 +424,8 @@ public final class ClusterView {
             spells.computeIfAbsent(move.streamId(), id -> new Spells()).apply(move);
         } else if (change instanceof Change.ProducersBehind behind) {
             spells.computeIfAbsent(behind.streamId(), id -> new Spells()).apply(behind);
+        } else if (change instanceof Change.TimersMarked marked) {
+            spells.computeIfAbsent(marked.streamId(), id -> new Spells()).apply(marked, cut.time());
         } else if (change instanceof Change.StreamsServed streams) {
             senders.put(
                     streams.memberId(),

@@ -27,6 +27,7 @@ public final class Spells {
 
     private final Holds holds = new Holds();
     private final Holds marks = new Holds();
+    private final Holds timerMarks = new Holds();
     private @Nullable Gap lastDelay;
     private long onTimeAt;
     private Lateness lateness = Lateness.NONE;
@@ -44,9 +45,13 @@ public final class Spells {
         return holds;
     }
 
-    /** The stretches of {@link Change.WindowsMarked}. To be read only. */
-    public Holds marks() {
-        return marks;
+    /** The stretches of {@link Change.WindowsMarked} and {@link Change.TimersMarked}. */
+    public List<Holds.Hold> markedTimers() {
+        return Stream.concat(marks.all().stream(), timerMarks.all().stream()).toList();
+    }
+
+    public long timersMarkedBefore() {
+        return Math.max(marks.lastUntil(), timerMarks.lastUntil());
     }
 
     /** See {@link Change.WindowsMarked}. It is 0 if none ever were. */
@@ -131,10 +136,16 @@ public final class Spells {
         marks.forgetBefore(cutTime);
     }
 
+    void apply(Change.TimersMarked marked, long cutTime) {
+        timerMarks.add(marked.spell());
+        timerMarks.forgetBefore(cutTime);
+    }
+
     List<Change> toChanges(int streamId) {
         List<Change> changes = new ArrayList<>();
         holds.all().forEach(hold -> changes.add(new Change.WatermarkHeld(streamId, hold)));
         marks.all().forEach(spell -> changes.add(new Change.WindowsMarked(streamId, spell.from(), spell.until())));
+        timerMarks.all().forEach(spell -> changes.add(new Change.TimersMarked(streamId, spell)));
         if (lastDelay != null) {
             changes.add(new Change.RowsDelayed(streamId, lastDelay));
         }

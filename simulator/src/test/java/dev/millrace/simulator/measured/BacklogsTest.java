@@ -15,6 +15,7 @@ import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -282,22 +283,59 @@ final class BacklogsTest {
     @Test
     void windowsByArrivalAreMarkedWhileTheBacklogLandsInThem() {
         begin(false);
-        assertArrivalsAreMarked();
+        assertArrivalsAreMarked(slow -> pauseAll(15_000));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", ", WATERMARK FOR ts AS accepted_at - INTERVAL '1' MINUTE"})
+    void soAreThoseOfAStreamWithNoWatermarkOrALongDelay(String watermark) {
+        beginWith(watermark);
+        assertArrivalsAreMarked(slow -> pauseAll(15_000));
+    }
+
+    @Test
+    void alsoAfterARestartAndAMove() {
+        beginWith("");
+        assertArrivalsAreMarked(slow -> {
+            restartAll(15_000);
+            desk.world.runFor(7_000);
+            slow.entry = desk.fleet.hosts().get(2);
+        });
     }
 
     @KnownBug("W21")
     @Test
-    void soAreThoseOfAStreamWithNoWatermark() {
-        desk = new Desk("CREATE STREAM s (ts TIMESTAMP, kw INT)");
-        start = desk.now() + 2_000;
-        new Gateway("quick", 0, 0, 0).send(0);
-        assertArrivalsAreMarked();
+    void alsoIfTheBacklogLandsOnlyAfterAWhile() {
+        beginWith("");
+        assertArrivalsAreMarked(slow -> {
+            pauseAll(15_000);
+            slow.roundTripMs = PERIOD_MS;
+            desk.world.runFor(10_000);
+            slow.roundTripMs = 200;
+        });
     }
 
-    private void assertArrivalsAreMarked() {
+    @Test
+    void aProducerThatDroppedItsRowsLengthensNoMark() {
+        beginWith("");
+        desk.world.every(100, () -> desk.sendThrough(desk.fleet.hosts().get(2)));
+        restartAll(15_000);
+        desk.world.runFor(15_000);
+
+        assertThat(desk.view(0).spells(0).delayedBefore()).isLessThan(desk.now() - 7_000);
+    }
+
+    private void beginWith(String watermark) {
+        desk = new Desk("CREATE STREAM s (ts TIMESTAMP, kw INT" + watermark + ")");
+        start = desk.now() + 2_000;
+        new Gateway("quick", 0, 0, 0).send(0);
+    }
+
+    private void assertArrivalsAreMarked(Consumer<Gateway> outage) {
         desk.sql(count("arrived", "TUMBLE(s, accepted_at, INTERVAL '2 s')"));
-        new Gateway("slow", 1, 200, 0).send(0);
-        pauseAll(15_000);
+        Gateway slow = new Gateway("slow", 1, 200, 0);
+        slow.send(0);
+        outage.accept(slow);
         desk.world.runFor(40_000);
 
         List<ResultLine.Window> windows = Desk.only(ResultLine.Window.class, desk.follow(new Cursor("arrived", 0L)));

@@ -1,0 +1,24 @@
+package dev.millrace.cluster.sequencer;
+
+import dev.millrace.cluster.view.Stranded.Sender;
+import dev.millrace.records.Condition;
+import dev.millrace.records.ProducerNumber;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether several producers write to a stream at once. A lone one's watermark waits for its requests by itself.
+ *
+ * @param last the producer of the last request. Those with no id go by their node
+ * @param sharedAt when there was last a sign of several, or 0
+ */
+record Sharing(int streamId, int last, long sharedAt) {
+    /** @param isOlder whether all the request's stamps are before the stream's newest */
+    Sharing and(@Nullable ProducerNumber number, int node, boolean isOlder, long time) {
+        boolean isNamed = number != null && (number.condition() == null || number.condition() instanceof Condition.Move);
+        int producer = isNamed ? Sender.producerOf(number) : node;
+        // A producer's first request may simply follow another's last.
+        boolean isSign = isNamed ? producer != last && Objects.requireNonNull(number).sequence() > 0 : producer != last || isOlder;
+        return new Sharing(streamId, producer, isSign ? time : sharedAt);
+    }
+}
