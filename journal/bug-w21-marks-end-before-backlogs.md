@@ -40,9 +40,12 @@ Its test showed that a node told the view of only one band of those that came to
 | Judging a data watermark's rows by the clock alone | Readings that share a stamp for 15 minutes would all look behind after any hiccup |
 | Learning nothing during a spell | A straggler that began in the stall kept the hold going (`HeldUpRowsTest.stragglersDoNotKeepAHoldGoing`) |
 
-On a stream with no watermark there is no stamp to tell a backlog from a real burst. Its windows count truly what was accepted, but are not marked past the first 3 s
-(`BacklogsTest.soAreThoseOfAStreamWithNoWatermark`). Comparing each producer's rate before and after a stall has not been tried.
+**With no watermark,** or one with a long delay, no stamp tells a backlog from a real burst, so the windows that it landed in were marked for only 3 s. From the sixth edition the sequencer's `Paces` counts each producer's usual rows,
+and lengthens the mark while one makes up for what it is short of. A node's own count would not survive a restart or a move.
+
+**Open.** A backlog that lands only after 2.5 s at the usual pace has no mark on `accepted_at` (`BacklogsTest.alsoIfTheBacklogLandsOnlyAfterAWhile`). Until then its producer sends just what one sends that dropped its rows,
+and that one would keep the stream marked for good. A new mark at the burst would come after its first windows had closed. The windows do count truly what was accepted.
 
 **Test.** `BacklogsTest`.
 
-**Cost.** Holds and marks last until the slowest producer has caught up. One that never does, or a straggler that first shows in a stall, marks its stream for 10 minutes. A node follows up to 8,192 producers at once. A stream with late rows adds a change to a tick about every 30 s.
+**Cost.** Holds and marks last until the slowest producer has caught up. One that never does, or a straggler that first shows in a stall, marks its stream for 10 minutes. A node follows up to 8,192 producers at once. A stream with late rows adds a change to a tick about every 30 s. The sequencer looks up a pace for each request, and a producer that happens to speed up after a stall lengthens its mark.

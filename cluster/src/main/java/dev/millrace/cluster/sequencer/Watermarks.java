@@ -67,7 +67,7 @@ final class Watermarks {
     /** For each request that the tick takes in, in order. */
     void observe(int streamId, @Nullable StampSummary request) {
         if (request != null) {
-            clockOf(streamId).observe(request, view.time());
+            clockOf(streamId).observe(request, view.time(), view.follows(Edition.SIXTH));
             restless.add(streamId);
             for (StampSummary.Run run : request.runs()) {
                 if (!clockOf(streamId).believes(run.to()) && view.follows(Edition.FOURTH)) {

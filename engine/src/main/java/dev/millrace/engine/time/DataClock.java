@@ -92,6 +92,11 @@ public final class DataClock {
 
     /** The time is that of the clock which {@link #tick} is given. */
     public void observe(StampSummary summary, long now) {
+        observe(summary, now, true);
+    }
+
+    /** @param chains whether a jump may be measured from rows that await belief, as it is from {@link Edition#SIXTH} */
+    public void observe(StampSummary summary, long now, boolean chains) {
         StampSummary request = summary.weighed();
         if (request.runs().isEmpty()) {
             return;
@@ -102,9 +107,9 @@ public final class DataClock {
         if (newest == NOTHING) {
             newest = request.largestRun().from();
         }
-        follow(request);
+        follow(request, chains ? outliers.reach() : NOTHING);
         long median = request.tailMedian();
-        if (median > newest + longestJumpMs()) {
+        if (median > Math.max(newest, chains ? outliers.reach() : NOTHING) + longestJumpMs()) {
             witness(request);
         } else if (median >= watermark) {
             jumpedRows = 0;
@@ -165,12 +170,12 @@ public final class DataClock {
         return Math.max(rule.maxJumpMs(), habits == null ? 0 : 2 * habits.stride());
     }
 
-    private void follow(StampSummary request) {
+    private void follow(StampSummary request, long awaited) {
         List<Run> runs = request.runs();
         boolean alone = true;
         boolean advanced = false;
         int current = 0;
-        for (int at = 0; at < runs.size() && runs.get(at).from() <= newest + longestJumpMs(); at++) {
+        for (int at = 0; at < runs.size() && runs.get(at).from() <= Math.max(newest, awaited) + longestJumpMs(); at++) {
             Run run = runs.get(at);
             if (isUnusual(run)) {
                 weigh(current, advanced);
@@ -252,6 +257,6 @@ public final class DataClock {
         }
         jumpedRows = 0;
         outliers = Outliers.NONE;
-        follow(request);
+        follow(request, NOTHING);
     }
 }

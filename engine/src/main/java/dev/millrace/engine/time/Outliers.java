@@ -22,6 +22,11 @@ public record Outliers(int rows, long least, long most, int against, boolean ref
         return rows > 0 && !refuted;
     }
 
+    /** Where the data seems to have got to, if they are many or follow a jump that was just believed. Otherwise 0. */
+    long reach() {
+        return awaitLull() && (rows >= LEAST_BACKERS || against == 0) ? most : 0;
+    }
+
     /** For a request's current rows. Those that take the stream forward show that it goes on without the outliers. */
     Outliers after(int currentRows, boolean advanced) {
         int all = Math.min(DataClock.WITNESSES, against + currentRows);

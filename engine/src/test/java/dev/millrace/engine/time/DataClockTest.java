@@ -3,6 +3,8 @@ package dev.millrace.engine.time;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.records.Watermark;
+import java.util.List;
+import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -156,6 +158,33 @@ class DataClockTest {
         }
 
         assertThat(watermark()).isEqualTo(29 * DAY);
+    }
+
+    @Test
+    void aPauseReleasesAHistoryOfUnevenStepsThoughMoreThanADayOfItAwaitedBelief() {
+        for (int seed = 0; seed < 200; seed++) {
+            Random random = new Random(seed);
+            clock = new DataClock(RULE);
+            long[] stamp = {0};
+            for (int request = 0; request < 30; request++) {
+                int rows = List.of(1, 5, 20, 60).get(random.nextInt(4));
+                send(random.longs(rows, 1, 12).map(step -> stamp[0] += step * 200_000));
+            }
+            pass(MINUTE);
+
+            assertThat(watermark()).as("seed %d", seed).isEqualTo(stamp[0]);
+        }
+    }
+
+    @Test
+    void aFewWrongStampsDoNotCarryEachOtherPastTheLongestJump() {
+        send(same(100, 0));
+        send(same(100, QUARTER));
+        send(same(5, 20 * HOUR));
+        send(same(5, 40 * HOUR));
+        pass(MINUTE);
+
+        assertThat(watermark()).isLessThan(DAY);
     }
 
     @Test
