@@ -33,6 +33,17 @@ The view now names who is behind (`Laggards`). While anyone is, a newcomer with 
 **A second outage of over 20 s** begins a new hold, and rows from before that were taken for stragglers'. The same tester found it. One who is followed now keeps the bound that it began with, or has none.
 Its test showed that a node told the view of only one band of those that came together.
 
+A tester of this rule found three needless spells that it had brought.
+
+| How it showed | Fix |
+|---|---|
+| After an upgrade, steady stragglers kept their stream marked, since no lateness had been kept | For a minute after the sixth edition begins, older streams go by gains alone. This was checked on real processes, and has no test here |
+| Meters that share a stamp each looked behind with their first request | A producer must be behind by more than its own step |
+| In a fleet with 3% of late readings, meters that one pause had delayed began new holds a minute later | A setback ends with its spell, or after 10 s of silence. Lateness that is usual for the stream takes two requests on end |
+| The 10 minutes renewed themselves, since one that was given up was still named | It stays known as given up, and a name counts only for 10 minutes after the stall |
+
+The tester also drained a backlog through a balancer, in a request every 4.5 s. No node saw three on end, and the marks lapsed between two. A named producer is now awaited from its first request at a node, and can bring back a spell that has lapsed.
+
 | Rejected | Why |
 |---|---|
 | No limit for one that never gains | A clock that the same outage set back would mark its stream for good. The limit is 10 minutes |

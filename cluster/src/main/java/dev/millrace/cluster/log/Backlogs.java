@@ -62,9 +62,10 @@ final class Backlogs {
             return isRecent(told.anyBehindAt(), acceptedAt);
         }
 
-        /** Nobody is named while a further stall lasts. */
+        /** Nobody is named while a further stall lasts. Without the bound, being followed could renew itself for ever. */
         private boolean isRecent(long namedAt, long acceptedAt) {
-            return (namedAt <= from ? from : acceptedAt) - namedAt <= FOLLOWED_FOR_MS;
+            return (namedAt <= from ? from : acceptedAt) - namedAt <= FOLLOWED_FOR_MS
+                    && acceptedAt - stall.from <= Setbacks.PATIENCE_MS;
         }
     }
 
@@ -106,8 +107,29 @@ final class Backlogs {
             long unheld = rule.followsData()
                     ? Math.max(watermark, view.spells(sender.streamId()).unheldBy(acceptedAt))
                     : rule.behind(acceptedAt);
-            setbacks.onAccepted(sender, stamps, acceptedAt, unheld, spell);
+            setbacks.onAccepted(
+                    sender,
+                    stamps,
+                    acceptedAt,
+                    unheld,
+                    spell != null ? spell : lapsedFor(sender, stamps, acceptedAt, unheld));
         }
+    }
+
+    /** A spell can lapse between two requests of a backlog. It goes on for one that is named, and later than the stream's rows ever are. */
+    private @Nullable Spell lapsedFor(Sender sender, Stamps stamps, long acceptedAt, long unheld) {
+        Spells spells = view.spells(sender.streamId());
+        Spell lapsed = new Spell(
+                spells,
+                new Stall(spells.stalledFrom(), 0),
+                acceptedAt,
+                0,
+                stamps.rule().behind(acceptedAt) - unheld);
+        return lapsed.isFollowed(sender, acceptedAt)
+                        && stamps.lateByMs(0, unheld)
+                                .anyMatch(lateMs -> !spells.lateness().includes(lateMs))
+                ? lapsed
+                : null;
     }
 
     private @Nullable Spell spellOf(int streamId, Watermark rule, long acceptedAt, long watermark) {

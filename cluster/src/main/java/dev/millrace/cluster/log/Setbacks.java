@@ -25,7 +25,9 @@ final class Setbacks {
     private static final long QUIET_MS = 10_000;
 
     /** One that gains nothing for this long is late by its own doing. */
-    private static final long PATIENCE_MS = 10 * 60_000;
+    static final long PATIENCE_MS = 10 * 60_000;
+
+    private static final long LEARNING_MS = 60_000;
 
     /** One is a retry, and the next may have all that has piled up behind it. */
     private static final int QUEUED_REQUESTS = 3;
@@ -39,6 +41,7 @@ final class Setbacks {
         final long heldAt;
 
         final boolean hasPeers;
+        long heardAt;
         long behindAt;
         long gainedAt;
         long leastMs = Long.MAX_VALUE;
@@ -54,13 +57,14 @@ final class Setbacks {
         }
 
         /** 0 if the request is no later than usual. */
-        long behindMs(Stamps stamps, long acceptedAt, long unheld, Backlogs.@Nullable Spell spell) {
+        long behindMs(Stamps stamps, long acceptedAt, long unheld, Backlogs.Spell spell) {
             return stamps.lateByMs(heldAt, unheld)
                     .filter(lateMs -> !usual.includes(lateMs))
-                    .reduce(spell == null ? 0 : behindWithPeersMs(stamps, acceptedAt, spell), Math::max);
+                    .reduce(behindWithPeersMs(stamps, acceptedAt, spell), Math::max);
         }
 
-        /** A watermark on the data waits for producers that are all behind, but only until the first of them gains. */
+        /** A watermark on the data waits for producers that are all behind, but only until the first of them gains. A stamp may stand for
+         * all the time until its producer's next. */
         private long behindWithPeersMs(Stamps stamps, long acceptedAt, Backlogs.Spell spell) {
             long newest = hasPeers && usual.isNone()
                     ? stamps.from(heldAt, acceptedAt).max().orElse(0)
@@ -68,9 +72,10 @@ final class Setbacks {
             if (newest <= newestStamp) {
                 return 0;
             }
+            long stepMs = newest - newestStamp;
             newestStamp = newest;
             long behindMs = stamps.rule().behind(acceptedAt) - spell.usualMs() - newest;
-            return behindMs > Backlogs.BACKLOG_MS ? behindMs : 0;
+            return behindMs > Backlogs.BACKLOG_MS + stepMs ? behindMs : 0;
         }
     }
 
@@ -102,28 +107,48 @@ final class Setbacks {
      */
     void onAccepted(Sender sender, Stamps stamps, long acceptedAt, long unheld, Backlogs.@Nullable Spell spell) {
         Setback setback = setbacks.remove(sender);
-        boolean isDelayed = spell != null && spell.hasDelayed(stamps, acceptedAt);
-        if (setback != null && acceptedAt - setback.gainedAt > PATIENCE_MS) {
-            setback = null;
-        } else if (setback == null
-                && spell != null
-                && (isDelayed || goesOnHere(sender, stamps, acceptedAt, unheld, spell))) {
-            setback = new Setback(
-                    usualOf(sender),
-                    spell.firstStampOf(sender, acceptedAt),
-                    stamps.rule().followsData() && hasPeers(sender),
-                    acceptedAt);
-        }
-        long behindMs = setback == null ? 0 : setback.behindMs(stamps, acceptedAt, unheld, spell);
-        if (setback != null
-                && (behindMs > 0 || isDelayed || (spell != null && acceptedAt - setback.behindAt <= QUIET_MS))) {
-            keep(setbacks, sender, setback);
-            follow(sender, setback, behindMs, acceptedAt);
-        } else if (spell == null) {
+        if (spell == null) {
             learn(sender, Lateness.bandsOf(stamps.lateByMs(0, unheld)), acceptedAt);
-        } else {
-            learnInSpell(sender, stamps, acceptedAt, unheld, spell);
+            return;
         }
+        boolean isDelayed = spell.hasDelayed(stamps, acceptedAt);
+        if (setback == null || acceptedAt - setback.heardAt > QUIET_MS) {
+            setback = hasHistory(sender, spell) && (isDelayed || goesOnHere(sender, stamps, acceptedAt, unheld, spell))
+                    ? newSetback(sender, stamps, acceptedAt, spell)
+                    : null;
+        }
+        if (setback != null) {
+            setback.heardAt = acceptedAt;
+            long behindMs = setback.behindMs(stamps, acceptedAt, unheld, spell);
+            if (behindMs > 0 || isDelayed || acceptedAt - setback.behindAt <= QUIET_MS) {
+                // One that is given up stays, lest it be taken for a new one.
+                keep(setbacks, sender, setback);
+                if (acceptedAt - setback.gainedAt <= PATIENCE_MS) {
+                    follow(sender, setback, behindMs, acceptedAt, spell);
+                    return;
+                }
+                setback.requestsBehind = 0;
+                setback.behindAt = behindMs > 0 ? acceptedAt : setback.behindAt;
+            }
+        }
+        learnInSpell(sender, stamps, acceptedAt, unheld, spell);
+    }
+
+    private Setback newSetback(Sender sender, Stamps stamps, long acceptedAt, Backlogs.Spell spell) {
+        Setback setback = new Setback(
+                usualOf(sender),
+                spell.firstStampOf(sender, acceptedAt),
+                stamps.rule().followsData() && hasPeers(sender),
+                acceptedAt);
+        // A balancer spreads its requests, so each node may see only one.
+        setback.requestsBehind = spell.isFollowed(sender, acceptedAt) ? QUEUED_REQUESTS - 1 : 0;
+        return setback;
+    }
+
+    /** Earlier editions kept no lateness, and an upgrade is itself a stall. */
+    private boolean hasHistory(Sender sender, Backlogs.Spell spell) {
+        long keptSince = view.rulesChangedAt(Edition.SIXTH);
+        return keptSince <= Math.max(view.catalog().stream(sender.streamId()).createdAt(), spell.from() - LEARNING_MS);
     }
 
     /** Whether it may be one that is behind, and has come from another node or taken a new id. */
@@ -131,7 +156,6 @@ final class Setbacks {
         Lateness own = usualOf(sender);
         return spell.isFollowed(sender, acceptedAt)
                 || (spell.isAnyFollowed(acceptedAt)
-                        && acceptedAt - spell.from() <= PATIENCE_MS
                         && stamps.lateByMs(spell.heldAt(), unheld)
                                 .anyMatch(lateMs -> !own.includes(lateMs)
                                         && !spell.told().lateness().includes(lateMs)));
@@ -149,9 +173,11 @@ final class Setbacks {
                                         || (other.producer() == Sender.UNNAMED && !member.equals(ticks.self())))));
     }
 
-    private void follow(Sender sender, Setback setback, long behindMs, long acceptedAt) {
-        if (behindMs == 0) {
-            setback.requestsBehind = 0;
+    private void follow(Sender sender, Setback setback, long behindMs, long acceptedAt, Backlogs.Spell spell) {
+        setback.requestsBehind = behindMs == 0 ? 0 : setback.requestsBehind + 1;
+        // In a fleet, some meter is always sending the first row that is as late as the others' often are.
+        if (behindMs == 0
+                || (setback.requestsBehind == 1 && spell.told().lateness().includes(behindMs))) {
             return;
         }
         setback.behindAt = acceptedAt;
@@ -160,7 +186,6 @@ final class Setbacks {
             setback.gainedAt = acceptedAt;
         }
         onBehind.accept(sender);
-        setback.requestsBehind++;
         if (!setback.isAwaited) {
             await(sender, setback);
         }

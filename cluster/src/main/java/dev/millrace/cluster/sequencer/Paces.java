@@ -39,7 +39,7 @@ final class Paces {
         static final Landing NONE = new Landing(0, 0, 0, 0);
     }
 
-    /** @param usual has the last one or two periods, and {@code latest} the one that is under way */
+    /** The usual count has the last one or two periods, and the latest has the one that is under way. */
     record Pace(Sender sender, Count usual, Count latest, Landing landing) {}
 
     /** The least recent first. */
@@ -54,7 +54,8 @@ final class Paces {
             after = new Pace(sender, before.usual, before.latest, land(before, rows, time, spells.stalledFrom()));
         } else if (before == null || isDelayed || before.landing.rows > 0) {
             Count none = new Count(time, time, 0);
-            after = new Pace(sender, before == null || isDelayed ? none : movedTo(time, before.usual), none, Landing.NONE);
+            after = new Pace(
+                    sender, before == null || isDelayed ? none : movedTo(time, before.usual), none, Landing.NONE);
         } else {
             Count latest = before.latest.and(time, rows);
             after = time - latest.from < PERIOD_MS

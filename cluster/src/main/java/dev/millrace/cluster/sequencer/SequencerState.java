@@ -55,8 +55,8 @@ public final class SequencerState {
             @Appended List<Watermarks.Learnt> learnt,
             @Appended List<LongReplies.Saved> replies,
             @Appended boolean hasLostEnd,
-@Appended List<Paces.Pace> paces,
-@Appended List<Sharing> sharing) {
+            @Appended List<Paces.Pace> paces,
+            @Appended List<Sharing> sharing) {
         static final Codec<Saved> CODEC = Codec.of(Saved.class);
     }
 
@@ -218,7 +218,8 @@ public final class SequencerState {
         Spells spells = view.spells(streamId);
         int row = 0;
         for (Submission.Request request : batch.requests()) {
-            int taken = request.rowCount() - skipped.get(row, row + request.rowCount()).cardinality();
+            int taken = request.rowCount()
+                    - skipped.get(row, row + request.rowCount()).cardinality();
             row += request.rowCount();
             if (taken > 0) {
                 registry.watermarks().noteProducer(streamId, request, batch.id().incarnation(), time);
@@ -242,7 +243,9 @@ public final class SequencerState {
                 instalments.snapshot(),
                 registry.watermarks().learnt(),
                 producers.longReplies().snapshot(),
-                hasLostEnd, paces.snapshot(), registry.watermarks().sharing());
+                hasLostEnd,
+                paces.snapshot(),
+                registry.watermarks().sharing());
     }
 
     void restore(Saved saved) {

@@ -13,12 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param sharedAt when there was last a sign of several, or 0
  */
 record Sharing(int streamId, int last, long sharedAt) {
-    /** @param isOlder whether all the request's stamps are before the stream's newest */
+    /** With a request, which is older if all its stamps are before the stream's newest. */
     Sharing and(@Nullable ProducerNumber number, int node, boolean isOlder, long time) {
-        boolean isNamed = number != null && (number.condition() == null || number.condition() instanceof Condition.Move);
+        boolean isNamed =
+                number != null && (number.condition() == null || number.condition() instanceof Condition.Move);
         int producer = isNamed ? Sender.producerOf(number) : node;
         // A producer's first request may simply follow another's last.
-        boolean isSign = isNamed ? producer != last && Objects.requireNonNull(number).sequence() > 0 : producer != last || isOlder;
+        boolean isSign = isNamed
+                ? producer != last && Objects.requireNonNull(number).sequence() > 0
+                : producer != last || isOlder;
         return new Sharing(streamId, producer, isSign ? time : sharedAt);
     }
 }

@@ -81,7 +81,8 @@ final class Watermarks {
     void noteProducer(int streamId, Submission.Request request, int node, long time) {
         StampSummary stamps = request.stamps();
         if (stamps != null) {
-            boolean isOlder = stamps.runs().stream().allMatch(run -> clockOf(streamId).believes(run.to() + 1));
+            boolean isOlder =
+                    stamps.runs().stream().allMatch(run -> clockOf(streamId).believes(run.to() + 1));
             Sharing before = sharing.getOrDefault(streamId, new Sharing(streamId, node, 0));
             sharing.put(streamId, before.and(request.number(), node, isOlder, time));
         }

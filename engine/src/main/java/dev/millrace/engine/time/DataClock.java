@@ -95,7 +95,7 @@ public final class DataClock {
         observe(summary, now, true);
     }
 
-    /** @param chains whether a jump may be measured from rows that await belief, as it is from {@link Edition#SIXTH} */
+    /** With {@code chains}, a jump may be measured from rows that await belief, as it is from {@link Edition#SIXTH}. */
     public void observe(StampSummary summary, long now, boolean chains) {
         StampSummary request = summary.weighed();
         if (request.runs().isEmpty()) {

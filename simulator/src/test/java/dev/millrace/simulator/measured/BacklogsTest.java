@@ -15,6 +15,7 @@ import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -187,6 +188,55 @@ final class BacklogsTest {
         assertWholeOrMarked();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {8_000, 60_000})
+    void metersThatShareAStampAndSendItInTurnAreNotBehind(long periodMs) {
+        define(true);
+        desk.world.every(500, () -> {
+            long now = desk.now();
+            sendOnce(0, new ProducerNumber("meter" + now % periodMs / 500, now / periodMs), now - now % periodMs);
+        });
+        desk.world.runFor(2 * periodMs - desk.now() % periodMs - 4_000);
+        pauseAll(3_000);
+        desk.world.runFor(30_000);
+
+        assertThat(desk.view(0).spells(0).markedBefore()).isZero();
+    }
+
+    @Test
+    void aFleetWithSomeLateReadingsBeginsNoHoldByItself() {
+        begin(false);
+        Random random = new Random(1);
+        int[] sent = {0};
+        desk.world.every(40, () -> {
+            long ageMs = random.nextInt(100) < 5 ? 3_000 + random.nextInt(6_000) : random.nextInt(1_000);
+            sendOnce(0, new ProducerNumber("meter" + random.nextInt(400), sent[0]++), desk.now() - ageMs);
+        });
+        desk.world.runFor(25_000);
+        pauseAll(1_000);
+        desk.world.runFor(40_000);
+
+        assertThat(desk.view(0).spells(0).holds().lastUntil()).isLessThan(desk.now() - 30_000);
+    }
+
+    @Test
+    void norWhenABalancerSpreadsItsSlowRequests() {
+        begin(false);
+        Gateway slow = new Gateway("slow", 1, 200, 0);
+        slow.send(0);
+        pauseAll(25_000);
+        desk.world.runFor(1_000);
+        slow.roundTripMs = 4_500;
+        for (int turn = 0; turn < 6; turn++) {
+            slow.entry = desk.fleet.hosts().get((turn + 2) % 3);
+            desk.world.runFor(4_550);
+        }
+        slow.roundTripMs = 100;
+        desk.world.runFor(40_000);
+
+        assertWholeOrMarked();
+    }
+
     @Test
     void aLoneProducerThatStaysBehindItsOwnWatermarkMarksNothing() {
         define(true);
@@ -206,6 +256,11 @@ final class BacklogsTest {
         slow.send(0);
         pauseAll(8_000);
         slow.roundTripMs = 2 * PERIOD_MS;
+        // And the pause has set back some meters' clocks.
+        int[] sent = {0};
+        desk.world.every(
+                1_000,
+                () -> sendOnce(0, new ProducerNumber("meters", sent[0]), desk.now() - (4_000L << sent[0]++ % 4)));
         desk.world.runFor(590_000);
         assertThat(desk.view(0).spells(0).markedBefore()).isGreaterThan(desk.now());
         desk.world.runFor(30_000);

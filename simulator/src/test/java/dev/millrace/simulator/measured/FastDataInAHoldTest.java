@@ -75,7 +75,8 @@ final class FastDataInAHoldTest {
         pauseSecondNode();
 
         assertThat(desk.follow(new Cursor("q", 0L)))
-                .noneMatch(line -> line instanceof ResultLine.Lost || (line instanceof ResultLine.Window window && window.gap()));
+                .noneMatch(line ->
+                        line instanceof ResultLine.Lost || (line instanceof ResultLine.Window window && window.gap()));
     }
 
     private void assertWholeOrMarked(int pace) {
@@ -102,13 +103,15 @@ final class FastDataInAHoldTest {
         if (number == READINGS) {
             return;
         }
-        Bytes rows = Bytes.of(("{\"kw\":" + node + ",\"ts\":" + (firstStamp + number * PERIOD_MS) + "}").getBytes(StandardCharsets.UTF_8));
+        Bytes rows = Bytes.of(("{\"kw\":" + node + ",\"ts\":" + (firstStamp + number * PERIOD_MS) + "}")
+                .getBytes(StandardCharsets.UTF_8));
         desk.world.after(
                 Math.max(leastWaitMs, sentFrom + number * PERIOD_MS / pace - desk.now()),
                 () -> desk.fleet.call(
                         "ingest",
                         desk.fleet.hosts().get(node),
-                        api -> api.ingest("s", RecordFormat.NDJSON, rows, hasIds ? new ProducerNumber("c" + node, number) : null),
+                        api -> api.ingest(
+                                "s", RecordFormat.NDJSON, rows, hasIds ? new ProducerNumber("c" + node, number) : null),
                         ack -> send(node, number + 1, pace),
                         error -> desk.world.after(100, () -> send(node, number, pace))));
     }
