@@ -12,7 +12,7 @@
 **Fix.** A progress line tells at once that a name goes on, and a stop carries its query's id. A 410 always ends the subscription. A name that the cluster has forgotten is still asked for, as `ended`.
 The node awaits it, and sends the subscriber away to resume before progress passes the new query's start. `kafka out` asks every second after the names that it began without.
 
-A tester of the fix found a hole. An awaited name no longer holds progress to its clock, so on measured time its cursor ran ahead, and 6 of the next query's 13 windows were skipped. Now progress does not move it (`progressPassesNoWindowOfANameThatTheClusterHadForgotten`, which fails without that).
+A tester of the fix found a hole. An awaited name no longer holds progress to its clock, so on measured time its cursor ran ahead, and 6 of the next query's 13 windows were skipped. Now progress does not move it (`progressPassesNoWindowOfANameThatTheClusterHadForgotten`, which fails without that). So a later query that came and expired unseen now gives 410, which the same tester had found to be passed over.
 
 Polling from the client was weighed first. An alarm would then be late by the interval, so the node does it.
 
