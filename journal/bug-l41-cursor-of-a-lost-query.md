@@ -14,7 +14,7 @@ It got only `progress`, so it held the key as raised for good. An alarm from bef
 | Has yet to reach the cursor | A line that ends 1 ms after the cursor, so that it covers none of the new windows. It comes again at each resume until then |
 
 **What did not work.** The first fix judged the cursor in the second case too. Another independent tester found that the query's own cursors then got false lines over its results, and that sessions and readers of results
-got none, since their clock hides their root's delay.
+got none, since their clock hides their root's delay. The second fix left a query with no rows at all untold, since its shard had no reason to step as the hold ended.
 
 **Tests.** `LostEndTest.soIsOneWhoseQueryWasNewer...`, on each kind of clock, and `aQueryThatBeginsInTheHold...`.
 

@@ -470,6 +470,8 @@ class LostEndTest {
             strings = {
                 "QUERY newer AS SELECT COUNT(*) FROM TUMBLE(m, ts, INTERVAL '1 s') GROUP BY window_end",
                 "QUERY newer AS SELECT COUNT(*) FROM SESSION(m, ts, INTERVAL '100 ms') GROUP BY window_end",
+                "QUERY newer AS SELECT COUNT(*) FROM SESSION(m, ts, INTERVAL '100 ms') WHERE ts IS NULL GROUP BY window_end",
+                "QUERY newer AS SELECT COUNT(*) FROM TUMBLE(m, ts, INTERVAL '1 s') WHERE ts IS NULL GROUP BY window_end",
                 "QUERY n AS SELECT COUNT(*) AS n FROM TUMBLE(m, ts, INTERVAL '1 s') GROUP BY window_end; CREATE ALARM newer ON n RAISE WHEN n > 0"
             })
     void aQueryThatBeginsInTheHoldAfterALossTellsEverySubscriberAlike(String definition) {
@@ -490,7 +492,7 @@ class LostEndTest {
 
         assertThat(all).anyMatch(lost -> lost.from() <= cursor && cursor < lost.to());
         // An alarm passes over windows that began before it did.
-        assertThat(scene.windows()).hasSize(definition.contains("ALARM") ? 0 : 1);
+        assertThat(scene.windows()).hasSize(definition.contains("ALARM") || definition.contains("WHERE") ? 0 : 1);
         for (long after : LongStream.concat(
                         LongStream.of(cursor), scene.windows().mapToLong(ResultLine.Window::end))
                 .toArray()) {

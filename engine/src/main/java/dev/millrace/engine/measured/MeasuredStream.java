@@ -421,6 +421,9 @@ final class MeasuredStream {
             return moves.isEmpty() ? due : Math.min(due, moves.firstKey());
         }
         long end = Math.min(panes.firstEnd(), inner.nextWindowEnd());
+        if (!missed.isEmpty()) {
+            end = Math.min(end, missed.element().stamps.from() + 1);
+        }
         return end == Long.MAX_VALUE ? due : Math.min(due, timeThatCloses(end));
     }
 
