@@ -36,4 +36,12 @@ and marks it as a loss in the streams that alarms read. Other readers of such a 
 **Cost.** One refusal brings a `lost` line from every such alarm of its stream for each window in about 3 s, and for as long as a sliding window holds them. That is as many lines as queries on the same windows give marked.
 The first fix avoided this, but a needless line is better than an untold miss.
 
-A query with `HAVING` is left as it is, since a window with no rows gives no line: a rule that must not miss an event should be an alarm. A silence whose last reading was delayed counts from when that landed.
+A silence whose last reading was delayed counts from when that landed.
+
+## Still open
+
+**W55.** A query on `accepted_at` gives no line for a marked window that is empty, or that `HAVING` filters out (`StalledInputsTest.aWindowThatHavingFiltersOut...`). The same fix would give a line from nearly every query for each
+window of an overload, to programs that were promised none for a window with no rows, and slices would have to join them alike. It has not been tried. A rule that must not miss an event should be an alarm.
+
+**W56.** An alert or an alarm on records that reads the same alert's rows as an alarm on windows gets needless `lost` lines, about 10 a second while a stall's marks last (`anAlertThatReadsTheSameRows...`). They share one stream,
+and its marks do not say whether a loss is real. Sparing such a stream would bring the untold miss back, which is worse. A fix needs a third kind of mark in the log.

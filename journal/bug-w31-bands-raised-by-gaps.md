@@ -26,11 +26,14 @@ And it took 0.8 ms for each key, so `MIN(v) < 207 OR MAX(v) > 253` fell minutes 
 **Fix,** from the sixth edition. `BentValues` works out the values that each part can take, as spans, and the key changes only if the condition has no value but TRUE. A part that goes one way is evaluated whole at both ends,
 so `SUM(v) / COUNT(*)` loses nothing. Comparisons of one thing are tried together in each stretch between their bounds, so a ladder of severities counts, and so do halves that overlap.
 
-**Tests.** The table in `WindowAlarmTest`, and `theFifthEditionKeepsItsVerdicts`, which shows both faults under the old rule. 6,000 random conditions over all kinds of operator gave no exception.
+**Tests.** The table in `WindowAlarmTest`, and `theFifthEditionKeepsItsVerdicts`, which shows both faults under the old rule. `GapVerdictFuzzTest` judges random conditions of every type. It found that a sum near the greatest double was bent to infinity, on which `ROUND` threw. Bent values now stay finite.
+
+**Faults at the far end.** The next tester found that `CAST(MAX(v) AS INT) > 253` and `LOG10(MIN(v) / 230) < -0.05` were held back, since the bent value overflowed or left the function's domain. The bend now goes only
+as far as the condition has no fault. `MAX(v) / MIN(v) > 1.1` is still held back, with `lost` lines, since a missing reading below 0 would undo it. So is a sum that is compared with a count times a `CASE` that the gap could turn.
 
 **Ways not taken.** Plain interval arithmetic forgets that a sum and a count grow together, so it would hold back every mean and power factor.
 
 **Cost.** In a window with a gap, a key that would change took 9 µs for a plain `OR`, where it was 7, and 20 to 30 µs for a band, a ladder or `GREATEST`, where it was 2 to 9. That is with 20,000 keys, on one busy core.
 
-**Still open.** A sum of a rising and a falling term is taken to go one way, and so is a sine. A band that it makes is raised by a gap, with a mark (`WindowAlarmTest.norOneThatARisingAndAFallingTermMake`).
+**Still open.** A sum of a rising and a falling term is taken to go one way, and so are a sine and a remainder. A band that it makes is raised by a gap, with a mark (`WindowAlarmTest.norOneThatARisingAndAFallingTermMake`).
 Taking such sums to turn would hold back real events of `SUM(bought) - SUM(sold) > 10`, and a marked raise is better than a missed one.

@@ -305,6 +305,14 @@ FORGERIES = [
     ),
     ("only_gaps_mark_windows", _all(_ON_BOTH_CLOCKS, _window("both", 1600, 1610, gap=True))),
     ("slow_requests_mark_their_windows", _set("attempt", 2, sent=10)),
+    (
+        "alarms_tell_of_marked_windows",
+        _all(
+            _life("w", "heavy_second", 0),
+            *(_adding("line", content={"query": "w", "lost": {"from": at, "to": at + 1000}}) for at in (0, 5000)),
+            _set_line(1, gap=True, window_start=1300, window_end=1400),
+        ),
+    ),
     ("losses_have_a_cause", _adding("line", content={"query": "q", "lost": {"from": 1030, "to": 1040}})),
     ("losses_have_a_cause", _adding("line", content={"query": "h", "lost": {"from": 1039, "to": 1040}})),
     ("large_windows_equal_the_serial_run", _adding("heavy", times=[1005], heard={"big": []}, split=[])),
@@ -431,8 +439,8 @@ class ChecksTest(unittest.TestCase):
                 _all(_held(*held), lost)(events)
                 self.assertEqual("losses_have_a_cause" not in violated(events), excused)
 
-    def test_a_loss_of_an_alarm_on_windows_needs_a_stall_in_its_first_and_last(self):
-        for start, end, excused in ((1000, 3000, True), (1000, 8000, False), (7000, 8000, False)):
+    def test_a_loss_of_an_alarm_on_windows_needs_a_stall_in_each_of_them(self):
+        for start, end, excused in ((1000, 3000, True), (0, 3000, False), (1000, 8000, False), (7000, 8000, False)):
             with self.subTest(start=start, end=end):
                 events = sound_history()
                 lost = _adding("line", content={"query": "w", "lost": {"from": start, "to": end}})

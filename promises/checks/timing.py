@@ -78,9 +78,33 @@ def losses_have_a_cause(evidence):
         for loss in set().union(*losses):
             _, start, end = loss
             kept = story.clock == "live" and evidence.holds.may_not_have_waited(start, end + layers.DELAY_MS)
-            kept = kept or (story.clock == "arrival" and _may_have_stalled(evidence, start - layers.REACH_MS, end))
+            kept = kept or _may_follow_an_alarm(evidence, story, loss)
             yield unless(kept, lambda: f"{loss} on {story.clock} has no cause")
             yield unless(end > story.until or all(loss in each for each in losses), lambda: f"{loss} came only once")
+
+
+def alarms_tell_of_marked_windows(evidence):
+    """Where a query's window is marked, an alarm's that encloses it has a marked result or is in a `lost` line."""
+    marked, told = defaultdict(set), defaultdict(list)
+    for line, is_markable in _windows(evidence):
+        if is_markable and "gap" in line:
+            told[line["query"]].append((line["window_start"], line["window_end"]))
+            if (life := evidence.life_of(line)).template not in ALARMS:
+                marked[life.stream].add(_extent(evidence, line))
+    heard = defaultdict(list)
+    for line in evidence.lines:
+        if "lost" in line:
+            told[line["query"]].append(_loss(line)[1:])
+        if "lost" in line or "window_end" in line:
+            heard[line["query"]].append(line["lost"]["to"] if "lost" in line else line["window_end"])
+    for name, ends in heard.items():
+        for life in evidence.lives[name]:
+            if isinstance(alarm := ALARMS.get(life.template), OnWindows):
+                seconds = {(start // alarm.size * alarm.size, end) for start, end in marked[life.stream]}
+                for start in {start for start, end in seconds if end <= start + alarm.size}:
+                    if max(life.starts_at, min(ends)) <= start and start + alarm.size <= min(life.last_end, max(ends)):
+                        kept = overlapping(told[name], start, start + alarm.size)
+                        yield unless(kept, lambda: f"{name} says nothing of its marked window from {start}")
 
 
 def _loss(line):
@@ -118,12 +142,35 @@ def _may_have_missed(evidence, line, end):
 
 
 def _may_have_hidden_a_change(evidence, line):
-    """The line is an alarm's on windows, and what would mark a window lies in both the first and the last that it tells of."""
-    alarm = ALARMS.get(evidence.lives[line["query"]][0].template)
-    if not isinstance(alarm, OnWindows):
-        return False
-    ends = line["lost"]["from"] + alarm.size, line["lost"]["to"]
-    return all(_may_have_stalled(evidence, end - alarm.size, end) for end in ends)
+    """The line is an alarm's on windows, and each window that it tells of is whole, in the alarm's life, and could be marked."""
+    lives = evidence.lives[line["query"]]
+    alarm = ALARMS.get(lives[0].template)
+    start, end = line["lost"]["from"], line["lost"]["to"]
+    return (
+        isinstance(alarm, OnWindows)
+        and any(life.starts_at <= start and end <= life.last_end for life in lives)
+        and _each_may_have_stalled(evidence, start, end, alarm.size, 0)
+    )
+
+
+def _may_follow_an_alarm(evidence, story, loss):
+    """Only the readers of an alarm's input, and theirs, tell of a stall. Each layer's window reaches further back."""
+    name, start, end = loss
+    known = layers.on_clock(story.clock)
+    watched = {source for layer in known.values() if layer.is_alarm for source in layer.inputs}
+
+    def reach(name):
+        inputs = known[name].inputs if name in known else (story.copied,)
+        below = [known[source].size if source in watched else reach(source) for source in inputs]
+        below = [ms for ms in below if ms is not None]
+        return max(below) + (known[name].size if name in known else 0) if below else None
+
+    ms = reach(name.removeprefix(story.prefix))
+    return story.clock == "arrival" and ms is not None and _each_may_have_stalled(evidence, start, end, 1000, ms)
+
+
+def _each_may_have_stalled(evidence, start, end, size, reach):
+    return all(_may_have_stalled(evidence, at - reach, min(at + size, end)) for at in range(start, end, size))
 
 
 def _may_have_stalled(evidence, start, end):
@@ -223,6 +270,7 @@ CHECKS = [
     rows_sent_on_time_count_or_are_marked,
     slow_requests_mark_their_windows,
     losses_have_a_cause,
+    alarms_tell_of_marked_windows,
     only_gaps_mark_windows,
     every_gap_marks_its_windows,
     marks_reach_enclosing_windows,

@@ -101,6 +101,12 @@ class WindowAlarmTest {
             LEAST(SUM(v) / 100, 100 / SUM(v)) < 0.7           => false => false
             (SUM(v) - 80) * (SUM(v) - 130) > 0                => false => false
             ROUND(SUM(v) / 20) <> 5                           => false => false
+            CAST(MAX(v) AS INT) > 30                          => true => true
+            MAX(k) * MAX(k) >= 1                              => true => true
+            EXP(MAX(v) / 10) > 13                             => true => true
+            20 * LOG10(MIN(v) / 30) < -1                      => true => true
+            20 * LOG10(MIN(v) / 10) > 1                       => false => false
+            CAST(MAX(v) AS INT) < 50                          => false => false
             NULLIF(COUNT(*), 40) IS NOT NULL                  => false => false
             """)
     void aWindowWithAGapIsJudgedUnlessTheGapCouldExplainTheVerdict(

@@ -40,10 +40,22 @@ final class WindowReading {
         MORE_AND_WIDER
     }
 
-    /** Past any threshold, yet with room for the rule's arithmetic. */
-    private static final long MANY_TIMES = 1L << 24;
+    /** How far a bend goes: a sum is multiplied by {@code times}, and an extreme moves by {@code ofItself} times its size and {@code more}. */
+    private record Reach(long times, double ofItself, long more, double most) {
+        Reach(long times, double ofItself, long more) {
+            this(times, ofItself, more, Double.MAX_VALUE);
+        }
+    }
 
-    private static final long FAR = 1L << 44;
+    /** Past any threshold, yet with room for most rules' arithmetic. */
+    private static final Reach FAR = new Reach(1L << 24, 1, 1L << 44);
+
+    /** Before the sixth edition a value could become infinite, which the evaluator does not expect. */
+    private static final Reach UNBOUNDED = new Reach(FAR.times, FAR.ofItself, FAR.more, Double.POSITIVE_INFINITY);
+
+    /** For a rule that overflows there, or leaves a function's domain. The last two keep a value's sign. */
+    private static final List<Reach> NEARER =
+            List.of(new Reach(1024, 1024, 0), new Reach(16, 0.999, 0), new Reach(2, 0.0625, 0));
 
     private final List<Part> parts;
     private final int keyCount;
@@ -78,12 +90,12 @@ final class WindowReading {
      *
      * @param surplus the window may also have rows that were sent before it began
      */
-    boolean gapCouldExplain(Readings readings, int row, boolean surplus, BooleanSupplier verdict) {
+    boolean gapCouldExplain(Readings readings, int row, boolean surplus, boolean isSixth, BooleanSupplier verdict) {
         boolean found = verdict.getAsBoolean();
         for (Bend bend : Bend.values()) {
             if (isPossible(bend, surplus)
                     && bend != Bend.MORE_AND_WIDER
-                    && whenBent(bend, readings, row, keyCount, verdict::getAsBoolean) != found) {
+                    && whenBent(bend, isSixth ? FAR : UNBOUNDED, readings, row, keyCount, verdict::getAsBoolean) != found) {
                 return true;
             }
         }
@@ -103,20 +115,41 @@ final class WindowReading {
                 case WIDER_VALUES -> widens;
                 case MORE_AND_WIDER -> scales && widens;
             };
+            if (!matters) {
+                continue;
+            }
+            Reach reach = bend == Bend.FEWER_ROWS ? FAR : reachOf(condition, bend, readings, row, judge);
             UnaryOperator<Expr> whenBent =
-                    expr -> whenBent(bend, readings, row, keyCount, () -> judge.valueOf(expr, readings, row));
-            if (matters && !new BentValues(asItIs, whenBent, judge.effort).staysTrue(condition)) {
+                    expr -> whenBent(bend, reach, readings, row, keyCount, () -> judge.valueOf(expr, readings, row));
+            if (!new BentValues(asItIs, whenBent, judge.effort).staysTrue(condition)) {
                 return false;
             }
         }
         return true;
     }
 
-    /** The same, by the rules of the fifth edition. */
+    /** The furthest at which the condition's arithmetic has no fault, which would say nothing of the missing rows. */
+    private Reach reachOf(Expr condition, Bend bend, Readings readings, int row, Judge judge) {
+        Supplier<Long> faults = () -> {
+            judge.takeFaults();
+            judge.valueOf(condition, readings, row);
+            return judge.takeFaults();
+        };
+        long far = whenBent(bend, FAR, readings, row, keyCount, faults);
+        long own = far == 0 ? 0 : faults.get();
+        return far <= own
+                ? FAR
+                : NEARER.stream()
+                        .filter(reach -> whenBent(bend, reach, readings, row, keyCount, faults) <= own)
+                        .findFirst()
+                        .orElse(FAR);
+    }
+
+    /** As {@link #staysTrue}, by the rules of the fifth edition. */
     boolean stays(
             Turns condition, Turns.Holds wanted, Readings readings, int row, boolean surplus, Predicate<Expr> meets) {
         for (Bend bend : Bend.values()) {
-            Predicate<Expr> whenBent = part -> whenBent(bend, readings, row, keyCount, () -> meets.test(part));
+            Predicate<Expr> whenBent = part -> whenBent(bend, UNBOUNDED, readings, row, keyCount, () -> meets.test(part));
             if (isPossible(bend, surplus) && condition.between(meets, whenBent) != wanted) {
                 return false;
             }
@@ -135,42 +168,42 @@ final class WindowReading {
     }
 
     /** Bends the columns from this one on, takes the verdict, and puts them back. */
-    private <T> T whenBent(Bend bend, Readings readings, int row, int column, Supplier<T> verdict) {
+    private <T> T whenBent(Bend bend, Reach reach, Readings readings, int row, int column, Supplier<T> verdict) {
         if (column == parts.size()) {
             return verdict.get();
         }
         ColumnVector values = readings.batch.column(column);
         if (values.type == ColumnType.DOUBLE) {
             double real = values.doubles[row];
-            values.doubles[row] = bent(real, parts.get(column), bend);
-            T found = whenBent(bend, readings, row, column + 1, verdict);
+            values.doubles[row] = Math.max(-reach.most, Math.min(reach.most, bent(real, parts.get(column), bend, reach)));
+            T found = whenBent(bend, reach, readings, row, column + 1, verdict);
             values.doubles[row] = real;
             return found;
         }
         if (values.type == ColumnType.VARCHAR) {
-            return whenBent(bend, readings, row, column + 1, verdict);
+            return whenBent(bend, reach, readings, row, column + 1, verdict);
         }
         long real = values.longs[row];
-        double bent = bent((double) real, parts.get(column), bend);
+        double bent = bent((double) real, parts.get(column), bend, reach);
         if (bent != (double) real) {
             values.longs[row] = values.type == ColumnType.BOOLEAN ? (bent > 0 ? 1 : 0) : (long) bent;
         }
-        T found = whenBent(bend, readings, row, column + 1, verdict);
+        T found = whenBent(bend, reach, readings, row, column + 1, verdict);
         values.longs[row] = real;
         return found;
     }
 
     /** More rows take a sum further from zero, as they do where its values have one sign. */
-    private static double bent(double value, Part part, Bend bend) {
+    private static double bent(double value, Part part, Bend bend, Reach reach) {
         if (part == Part.COUNT || part == Part.SUM) {
             return switch (bend) {
-                case MORE_ROWS, MORE_AND_WIDER -> (value == 0 ? 1 : value) * MANY_TIMES;
+                case MORE_ROWS, MORE_AND_WIDER -> (value == 0 ? 1 : value) * reach.times;
                 case FEWER_ROWS -> 0;
                 case WIDER_VALUES -> value;
             };
         }
         if ((bend == Bend.WIDER_VALUES || bend == Bend.MORE_AND_WIDER) && (part == Part.MAX || part == Part.MIN)) {
-            return value + (part == Part.MAX ? 1 : -1) * (Math.abs(value) + FAR);
+            return value + (part == Part.MAX ? 1 : -1) * (reach.ofItself * Math.abs(value) + reach.more);
         }
         return value;
     }

@@ -7,9 +7,11 @@ import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
+import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -84,14 +86,43 @@ final class StalledInputsTest {
         pauseEntry(2_800);
         desk.world.runFor(12_000);
 
-        long lastMarked = Desk.only(ResultLine.Window.class, lines("seconds")).stream()
+        List<Long> marked = Desk.only(ResultLine.Window.class, lines("seconds")).stream()
                 .filter(ResultLine.Window::gap)
-                .mapToLong(ResultLine.Window::end)
-                .max()
-                .orElseThrow();
+                .map(ResultLine.Window::end)
+                .toList();
+        long broken = marked.get(marked.size() - 1) + 1_000;
         assertThat(Desk.only(ResultLine.Lost.class, lines("a")))
-                .filteredOn(lost -> lost.to() > lastMarked)
-                .hasSize(1);
+                .allMatch(lost -> lost.to() - lost.from() == 1_000)
+                .extracting(ResultLine.Lost::to)
+                .containsExactlyElementsOf(LongStream.rangeClosed(marked.get(0) / 1_000, broken / 1_000)
+                        .mapToObj(second -> 1_000 * second)
+                        .toList());
+    }
+
+    @Test
+    @KnownBug("W55")
+    void aWindowThatHavingFiltersOutInAStallIsToldAsALoss() {
+        begin(STREAM + "CREATE QUERY high AS SELECT AVG(kw) FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND)"
+                + " GROUP BY window_end HAVING AVG(kw) > 7");
+        sendEvent(time -> time >= 6_000 && time < 7_000);
+        desk.world.runFor(5_100);
+        pauseEntry(2_800);
+        desk.world.runFor(12_000);
+
+        assertThat(lines("high")).anyMatch(line -> !(line instanceof ResultLine.Progress));
+    }
+
+    @Test
+    @KnownBug("W56")
+    void anAlertThatReadsTheSameRowsAsAnAlarmOnWindowsHasNoLoss() {
+        begin(STREAM + "CREATE QUERY readings AS SELECT kw FROM s; CREATE QUERY high AS SELECT kw FROM readings WHERE kw > 7;"
+                + "CREATE ALARM a ON TUMBLE(readings, window_end, INTERVAL '1' SECOND) RAISE WHEN AVG(kw) > 7");
+        sendEvent(time -> false);
+        desk.world.runFor(5_000);
+        pauseEntry(1_500);
+        desk.world.runFor(8_000);
+
+        assertThat(Desk.only(ResultLine.Lost.class, lines("high")).size()).isZero();
     }
 
     @Test
