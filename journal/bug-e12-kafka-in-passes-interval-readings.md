@@ -23,13 +23,16 @@ Kafka's own timestamp, the watch lasts an hour, and otherwise 30 s (`aReplayThat
 A partition was passed once it had been read to the end that its leader gave. But a leader gives only what every replica in step has. With two real brokers, a follower was killed: for the 9 s until Kafka gave it up, its
 partition looked idle, and the message that waited in the leader was then late. A partition that refuses messages for want of replicas looks the same, and so does one whose leader has just come back, before its producers have.
 
-`Outages` now asks each replica's broker a small question every second, and reads the leaders and replicas from the topic's description. A partition with any such sign is not passed until 15 s after the last, as a
+`Outages` now asks each replica's broker a small question every second, and reads the leaders and replicas from the topic's description. A partition with any such sign is not passed until 45 s after the last, as a
 slow clock either. The tests are `KafkaOutageTest`, with real brokers, and `OutagesTest`.
 
-It costs a request to each broker every second, and only where the watermark follows the data. A topic with an unused partition now waits through an outage of that partition, and 15 s more.
+It costs a request to each broker every second, and only where the watermark follows the data. A topic with an unused partition now waits through an outage of that partition, and 45 s more. That was 15 s at first, but an independent tester froze a leader, and its producers waited their default 30 s for it.
 
 ## Still open
-What is left is silence or slowness of the producers themselves, while Kafka is well and nothing is unread.
+A follower that answers clients but does not fetch from its leader gives no sign, and stays in step for 30 s (`KafkaOutageTest.soIsOneWhoseFollowerAnswersButDoesNotFetch`). Comparing the producers' last sequences on
+leader and follower might show it, for producers that have them. That has not been tried.
+
+The rest is silence or slowness of the producers themselves, while nothing is unread.
 A replay that is slow for longer than that gives what a slow clock gives, and a partition that pauses for 5 s gives what an unused one gives. Both are passed, and their next rows may be late. The connector logs how many, and they are in
 `<stream>_late`, but their windows have no mark. Marking every window beside a passed partition would mark all results of a topic that has an unused one. The tests are `aReplayThatIsSlowForLongBesideLiveMessagesIsWaitedFor`
 and `aPartitionThatPausesIsWaitedFor`.

@@ -17,4 +17,4 @@ The leader judges the room again, so it takes room that comes back in between, o
 
 **Fix,** from the sixth edition. The sequencer remembers the refusal under the load's number and digest. The test is `LargeStateTest.aLoadThatWasRefusedIsNotStoredByACopyThatWasHeldUp`.
 
-**Cost.** The same rows need a new number once there is room, as a statement does, and the 413 says so. Other rows may still use the old one.
+**Cost.** The same rows need a new number once there is room, as a statement does, and the 413 says so. Other rows may still use the old one, unless they are refused too: at first their refusal took the place of the earlier one, as an independent tester found (`norAfterOtherRowsWereRefused...`).

@@ -48,8 +48,8 @@ final class KafkaBroker implements AutoCloseable {
     }
 
     /** Starts broker 2, which the caller must close. */
-    ChildJvm addSecond(Path dir, int port) throws Exception {
-        ChildJvm second = start(dir, "broker", 2, "PLAINTEXT://127.0.0.1:" + port, quorum);
+    ChildJvm addSecond(Path dir, int port, String... more) throws Exception {
+        ChildJvm second = start(dir, "broker", 2, "PLAINTEXT://127.0.0.1:" + port, quorum, more);
         try (Admin admin = admin()) {
             while (admin.describeCluster().nodes().get().size() < 2) {
                 second.assertAlive();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.cli.local.LocalCluster;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.server.runtime.FreePorts;
+import dev.millrace.testkit.KnownBug;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -33,13 +35,25 @@ class KafkaOutageTest {
     /** Until Kafka gives the dead follower up, after its default of 9 s, the leader holds the message back and says that there is none. */
     @Test
     void aPartitionThatKafkaHoldsUpIsWaitedFor() throws Exception {
+        assertNoRowIsLate(ChildJvm::close);
+    }
+
+    /** Each of its fetches takes 8 s. */
+    @Test
+    @KnownBug("E12")
+    void soIsOneWhoseFollowerAnswersButDoesNotFetch() throws Exception {
+        assertNoRowIsLate(follower -> {}, "replica.fetch.wait.max.ms=8000", "replica.fetch.min.bytes=1000000");
+    }
+
+    private void assertNoRowIsLate(Consumer<ChildJvm> fault, String... followerSettings) throws Exception {
         System.setProperty("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
         int port = FreePorts.inARow(5);
         LocalCluster cluster = new LocalCluster(dir.resolve("cluster"), 1, port, null, List.of());
         cluster.start();
         URI url = cluster.nodes().get(0).url();
         try (KafkaBroker broker = new KafkaBroker(dir, port + 2, "broker.session.timeout.ms=9000");
-                ChildJvm follower = broker.addSecond(Files.createDirectory(dir.resolve("second")), port + 4);
+                ChildJvm follower =
+                        broker.addSecond(Files.createDirectory(dir.resolve("second")), port + 4, followerSettings);
                 Admin admin = broker.admin();
                 MillraceClient client = MillraceClient.connect(List.of(url));
                 KafkaProducer<String, String> producer = broker.producer(Map.of());
@@ -58,7 +72,7 @@ class KafkaOutageTest {
                     "--url=" + url,
                     "--brokers=" + broker.address)) {
                 awaitRows(client, 2, in);
-                follower.close();
+                fault.accept(follower);
                 send(producer, 0, 2).get();
                 send(heldUp, 1, 1).get();
                 send(heldUp, 1, 2).get();

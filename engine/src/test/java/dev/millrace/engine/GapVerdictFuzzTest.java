@@ -91,7 +91,8 @@ class GapVerdictFuzzTest {
         if (forms == null) {
             return String.valueOf(kind);
         }
-        String[] choices = forms.get(depth == 0 || random.nextInt(6) == 0 ? 0 : 1).split(";", -1);
+        String[] choices =
+                forms.get(depth == 0 || random.nextInt(6) == 0 ? 0 : 1).split(";", -1);
         StringBuilder text = new StringBuilder("(");
         choices[random.nextInt(choices.length)].chars().forEach(each -> text.append(draw((char) each, depth - 1)));
         return text.append(')').toString();

@@ -23,8 +23,8 @@ final class Outages {
         int leastInStep();
     }
 
-    /** A producer may wait 10 s before it connects again. */
-    static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(15);
+    /** By default a producer waits 30 s for a leader that has stopped answering, and may wait 10 s more before it connects again. */
+    static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(45);
 
     static final long OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(1);

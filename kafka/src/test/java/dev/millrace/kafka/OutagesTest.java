@@ -30,7 +30,7 @@ class OutagesTest implements Outages.Questions {
         assertThat(secondsHeldUp(10, FIRST, BOTH)).isZero();
         secondAnswers = false;
         assertThat(secondsHeldUp(9, FIRST, BOTH)).isEqualTo(8);
-        assertThat(secondsHeldUp(60, FIRST, List.of(FIRST))).isEqualTo(14);
+        assertThat(secondsHeldUp(60, FIRST, List.of(FIRST))).isEqualTo(44);
     }
 
     @Test
@@ -40,7 +40,7 @@ class OutagesTest implements Outages.Questions {
         nowNanos += TimeUnit.SECONDS.toNanos(7);
         unanswered.forEach(call -> call.complete(nowNanos));
         secondAnswers = true;
-        assertThat(secondsHeldUp(60, FIRST, BOTH)).isEqualTo(14);
+        assertThat(secondsHeldUp(60, FIRST, BOTH)).isEqualTo(44);
     }
 
     @ParameterizedTest
@@ -48,13 +48,13 @@ class OutagesTest implements Outages.Questions {
     void soDoTooFewReplicasInStep(int least, int seconds) {
         leastInStep = least;
         assertThat(secondsHeldUp(60, FIRST, List.of(FIRST))).isEqualTo(seconds);
-        assertThat(secondsHeldUp(60, FIRST, BOTH)).isEqualTo(seconds == 0 ? 0 : 13);
+        assertThat(secondsHeldUp(60, FIRST, BOTH)).isEqualTo(seconds == 0 ? 0 : 43);
     }
 
     @Test
     void andTheLackOfALeader() {
         assertThat(secondsHeldUp(60, null, List.of(SECOND))).isEqualTo(60);
-        assertThat(secondsHeldUp(60, SECOND, BOTH)).isEqualTo(13);
+        assertThat(secondsHeldUp(60, SECOND, BOTH)).isEqualTo(43);
     }
 
     @Override

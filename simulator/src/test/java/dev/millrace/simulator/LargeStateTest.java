@@ -153,6 +153,29 @@ class LargeStateTest {
     }
 
     @Test
+    void norAfterOtherRowsWereRefusedUnderItsNumber() {
+        Scene scene = new Scene(Shape.ofNodes(1).withHeap(64 << 20), "SELECT id FROM s");
+        scene.sql(0, WIDE);
+        scene.sql(
+                0,
+                WIDE.replace("TABLE t", "TABLE u") + "; INSERT INTO u (k) VALUES (0)"
+                        + each(1, 4500, k -> ",(" + k + ")"));
+        scene.world.runFor(1000);
+        IntFunction<Ack> send = rows -> scene.await(scene.node(0)
+                .ingest(
+                        "t",
+                        RecordFormat.CSV,
+                        Bytes.of(keys(0, rows).getBytes(StandardCharsets.UTF_8)),
+                        new ProducerNumber("p", 1)));
+        assertThatThrownBy(() -> send.apply(4500)).hasMessageContaining("these rows need");
+        assertThatThrownBy(() -> send.apply(4400)).hasMessageContaining("these rows need");
+
+        scene.sql(0, "DROP TABLE u");
+        scene.world.runFor(4000);
+        assertThatThrownBy(() -> send.apply(4500)).hasMessageContaining("refused for want of room");
+    }
+
+    @Test
     void aNodeWhoseHeapHasNoRoomForALoggedChangeStaysUpUntilTheTableIsDropped() {
         Scene scene = new Scene(1, "SELECT id FROM s");
         scene.sql(0, WIDE);

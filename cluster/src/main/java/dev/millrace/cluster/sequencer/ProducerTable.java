@@ -32,6 +32,9 @@ final class ProducerTable {
     /** In place of how many rows were accepted, for a load that had no room. */
     private static final int REFUSED = -1;
 
+    /** The same once a second load had none. One digest cannot stand for both, so no content may have the number. */
+    private static final int REFUSED_TWICE = -2;
+
     sealed interface Lookup permits Lookup.New, Lookup.Repeat, Lookup.Refusal {
         record New() implements Lookup {}
 
@@ -113,8 +116,8 @@ final class ProducerTable {
                             number,
                             "is too old to check; only the " + Limits.REMEMBERED_SEQUENCES + " highest are remembered");
         }
-        if (entries[at + ACCEPTED] == REFUSED) {
-            return entries[at + DIGEST] != digest
+        if (entries[at + ACCEPTED] <= REFUSED) {
+            return (entries[at + ACCEPTED] == REFUSED && entries[at + DIGEST] != digest)
                     ? NEW
                     : refusal(
                             ErrorCode.LIMIT_EXCEEDED,
@@ -141,7 +144,10 @@ final class ProducerTable {
 
     /** So that no copy which was held up is taken after all. Other content may still have the number. */
     void rememberNoRoom(ProducerNumber number, long digest, long time) {
-        insert(producer(number, time), new long[] {number.sequence(), digest, REFUSED, 0, 0, 0});
+        Producer producer = producer(number, time);
+        int at = placeOf(number.sequence(), producer.entries);
+        boolean isSecond = at < producer.entries.length && producer.entries[at + SEQUENCE] == number.sequence();
+        insert(producer, new long[] {number.sequence(), digest, isSecond ? REFUSED_TWICE : REFUSED, 0, 0, 0});
     }
 
     /**

@@ -289,7 +289,8 @@ final class WindowAlarm extends ConditionAlarm {
         boolean surplus = log.outages().endOfGapAt(start) > start || (wouldBreak && delays.overlap(start, end));
         BooleanSupplier isExplained = () -> (isFifth && awaited)
                 ? !isSure(state, readings, row, surplus)
-                : shape.gapCouldExplain(readings, row, surplus, log.rules().appliesToClose(Edition.SIXTH, end), verdict);
+                : shape.gapCouldExplain(
+                        readings, row, surplus, log.rules().appliesToClose(Edition.SIXTH, end), verdict);
         // A mere delay keeps no key from changing, since a greedy producer can cause one.
         boolean doubtful =
                 (gap || (marked && wouldBreak)) && (empty || (onResults && wouldBreak) || judge.uncounted(isExplained));

@@ -95,7 +95,8 @@ final class WindowReading {
         for (Bend bend : Bend.values()) {
             if (isPossible(bend, surplus)
                     && bend != Bend.MORE_AND_WIDER
-                    && whenBent(bend, isSixth ? FAR : UNBOUNDED, readings, row, keyCount, verdict::getAsBoolean) != found) {
+                    && whenBent(bend, isSixth ? FAR : UNBOUNDED, readings, row, keyCount, verdict::getAsBoolean)
+                            != found) {
                 return true;
             }
         }
@@ -149,7 +150,8 @@ final class WindowReading {
     boolean stays(
             Turns condition, Turns.Holds wanted, Readings readings, int row, boolean surplus, Predicate<Expr> meets) {
         for (Bend bend : Bend.values()) {
-            Predicate<Expr> whenBent = part -> whenBent(bend, UNBOUNDED, readings, row, keyCount, () -> meets.test(part));
+            Predicate<Expr> whenBent =
+                    part -> whenBent(bend, UNBOUNDED, readings, row, keyCount, () -> meets.test(part));
             if (isPossible(bend, surplus) && condition.between(meets, whenBent) != wanted) {
                 return false;
             }
@@ -175,7 +177,8 @@ final class WindowReading {
         ColumnVector values = readings.batch.column(column);
         if (values.type == ColumnType.DOUBLE) {
             double real = values.doubles[row];
-            values.doubles[row] = Math.max(-reach.most, Math.min(reach.most, bent(real, parts.get(column), bend, reach)));
+            values.doubles[row] =
+                    Math.max(-reach.most, Math.min(reach.most, bent(real, parts.get(column), bend, reach)));
             T found = whenBent(bend, reach, readings, row, column + 1, verdict);
             values.doubles[row] = real;
             return found;

@@ -115,7 +115,8 @@ final class StalledInputsTest {
     @Test
     @KnownBug("W56")
     void anAlertThatReadsTheSameRowsAsAnAlarmOnWindowsHasNoLoss() {
-        begin(STREAM + "CREATE QUERY readings AS SELECT kw FROM s; CREATE QUERY high AS SELECT kw FROM readings WHERE kw > 7;"
+        begin(STREAM
+                + "CREATE QUERY readings AS SELECT kw FROM s; CREATE QUERY high AS SELECT kw FROM readings WHERE kw > 7;"
                 + "CREATE ALARM a ON TUMBLE(readings, window_end, INTERVAL '1' SECOND) RAISE WHEN AVG(kw) > 7");
         sendEvent(time -> false);
         desk.world.runFor(5_000);
