@@ -57,6 +57,9 @@ and lengthens the mark while one makes up for what it is short of. A node's own 
 **Open.** A backlog that lands only after 2.5 s at the usual pace has no mark on `accepted_at` (`BacklogsTest.alsoIfTheBacklogLandsOnlyAfterAWhile`). Until then its producer sends just what one sends that dropped its rows,
 and that one would keep the stream marked for good. A new mark at the burst would come after its first windows had closed. The windows do count truly what was accepted.
 
+On measured time, two producers still look like stragglers: one that gains nothing for 10 minutes (`norWhenItGainsNothingForOverTenMinutes`), and one that gains nothing while no later than some of its rows
+already were (`norWhenItGainsNothingAndSomeOfItsRowsWereAlreadyThatLate`). To follow either would let a slow clock mark its stream for good.
+
 **Test.** `BacklogsTest`.
 
 **Cost.** Holds and marks last until the slowest producer has caught up. One that never does, or a straggler that first shows in a stall, marks its stream for 10 minutes. A node follows up to 8,192 producers at once. A stream with late rows adds a change to a tick about every 30 s. The sequencer looks up a pace for each request, and a producer that happens to speed up after a stall lengthens its mark.

@@ -237,6 +237,33 @@ final class BacklogsTest {
         assertWholeOrMarked();
     }
 
+    @KnownBug("W21")
+    @Test
+    void norWhenItGainsNothingForOverTenMinutes() {
+        begin(false);
+        assertWholeOrMarkedIfItGainsNothingFor(620_000);
+    }
+
+    @KnownBug("W21")
+    @Test
+    void norWhenItGainsNothingAndSomeOfItsRowsWereAlreadyThatLate() {
+        begin(false);
+        desk.world.every(3_000, () -> sendOnce(1, null, desk.now() - 10_000));
+        assertWholeOrMarkedIfItGainsNothingFor(20_000);
+    }
+
+    private void assertWholeOrMarkedIfItGainsNothingFor(long forMs) {
+        Gateway slow = new Gateway(null, 1, 200, 0);
+        slow.send(0);
+        pauseAll(10_000);
+        slow.roundTripMs = PERIOD_MS;
+        desk.world.runFor(forMs);
+        slow.roundTripMs = 100;
+        desk.world.runFor(30_000);
+
+        assertWholeOrMarked();
+    }
+
     @Test
     void aLoneProducerThatStaysBehindItsOwnWatermarkMarksNothing() {
         define(true);
