@@ -31,4 +31,4 @@ is tried again when it finds no room, but any other thread that finds none ends 
 
 **Test.** `RestoredForksTest.aStoppedForkThatIsLargerThanAllTheRoom...`. The line was seen on a real node, and has no test.
 
-**Cost.** A checkpoint of over 40% of the heap, which might just have been restored, now needs a larger heap or an operator. On 80 MB a node can still run out of heap with restores that are within its share.
+**Cost.** A checkpoint of over 40% of the heap, which might just have been restored, now needs a larger heap or an operator. On 80 MB a node can still run out of heap with restores that are within its share, which is [C50](bug-c50-restart-on-a-far-smaller-heap.md).

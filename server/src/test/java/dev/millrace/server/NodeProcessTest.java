@@ -88,13 +88,17 @@ class NodeProcessTest {
     }
 
     static List<String> commandFor(Path dataDir, Address address, String heapFlag) {
+        return commandFor(dataDir, address, List.of(), heapFlag);
+    }
+
+    static List<String> commandFor(Path dataDir, Address address, List<Address> join, String heapFlag) {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 heapFlag,
                 "-cp",
                 System.getProperty("java.class.path"),
                 Main.class.getName()));
-        command.addAll(new NodeConfig(dataDir, address, List.of(), null, Routers.DEFAULT, null, false).toArguments());
+        command.addAll(new NodeConfig(dataDir, address, join, null, Routers.DEFAULT, null, false).toArguments());
         return command;
     }
 

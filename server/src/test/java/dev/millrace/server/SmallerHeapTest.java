@@ -1,0 +1,113 @@
+package dev.millrace.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.server.runtime.Address;
+import dev.millrace.server.runtime.FreePorts;
+import dev.millrace.testkit.KnownBug;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real nodes that are started again on a far smaller heap. The simulator has no collector, so it cannot show what they do. */
+class SmallerHeapTest {
+    private static final int GROUPS = 1_000_000;
+    private static final int IN_A_REQUEST = 20_000;
+    private static final long SPLIT_AND_SAVED_MS = 35_000;
+    private static final long WATCHED_MS = 30_000;
+
+    /** As the launcher has them. */
+    private static final List<String> COLLECTOR = List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:G1HeapRegionSize=8m", "-XX:GCTimeRatio=1", "-XX:MaxTenuringThreshold=1");
+
+    private final List<Address> addresses =
+            Stream.generate(FreePorts::address).limit(3).toList();
+    private final List<Process> nodes = new ArrayList<>();
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    @TempDir
+    Path scratch;
+
+    @KnownBug(value = "C50", seconds = 150, heapMib = 256)
+    @Test
+    void noNodeRunsOutOfHeapAsItRestoresItsForks() throws Exception {
+        startAll("-Xmx1200m");
+        postUntilTaken(
+                "/v1/sql",
+                "CREATE STREAM r (k BIGINT, t VARCHAR); CREATE QUERY big AS SELECT k, COUNT(*) n, MAX(t) t"
+                        + " FROM HOP(r, accepted_at, INTERVAL '2' SECOND, INTERVAL '10' MINUTE)"
+                        + " GROUP BY window_end, k HAVING MIN(k) % 50000 = 0");
+        for (int first = 0; first < GROUPS; first += IN_A_REQUEST) {
+            postUntilTaken(
+                    "/v1/streams/r/records",
+                    IntStream.range(first, first + IN_A_REQUEST)
+                            .mapToObj(k -> k + ",some-text-" + k)
+                            .collect(Collectors.joining("\n", "k,t\n", "\n")));
+            Thread.sleep(200);
+        }
+        for (long ms = 0; ms < SPLIT_AND_SAVED_MS; ms += 200) {
+            postUntilTaken("/v1/streams/r/records", "k,t\n0,x\n");
+            Thread.sleep(200);
+        }
+        killAll();
+
+        startAll("-Xmx80m");
+        for (long ms = 0; ms < WATCHED_MS && nodes.stream().allMatch(Process::isAlive); ms += 200) {
+            Thread.sleep(200);
+        }
+
+        assertThat(nodes.stream().filter(node -> !node.isAlive()).map(Process::exitValue))
+                .as("the codes with which nodes exited")
+                .isEmpty();
+    }
+
+    @AfterEach
+    void killAll() throws InterruptedException {
+        nodes.forEach(Process::destroyForcibly);
+        for (Process node : nodes) {
+            node.waitFor();
+        }
+        nodes.clear();
+    }
+
+    private void startAll(String heapFlag) throws IOException {
+        for (Address address : addresses) {
+            Path dataDir = scratch.resolve("data-" + nodes.size());
+            List<String> command = NodeProcessTest.commandFor(dataDir, address, addresses, heapFlag);
+            command.addAll(1, COLLECTOR);
+            nodes.add(new ProcessBuilder(command)
+                    .redirectErrorStream(true)
+                    .redirectOutput(scratch.resolve("log-" + nodes.size()).toFile())
+                    .start());
+        }
+    }
+
+    private void postUntilTaken(String path, String body) throws InterruptedException {
+        HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + addresses.get(0) + path))
+                .header("Content-Type", path.endsWith("records") ? "text/csv" : "text/plain")
+                .POST(HttpRequest.BodyPublishers.ofString(body))
+                .build();
+        while (!isTaken(request)) {
+            Thread.sleep(200);
+        }
+    }
+
+    private boolean isTaken(HttpRequest request) throws InterruptedException {
+        try {
+            return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() == 200;
+        } catch (IOException notYetListening) {
+            return false;
+        }
+    }
+}
