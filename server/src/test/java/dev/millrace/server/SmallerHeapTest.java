@@ -28,7 +28,12 @@ class SmallerHeapTest {
     private static final long WATCHED_MS = 30_000;
 
     /** As the launcher has them. */
-    private static final List<String> COLLECTOR = List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:G1HeapRegionSize=8m", "-XX:GCTimeRatio=1", "-XX:MaxTenuringThreshold=1");
+    private static final List<String> COLLECTOR = List.of(
+            "-XX:+UseG1GC",
+            "-XX:MaxGCPauseMillis=20",
+            "-XX:G1HeapRegionSize=8m",
+            "-XX:GCTimeRatio=1",
+            "-XX:MaxTenuringThreshold=1");
 
     private final List<Address> addresses =
             Stream.generate(FreePorts::address).limit(3).toList();

@@ -2,10 +2,13 @@ package dev.millrace.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.access.NodeApi;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.simulator.fleet.Fleet;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -49,6 +52,49 @@ class ReadinessTest {
         scene.machine(2).disk().setLatencyMicros(500, 20);
         scene.world.runFor(200_000);
         scene.awaitReady();
+    }
+
+    @Test
+    void aNodeThatIsTooSlowToCatchUpIsNamedAsBehind() {
+        Scene scene = new Scene(
+                3, "SELECT COUNT(*) AS n FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end");
+        scene.machine(2).setCpuTaskMicros(300_000);
+        scene.machine(2).kill();
+        for (int request = 0; request < 40; request++) {
+            scene.await(scene.ingest(0, request, 1));
+            scene.world.runFor(250);
+        }
+        ClusterStatus status = scene.await(scene.node(0).status());
+        assertThat(status.ready()).isFalse();
+        assertThat(status.problems())
+                .anyMatch(problem -> problem.startsWith("n2:7000") && problem.contains("200 ms behind"));
+
+        scene.machine(2).setCpuTaskMicros(100);
+        scene.awaitReady();
+        assertThat(scene.await(scene.node(0).status()).problems()).isEmpty();
+    }
+
+    @Test
+    void aClusterThatIsNotReadyAlwaysSaysWhy() {
+        World world = new World(1);
+        Fleet fleet = new Fleet(world, Shape.ofNodes(5), line -> {});
+        List<ClusterStatus> answers = new ArrayList<>();
+        for (int step = 0; step < 1000; step++) {
+            world.runFor(20);
+            if (step == 500) {
+                fleet.hosts().get(1).machine().kill();
+            }
+            NodeApi node = fleet.hosts().get(0).node();
+            if (node != null) {
+                var unused = node.status().thenAccept(answers::add);
+            }
+        }
+        assertThat(answers).anyMatch(ClusterStatus::ready);
+        assertThat(answers)
+                .filteredOn(status -> !status.ready())
+                .isNotEmpty()
+                .extracting(ClusterStatus::problems)
+                .noneMatch(List::isEmpty);
     }
 
     @Test

@@ -33,6 +33,9 @@ class RedundancyTest {
         assertThat(problems(scene)).singleElement().asString().contains("Redundancy is reduced", "n3:7000");
         assertThatThrownBy(() -> scene.await(drain(scene, 0, 1))).hasMessageContaining("2 would be left");
         scene.await(drain(scene, 0, 3));
+        assertThat(problems(scene)).singleElement().asString().contains("shards or votes move");
+        scene.world.runFor(10_000);
+        assertThat(scene.await(scene.node(0).status()).ready()).isTrue();
         assertThat(problems(scene)).isEmpty();
     }
 

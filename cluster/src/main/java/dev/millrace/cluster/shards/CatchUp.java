@@ -9,9 +9,6 @@ final class CatchUp {
     /** The cut follows the two quickest replicas, so the third is given a moment to save the same checkpoint. */
     private static final long SAVE_WITHIN_MS = 3000;
 
-    /** To catch up, results must be on time. After that, a moment's lag does not count. */
-    private static final long LEVEL_LAG_MS = 200;
-
     private long requiredCutTime;
     private long requireCutAt = Long.MAX_VALUE;
     private boolean caughtUp;
@@ -42,6 +39,7 @@ final class CatchUp {
     }
 
     private static boolean isLevel(NodeReport.ShardProgress shard) {
-        return shard.lagMs() < LEVEL_LAG_MS || shard.shard().isForked();
+        return shard.lagMs() < NodeReport.ShardProgress.LEVEL_LAG_MS
+                || shard.shard().isForked();
     }
 }

@@ -102,13 +102,14 @@ public final class StatusService {
                 .toList();
         List<ClusterStatus.ShardStatus> shards =
                 view.shards().stream().map(this::describe).toList();
-        boolean ready = !view.topology().active().isEmpty()
+        boolean nodesReady = !view.topology().active().isEmpty()
                 && view.topology().active().stream()
-                        .allMatch(member -> member.up() && healthOf(member).ready())
-                && shortForks.isEmpty()
-                && haveAllReplicasReported()
-                && control.isSettled()
-                && sequencer.areVotersRecorded();
+                        .allMatch(member -> member.up() && healthOf(member).ready());
+        boolean settled = haveAllReplicasReported() && control.isSettled() && sequencer.areVotersRecorded();
+        boolean ready = nodesReady && shortForks.isEmpty() && settled;
+        List<String> problems = problems(shortForks);
+        problems.addAll(UnreadyNodes.problems(view, control.reports()));
+        addIf(nodesReady && !settled, "The cluster is not ready while shards or votes move between nodes.", problems);
         List<ClusterStatus.HeavyQuery> heavy = culprits.heavyQueries();
         List<ClusterStatus.QueryFaults> faults = arithmeticFaults();
         List<ClusterStatus.StoppedQuery> stopped = StoppedQueries.list(view.catalog());
@@ -125,7 +126,7 @@ public final class StatusService {
                 listed(heavy),
                 listed(faults),
                 listed(stopped),
-                problems(shortForks),
+                problems,
                 new ClusterStatus.LeftOut(leftOut(heavy), leftOut(faults), leftOut(stopped)));
     }
 

@@ -101,6 +101,9 @@ public record NodeReport(
             Usage usage,
             List<QueryStop> stops) {
 
+        /** To catch up, results must be on time. After that, a moment's lag does not count. */
+        public static final long LEVEL_LAG_MS = 200;
+
         private static final long CAUGHT_UP_LAG_MS = 1000;
 
         /** Whether it could carry the shard on alone, from its disk too. A fork may be late on every replica. */
