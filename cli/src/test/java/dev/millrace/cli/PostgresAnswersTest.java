@@ -184,8 +184,8 @@ class PostgresAnswersTest {
 
         execute(jdbc, """
                 CREATE STREAM runs (ts TIMESTAMP, hours DOUBLE);
-                CREATE QUERY spans AS SELECT ts, hours * INTERVAL '1' HOUR AS span, ts + hours * INTERVAL '1' HOUR AS ends FROM runs;
-                CREATE QUERY halves AS SELECT ends, ts + span / 2 AS half, (ends - ts) / 1000.0 AS seconds FROM spans""");
+                CREATE QUERY spans AS SELECT ts, ts + hours * INTERVAL '1' HOUR AS ends FROM runs;
+                CREATE QUERY halves AS SELECT ends, ts + (ends - ts) * 0.5 AS half, (ends - ts) / 1000.0 AS seconds FROM spans""");
         cluster.ingest("runs", "ts,hours\n2026-07-01T08:00:00Z,1.5\n");
         assertThat(rows(jdbc, "SELECT TO_CHAR(ends, 'HH24:MI'), TO_CHAR(half, 'HH24:MI'), seconds FROM halves"))
                 .containsExactly("09:30|08:45|5400.0");

@@ -116,21 +116,12 @@ final class Calls {
         boolean rightIsTime = right.type() == ColumnType.TIMESTAMP;
         Expr first = leftIsTime ? left : Types.requireNumber(left, symbol.getText(), symbol);
         Expr second = rightIsTime ? right : Types.requireNumber(right, symbol.getText(), symbol);
-        if (leftIsTime != rightIsTime && (operator == Operator.ADD || (operator == Operator.SUBTRACT && leftIsTime))) {
-            return new Expr.Call(operator, List.of(toMillis(first), toMillis(second)), ColumnType.TIMESTAMP);
-        } else if (first.type() == ColumnType.DOUBLE || second.type() == ColumnType.DOUBLE) {
+        if (first.type() == ColumnType.DOUBLE || second.type() == ColumnType.DOUBLE) {
             List<Expr> operands = List.of(Types.cast(first, ColumnType.DOUBLE), Types.cast(second, ColumnType.DOUBLE));
             return new Expr.Call(operator, operands, ColumnType.DOUBLE);
         }
-        return new Expr.Call(operator, List.of(first, second), ColumnType.BIGINT);
-    }
-
-    /** A cast alone would cut 1000 * 1.001, which is just under 1001. */
-    private static Expr toMillis(Expr value) {
-        return value.type() == ColumnType.DOUBLE
-                ? Types.cast(
-                        new Expr.Call(Operator.ROUND, List.of(value, Scalars.integer(0)), ColumnType.DOUBLE),
-                        ColumnType.BIGINT)
-                : value;
+        boolean movesTime = leftIsTime != rightIsTime
+                && (operator == Operator.ADD || (operator == Operator.SUBTRACT && leftIsTime));
+        return new Expr.Call(operator, List.of(first, second), movesTime ? ColumnType.TIMESTAMP : ColumnType.BIGINT);
     }
 }

@@ -137,9 +137,8 @@ final class Flavours {
     /** For a value that is about to become text. */
     Expr toShow(Expr value, Token place) {
         requireTold(value, place);
-        if (of(value) == Flavour.INTERVAL) {
-            throw SqlErrors.bad(
-                    place, "an interval cannot become text; cast it to BIGINT or DOUBLE for its milliseconds");
+        if (of(value) == Flavour.INTERVAL && !isScaledInterval(value)) {
+            throw SqlErrors.bad(place, "an interval cannot become text; cast it to BIGINT for its milliseconds");
         }
         return of(value) == Flavour.DATE
                 ? Functions.call("TO_CHAR", List.of(value, new Expr.TextLiteral("YYYY-MM-DD")), place)
@@ -186,6 +185,14 @@ final class Flavours {
         } else if (of(right) == Flavour.DATE && isBareNumber(left) && operator == Operator.ADD) {
             return addDays(operator, right, left, symbol);
         }
+        boolean isAdded = operator == Operator.ADD;
+        if ((isAdded || operator == Operator.SUBTRACT)
+                && left.type() == ColumnType.TIMESTAMP
+                && isScaledInterval(right)) {
+            return arithmetic(operator, left, toMillis(right), symbol);
+        } else if (isAdded && right.type() == ColumnType.TIMESTAMP && isScaledInterval(left)) {
+            return arithmetic(operator, toMillis(left), right, symbol);
+        }
         List<Flavour> sides = List.of(of(left), of(right));
         boolean keepsFraction = operator == Operator.DIVIDE && ofNumber(left.type(), sides) == Flavour.NUMERIC;
         Expr result =
@@ -196,6 +203,16 @@ final class Flavours {
         boolean ofTimes = left.type() == ColumnType.TIMESTAMP && right.type() == ColumnType.TIMESTAMP;
         boolean isScaled = result.type() == ColumnType.DOUBLE && givesInterval(operator, left, right);
         return as(ofTimes || isScaled ? Flavour.INTERVAL : ofNumber(result.type(), sides), result);
+    }
+
+    private boolean isScaledInterval(Expr value) {
+        return value.type() == ColumnType.DOUBLE && of(value) == Flavour.INTERVAL;
+    }
+
+    /** A cast alone would cut 1000 * 1.001, which is just under 1001. */
+    private Expr toMillis(Expr scaled) {
+        Expr rounded = new Expr.Call(Operator.ROUND, List.of(scaled, Scalars.integer(0)), ColumnType.DOUBLE);
+        return as(Flavour.INTERVAL, Types.cast(rounded, ColumnType.BIGINT));
     }
 
     private boolean givesInterval(Operator operator, Expr left, Expr right) {
