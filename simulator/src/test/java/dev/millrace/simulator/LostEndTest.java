@@ -721,6 +721,30 @@ class LostEndTest {
         assertThat(scene.lines).anyMatch(line -> line instanceof ResultLine.Lost || line instanceof ResultLine.Window);
     }
 
+    /** The others have gone on without it, and it wakes before it knows. */
+    @Test
+    void aLeaderThatWasFrozenDoesNotHideWhatTheOthersAccepted() {
+        scene.world.runFor(2000);
+        String leader = status().leader();
+        Host frozen = voters().stream().filter(host -> host.address().equals(leader)).findFirst().orElseThrow();
+        int kept = scene.fleet.hosts().indexOf(frozen);
+        scene.world.runFor(1025 - scene.world.wallMs() % 50);
+        frozen.machine().pause();
+        scene.world.network().isolate(leader);
+        scene.world.runFor(1500);
+        long acceptedAt = scene.await(scene.ingest((kept + 1) % 3, 1, 1)).acceptedAt();
+        scene.world.runFor(1000);
+        scene.fleet.hosts().stream().filter(host -> !host.equals(frozen)).forEach(LostEndTest::loseDisk);
+        frozen.machine().resume();
+        scene.world.network().heal();
+        acceptLossThrough(kept);
+
+        scene.subscribe(kept);
+        scene.world.runFor(500);
+
+        assertThat(losses()).anyMatch(lost -> lost.from() <= acceptedAt && acceptedAt < lost.to());
+    }
+
     /** Node 0 alone has a log, and it lacks a record. Returns when that was accepted. */
     private static long beginToAcceptALoss(Scene scene) {
         Host survivor = scene.fleet.hosts().get(0);

@@ -26,6 +26,12 @@ public interface Consensus {
     /** Does nothing unless this node leads. The command is applied once or never, in the order of proposal. */
     void propose(Bytes command);
 
+    /** On the leader: asks the voters whether it still leads. */
+    void doubtLead();
+
+    /** Whether this node leads, and most voters have said so since it last doubted that. */
+    boolean isSureOfLead();
+
     /** On the leader: takes the next safe step toward these voters, if none is under way. Call it until they are. */
     void steerVoters(List<String> wanted);
 

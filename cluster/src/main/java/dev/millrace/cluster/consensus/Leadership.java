@@ -27,6 +27,9 @@ final class Leadership {
     /** A time of reply that leaves the last one standing, so that the reply does not keep this leader in office. */
     private static final long NO_SUPPORT = 0;
 
+    /** A start that no node has, so that its admission does nothing but commit. */
+    private static final long NOBODY = 0;
+
     private static final long SUPPORT_MS = 750;
     private static final long HANDOVER_MS = 500;
     private static final int MAX_UNCOMMITTED = 500;
@@ -46,6 +49,7 @@ final class Leadership {
     private final Map<Seat, Long> admissionIndexes = new HashMap<>();
     private @Nullable Seat successor;
     private long handoverEndsAtMs;
+    private long doubtedThrough;
 
     /** The node has just become leader, and appended its first entry. */
     Leadership(RaftNodeImpl node, PatientClock clock, RaftStorage storage, RaftOutbox outbox) {
@@ -75,6 +79,20 @@ final class Leadership {
         } else {
             append(new Operation.Command(command));
         }
+    }
+
+    /** Replies that were waiting to be read prove nothing, so it takes a new entry's commit to be sure again. */
+    void doubt() {
+        if (lastIndex() - raft.commitIndex() >= MAX_UNCOMMITTED) {
+            resign();
+        } else {
+            append(new Operation.Admit(NOBODY));
+            doubtedThrough = lastIndex();
+        }
+    }
+
+    boolean isSure() {
+        return raft.commitIndex() >= doubtedThrough;
     }
 
     void steer(List<String> wanted) {

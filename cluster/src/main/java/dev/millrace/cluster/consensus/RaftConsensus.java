@@ -162,6 +162,18 @@ public final class RaftConsensus implements Consensus {
     }
 
     @Override
+    public void doubtLead() {
+        if (voter != null) {
+            voter.whenLeading(Leadership::doubt);
+        }
+    }
+
+    @Override
+    public boolean isSureOfLead() {
+        return voter != null && voter.isSureOfLead();
+    }
+
+    @Override
     public void steerVoters(List<String> wanted) {
         if (voter != null) {
             voter.whenLeading(leadership -> leadership.steer(wanted));

@@ -126,6 +126,10 @@ final class Voter {
         return leadership != null && leadership.takesProposals(applier.appliedIndex());
     }
 
+    boolean isSureOfLead() {
+        return leadership != null && isLeader() && leadership.isSure();
+    }
+
     void whenLeading(Consumer<Leadership> action) {
         if (leadership != null && isLeader()) {
             action.accept(leadership);

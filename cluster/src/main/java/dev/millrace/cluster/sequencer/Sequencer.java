@@ -39,6 +39,9 @@ public final class Sequencer implements Root {
     /** A tick says that records could be saved at its time, so a leader that cannot commit must soon stop making them. */
     private static final long MOST_UNAPPLIED_MS = 100;
 
+    /** A leader whose turn comes this late may have been replaced meanwhile. */
+    private static final long STALL_MS = 70;
+
     private static final long RETRY_GAP_MS = 2;
     private static final int CATALOG_PER_REPLIES = 16;
     private static final int PRODUCERS_PERCENT_OF_CATALOG = 40;
@@ -201,8 +204,13 @@ public final class Sequencer implements Root {
     }
 
     private void takeTurn() {
+        boolean hasStalled = environment.clock().steadyMs() - STALL_MS > nextTurnAtMs;
         nextTurnAtMs = Long.MAX_VALUE;
         noteLeader();
+        if (hasStalled && consensus != null && consensus.voters().size() > 1) {
+            // If its log were later the last one left, a tick of the present time would hide what a successor had accepted.
+            consensus.doubtLead();
+        }
         if (consensus != null && consensus.isLeader()) {
             takeTurnWithin(lead(consensus));
         }
@@ -235,6 +243,7 @@ public final class Sequencer implements Root {
     private long lead(Consensus raft) {
         OptionalLong agreed = agreedClock.nowMs(raft.voters());
         if (agreed.isEmpty()
+                || !raft.isSureOfLead()
                 || (!unapplied.isEmpty() && agreed.getAsLong() - unapplied.firstKey() > MOST_UNAPPLIED_MS)) {
             return RETRY_GAP_MS;
         }
