@@ -408,6 +408,7 @@ class LostEndTest {
                 "0    | ALARM newer ON s PER id RAISE WHEN id > 0",
                 "0    | QUERY newer AS SELECT COUNT(*) FROM TUMBLE(s, accepted_at, INTERVAL '1 s') GROUP BY window_end",
                 "0    | QUERY newer AS SELECT COUNT(*) FROM TUMBLE(q, window_end, INTERVAL '1 s') GROUP BY window_end",
+                "0    | QUERY newer AS SELECT COUNT(*) FROM TUMBLE(m, ts, INTERVAL '1 s') GROUP BY window_end",
                 "9000 | QUERY newer AS SELECT COUNT(*) FROM SESSION(m, ts, INTERVAL '100 ms') GROUP BY window_end",
                 "9000 | QUERY newer AS SELECT COUNT(*) FROM TUMBLE(m, ts, INTERVAL '1 s') GROUP BY window_end",
                 "0    | QUERY newer AS SELECT COUNT(*) FROM TUMBLE(d, ts, INTERVAL '1 s') GROUP BY window_end"
@@ -726,7 +727,10 @@ class LostEndTest {
     void aLeaderThatWasFrozenDoesNotHideWhatTheOthersAccepted() {
         scene.world.runFor(2000);
         String leader = status().leader();
-        Host frozen = voters().stream().filter(host -> host.address().equals(leader)).findFirst().orElseThrow();
+        Host frozen = voters().stream()
+                .filter(host -> host.address().equals(leader))
+                .findFirst()
+                .orElseThrow();
         int kept = scene.fleet.hosts().indexOf(frozen);
         scene.world.runFor(1025 - scene.world.wallMs() % 50);
         frozen.machine().pause();

@@ -208,7 +208,8 @@ public final class Sequencer implements Root {
         nextTurnAtMs = Long.MAX_VALUE;
         noteLeader();
         if (hasStalled && consensus != null && consensus.voters().size() > 1) {
-            // If its log were later the last one left, a tick of the present time would hide what a successor had accepted.
+            // If its log were later the last one left, a tick of the present time would hide what a successor had
+            // accepted.
             consensus.doubtLead();
         }
         if (consensus != null && consensus.isLeader()) {
