@@ -42,8 +42,6 @@ A tester of this rule found three needless spells that it had brought.
 | In a fleet with 3% of late readings, meters that one pause had delayed began new holds a minute later | A setback ends with its spell, or after 10 s of silence. Lateness that is usual for the stream takes two requests on end |
 | The 10 minutes renewed themselves, since one that was given up was still named | It stays known as given up, and a name counts only for 10 minutes after the stall |
 
-The tester also drained a backlog through a balancer, in a request every 4.5 s. No node saw three on end, and the marks lapsed between two. A named producer is now awaited from its first request at a node, and can bring back a spell that has lapsed.
-
 | Rejected | Why |
 |---|---|
 | No limit for one that never gains | A clock that the same outage set back would mark its stream for good. The limit is 10 minutes |
@@ -51,15 +49,16 @@ The tester also drained a backlog through a balancer, in a request every 4.5 s. 
 | Judging a data watermark's rows by the clock alone | Readings that share a stamp for 15 minutes would all look behind after any hiccup |
 | Learning nothing during a spell | A straggler that began in the stall kept the hold going (`HeldUpRowsTest.stragglersDoNotKeepAHoldGoing`) |
 
-**With no watermark,** or one with a long delay, no stamp tells a backlog from a real burst, so the windows that it landed in were marked for only 3 s. From the sixth edition the sequencer's `Paces` counts each producer's usual rows,
-and lengthens the mark while one makes up for what it is short of. A node's own count would not survive a restart or a move.
+**Open.** With no watermark, or one with a long delay, no stamp tells a backlog from a real burst. Its windows count truly what was accepted, but are marked for only 3 s (`BacklogsTest.soAreThoseOfAStreamWithNoWatermark`).
+Counting each producer's usual rows in the sequencer, and marking while one makes up its shortfall, landed and was undone. A tester's 300 meters that sent at random kept a stream marked for 49 s after a pause of 1 s, and held a real alarm back.
+Following only steady producers that had fallen silent mended that case, but was not tested enough to keep.
 
-**Open.** A backlog that lands only after 2.5 s at the usual pace has no mark on `accepted_at` (`BacklogsTest.alsoIfTheBacklogLandsOnlyAfterAWhile`). Until then its producer sends just what one sends that dropped its rows,
-and that one would keep the stream marked for good. A new mark at the burst would come after its first windows had closed. The windows do count truly what was accepted.
+A backlog whose requests are over 2 s apart lets the marks lapse (`norWhenItsRequestsAreFiveSecondsApart`, `norWhenABalancerSpreadsItsSlowRequests`). Two fixes landed and were undone. Waiting up to 10 s for its next request gave `lost` lines that the promise
+checker found no cause for. Letting a named producer bring back a lapsed spell let one gateway's stragglers begin 38 holds in 5 minutes. So a setback now only lengthens a spell.
 
 On measured time, two producers still look like stragglers: one that gains nothing for 10 minutes (`norWhenItGainsNothingForOverTenMinutes`), and one that gains nothing while no later than some of its rows
 already were (`norWhenItGainsNothingAndSomeOfItsRowsWereAlreadyThatLate`). To follow either would let a slow clock mark its stream for good.
 
 **Test.** `BacklogsTest`.
 
-**Cost.** Holds and marks last until the slowest producer has caught up. One that never does, or a straggler that first shows in a stall, marks its stream for 10 minutes. A node follows up to 8,192 producers at once. A stream with late rows adds a change to a tick about every 30 s. The sequencer looks up a pace for each request, and a producer that happens to speed up after a stall lengthens its mark.
+**Cost.** Holds and marks last until the slowest producer has caught up. One that never does, or a straggler that first shows in a stall, marks its stream for 10 minutes. A node follows up to 8,192 producers at once. A stream with late rows adds a change to a tick about every 30 s.

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.log;
 
-import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Spells;
@@ -58,6 +57,10 @@ final class Backlogs {
             return isFollowed(sender, acceptedAt) ? 0 : heldAt;
         }
 
+        long until() {
+            return Math.max(told.holds().lastUntil(), told.markedBefore());
+        }
+
         boolean isAnyFollowed(long acceptedAt) {
             return isRecent(told.anyBehindAt(), acceptedAt);
         }
@@ -79,10 +82,10 @@ final class Backlogs {
     private final Object2ObjectLinkedOpenHashMap<Sender, Standing> standings = new Object2ObjectLinkedOpenHashMap<>();
 
     /** @param onBehind is given the stream of each sign that a producer has more to catch up with */
-    Backlogs(Loop loop, Ticks ticks, IntConsumer onBehind) {
+    Backlogs(Ticks ticks, IntConsumer onBehind) {
         this.onBehind = onBehind;
         view = ticks.view();
-        setbacks = new Setbacks(loop, ticks, this::onBehind);
+        setbacks = new Setbacks(ticks, this::onBehind);
         laggards = new Laggards(ticks);
     }
 
@@ -107,29 +110,8 @@ final class Backlogs {
             long unheld = rule.followsData()
                     ? Math.max(watermark, view.spells(sender.streamId()).unheldBy(acceptedAt))
                     : rule.behind(acceptedAt);
-            setbacks.onAccepted(
-                    sender,
-                    stamps,
-                    acceptedAt,
-                    unheld,
-                    spell != null ? spell : lapsedFor(sender, stamps, acceptedAt, unheld));
+            setbacks.onAccepted(sender, stamps, acceptedAt, unheld, spell);
         }
-    }
-
-    /** A spell can lapse between two requests of a backlog. It goes on for one that is named, and later than the stream's rows ever are. */
-    private @Nullable Spell lapsedFor(Sender sender, Stamps stamps, long acceptedAt, long unheld) {
-        Spells spells = view.spells(sender.streamId());
-        Spell lapsed = new Spell(
-                spells,
-                new Stall(spells.stalledFrom(), 0),
-                acceptedAt,
-                0,
-                stamps.rule().behind(acceptedAt) - unheld);
-        return lapsed.isFollowed(sender, acceptedAt)
-                        && stamps.lateByMs(0, unheld)
-                                .anyMatch(lateMs -> !spells.lateness().includes(lateMs))
-                ? lapsed
-                : null;
     }
 
     private @Nullable Spell spellOf(int streamId, Watermark rule, long acceptedAt, long watermark) {

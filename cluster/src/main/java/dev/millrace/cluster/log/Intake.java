@@ -56,7 +56,7 @@ final class Intake {
         this.ticks = ticks;
         this.store = store;
         this.copier = new Copier(environment, messenger, ticks.view());
-        this.backlogs = new Backlogs(environment.loop(), ticks, holdUps::onCatchingUp);
+        this.backlogs = new Backlogs(ticks, holdUps::onCatchingUp);
         this.parsing = new Parsers(environment);
         this.packer = new Packer(environment, ticks, copier);
         this.memory = environment.memory().share(MemoryUse.INGEST);

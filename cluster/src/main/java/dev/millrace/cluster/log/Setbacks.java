@@ -1,6 +1,5 @@
 package dev.millrace.cluster.log;
 
-import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Lateness;
@@ -29,10 +28,8 @@ final class Setbacks {
 
     private static final long LEARNING_MS = 60_000;
 
-    /** One is a retry, and the next may have all that has piled up behind it. */
-    private static final int QUEUED_REQUESTS = 3;
-
-    private static final long REMINDER_GAP_MS = 1_000;
+    /** A sign must reach the sequencer while its spell lasts, or it would begin another. */
+    private static final long LEAST_LEFT_MS = 500;
 
     private static final class Setback {
         final Lateness usual;
@@ -47,7 +44,6 @@ final class Setbacks {
         long leastMs = Long.MAX_VALUE;
         long newestStamp;
         int requestsBehind;
-        boolean isAwaited;
 
         Setback(Lateness usual, long heldAt, boolean hasPeers, long acceptedAt) {
             this.usual = usual;
@@ -79,7 +75,6 @@ final class Setbacks {
         }
     }
 
-    private final Loop loop;
     private final Ticks ticks;
     private final ClusterView view;
     private final Consumer<Sender> onBehind;
@@ -92,8 +87,7 @@ final class Setbacks {
     /** For each stream of whose lateness the sequencer is being told, the bands that have been seen since. */
     private final Map<Integer, Long> untold = new TreeMap<>();
 
-    Setbacks(Loop loop, Ticks ticks, Consumer<Sender> onBehind) {
-        this.loop = loop;
+    Setbacks(Ticks ticks, Consumer<Sender> onBehind) {
         this.ticks = ticks;
         this.onBehind = onBehind;
         view = ticks.view();
@@ -127,7 +121,6 @@ final class Setbacks {
                     follow(sender, setback, behindMs, acceptedAt, spell);
                     return;
                 }
-                setback.requestsBehind = 0;
                 setback.behindAt = behindMs > 0 ? acceptedAt : setback.behindAt;
             }
         }
@@ -135,14 +128,8 @@ final class Setbacks {
     }
 
     private Setback newSetback(Sender sender, Stamps stamps, long acceptedAt, Backlogs.Spell spell) {
-        Setback setback = new Setback(
-                usualOf(sender),
-                spell.firstStampOf(sender, acceptedAt),
-                stamps.rule().followsData() && hasPeers(sender),
-                acceptedAt);
-        // A balancer spreads its requests, so each node may see only one.
-        setback.requestsBehind = spell.isFollowed(sender, acceptedAt) ? QUEUED_REQUESTS - 1 : 0;
-        return setback;
+        return new Setback(
+                usualOf(sender), spell.heldAt(), stamps.rule().followsData() && hasPeers(sender), acceptedAt);
     }
 
     /** Earlier editions kept no lateness, and an upgrade is itself a stall. */
@@ -185,20 +172,8 @@ final class Setbacks {
             setback.leastMs = behindMs;
             setback.gainedAt = acceptedAt;
         }
-        onBehind.accept(sender);
-        if (!setback.isAwaited) {
-            await(sender, setback);
-        }
-    }
-
-    /** Requests on end that are behind show a queue, which is still there between two of them. */
-    private void await(Sender sender, Setback setback) {
-        setback.isAwaited = setback.requestsBehind >= QUEUED_REQUESTS
-                && setbacks.get(sender) == setback
-                && view.time() - setback.behindAt <= QUIET_MS;
-        if (setback.isAwaited) {
+        if (spell.until() - view.time() >= LEAST_LEFT_MS) {
             onBehind.accept(sender);
-            loop.schedule(REMINDER_GAP_MS, () -> await(sender, setback));
         }
     }
 

@@ -147,7 +147,7 @@ public final class HoldRule {
     }
 
     /** A lesser sign begins no mark, but shows that the rows of a stall are still landing. */
-    void lengthenDelay(StreamInfo stream, long time) {
+    private void lengthenDelay(StreamInfo stream, long time) {
         Spells spells = view.spells(stream.id());
         long until = until(time, 0);
         if (view.follows(Edition.FIFTH)

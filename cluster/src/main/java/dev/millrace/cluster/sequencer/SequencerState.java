@@ -14,8 +14,6 @@ import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.Reach;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.ShardMap;
-import dev.millrace.cluster.view.Spells;
-import dev.millrace.cluster.view.Stranded.Sender;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
@@ -55,7 +53,6 @@ public final class SequencerState {
             @Appended List<Watermarks.Learnt> learnt,
             @Appended List<LongReplies.Saved> replies,
             @Appended boolean hasLostEnd,
-            @Appended List<Paces.Pace> paces,
             @Appended List<Sharing> sharing) {
         static final Codec<Saved> CODEC = Codec.of(Saved.class);
     }
@@ -72,7 +69,6 @@ public final class SequencerState {
     private final DerivedRule derived = new DerivedRule(view, registry, this::make);
     private final BatchJudge judge = new BatchJudge(view, registry, producers, conditions, derived);
     private final HoldRule holdRule = new HoldRule(view, this::make);
-    private final Paces paces = new Paces();
     private final LossRule lossRule = new LossRule(view, origins, registry, audit, this::make);
     private final Membership membership = new Membership(view, origins, this::make);
 
@@ -215,7 +211,6 @@ public final class SequencerState {
         for (int pair = 0; pair < logged.skipped().length; pair += 2) {
             skipped.set(logged.skipped()[pair], logged.skipped()[pair + 1]);
         }
-        Spells spells = view.spells(streamId);
         int row = 0;
         for (Submission.Request request : batch.requests()) {
             int taken = request.rowCount()
@@ -223,9 +218,6 @@ public final class SequencerState {
             row += request.rowCount();
             if (taken > 0) {
                 registry.watermarks().noteProducer(streamId, request, batch.id().incarnation(), time);
-                if (paces.makesUp(new Sender(streamId, Sender.producerOf(request.number())), taken, time, spells)) {
-                    holdRule.lengthenDelay(view.catalog().stream(streamId), time);
-                }
             }
         }
     }
@@ -244,7 +236,6 @@ public final class SequencerState {
                 registry.watermarks().learnt(),
                 producers.longReplies().snapshot(),
                 hasLostEnd,
-                paces.snapshot(),
                 registry.watermarks().sharing());
     }
 
@@ -261,7 +252,6 @@ public final class SequencerState {
         points.restore(saved.points());
         instalments.restore(saved.instalments());
         hasLostEnd = saved.hasLostEnd();
-        paces.restore(saved.paces());
         registry.watermarks().restoreSharing(saved.sharing());
     }
 

@@ -11,8 +11,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param last the producer of the last request. Those with no id go by their node
  * @param sharedAt when there was last a sign of several, or 0
+ * @param movedAt when the watermark last moved outside a hold, or 0
  */
-record Sharing(int streamId, int last, long sharedAt) {
+record Sharing(int streamId, int last, long sharedAt, long movedAt) {
+    Sharing movedAt(long time) {
+        return new Sharing(streamId, last, sharedAt, time);
+    }
+
     /** With a request, which is older if all its stamps are before the stream's newest. */
     Sharing and(@Nullable ProducerNumber number, int node, boolean isOlder, long time) {
         boolean isNamed =
@@ -22,6 +27,6 @@ record Sharing(int streamId, int last, long sharedAt) {
         boolean isSign = isNamed
                 ? producer != last && Objects.requireNonNull(number).sequence() > 0
                 : producer != last || isOlder;
-        return new Sharing(streamId, producer, isSign ? time : sharedAt);
+        return new Sharing(streamId, producer, isSign ? time : sharedAt, movedAt);
     }
 }

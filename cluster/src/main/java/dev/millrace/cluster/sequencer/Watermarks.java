@@ -35,6 +35,9 @@ final class Watermarks {
     /** A producer that has been silent for longer than this when a hold begins is taken to have finished. */
     private static final long SHARED_FOR_MS = 60_000;
 
+    /** A hold keeps up to this much more of the data's windows open. */
+    private static final long LONGEST_UPLOAD_MS = 20 * 60_000;
+
     private final ClusterView view;
     private final Map<Integer, Sharing> sharing = new TreeMap<>();
     private final Map<Integer, DataClock> clocks = new TreeMap<>();
@@ -83,7 +86,7 @@ final class Watermarks {
         if (stamps != null) {
             boolean isOlder =
                     stamps.runs().stream().allMatch(run -> clockOf(streamId).believes(run.to() + 1));
-            Sharing before = sharing.getOrDefault(streamId, new Sharing(streamId, node, 0));
+            Sharing before = sharing.getOrDefault(streamId, new Sharing(streamId, node, 0, 0));
             sharing.put(streamId, before.and(request.number(), node, isOlder, time));
         }
     }
@@ -102,9 +105,11 @@ final class Watermarks {
             }
             long clockTime = clockAt(streamId, time - 1);
             boolean isHeld = isHeld(streamId, time - 1);
-            if (isHeld ? clock.tickHeld(clockTime, time - 1) : clock.tick(clockTime)) {
+            if (isHeld ? clock.tickHeld(clockTime, time - 1 + uploadMs(streamId, clockTime)) : clock.tick(clockTime)) {
                 if (isHeld && isShared(streamId, clockTime)) {
                     markOvertaken(streamId, lastTime, time, make);
+                } else if (!isHeld) {
+                    sharing.computeIfPresent(streamId, (id, known) -> known.movedAt(time));
                 }
                 make.accept(new Change.WatermarkMoved(streamId, time, clock.watermark()));
             }
@@ -129,6 +134,14 @@ final class Watermarks {
         if (time > view.spells(streamId).timersMarkedBefore()) {
             make.accept(new Change.TimersMarked(streamId, new Holds.Hold(lastTime, Lane.WHOLE_SECONDS.epochEnd(time))));
         }
+    }
+
+    /** Live data that comes in batches gains, in one upload, all the time since the last. Other producers' may be waiting. */
+    private long uploadMs(int streamId, long heldFrom) {
+        Sharing known = sharing.get(streamId);
+        return known == null || known.movedAt() == 0 || !isShared(streamId, heldFrom)
+                ? 0
+                : Math.max(0, Math.min(LONGEST_UPLOAD_MS, heldFrom - known.movedAt()));
     }
 
     private boolean isShared(int streamId, long heldFrom) {

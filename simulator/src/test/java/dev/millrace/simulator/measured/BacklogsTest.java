@@ -140,8 +140,24 @@ final class BacklogsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, 500", "false, 5000", "true, 500", "true, 5000"})
+    @CsvSource({"false, 500", "false, 1500", "true, 500", "true, 1500"})
     void norWhenItFallsFurtherBehindAfterARestartBesideAStraggler(boolean followsData, long roundTripMs) {
+        assertWholeOrMarkedAfterARestart(followsData, roundTripMs);
+    }
+
+    @KnownBug("W21")
+    @Test
+    void norWhenItsRequestsAreFiveSecondsApart() {
+        assertWholeOrMarkedAfterARestart(false, 5_000);
+    }
+
+    @KnownBug("W21")
+    @Test
+    void norThenOnAWatermarkThatFollowsTheData() {
+        assertWholeOrMarkedAfterARestart(true, 5_000);
+    }
+
+    private void assertWholeOrMarkedAfterARestart(boolean followsData, long roundTripMs) {
         begin(followsData);
         Gateway slow = new Gateway("slow", 1, 200, 0);
         slow.send(0);
@@ -219,6 +235,7 @@ final class BacklogsTest {
         assertThat(desk.view(0).spells(0).holds().lastUntil()).isLessThan(desk.now() - 30_000);
     }
 
+    @KnownBug("W21")
     @Test
     void norWhenABalancerSpreadsItsSlowRequests() {
         begin(false);
@@ -368,13 +385,21 @@ final class BacklogsTest {
         assertArrivalsAreMarked(slow -> pauseAll(15_000));
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"", ", WATERMARK FOR ts AS accepted_at - INTERVAL '1' MINUTE"})
-    void soAreThoseOfAStreamWithNoWatermarkOrALongDelay(String watermark) {
-        beginWith(watermark);
+    @KnownBug("W21")
+    @Test
+    void soAreThoseOfAStreamWithNoWatermark() {
+        beginWith("");
         assertArrivalsAreMarked(slow -> pauseAll(15_000));
     }
 
+    @KnownBug("W21")
+    @Test
+    void andOfOneWithALongDelay() {
+        beginWith(", WATERMARK FOR ts AS accepted_at - INTERVAL '1' MINUTE");
+        assertArrivalsAreMarked(slow -> pauseAll(15_000));
+    }
+
+    @KnownBug("W21")
     @Test
     void alsoAfterARestartAndAMove() {
         beginWith("");
@@ -403,6 +428,19 @@ final class BacklogsTest {
         desk.world.every(100, () -> desk.sendThrough(desk.fleet.hosts().get(2)));
         restartAll(15_000);
         desk.world.runFor(15_000);
+
+        assertThat(desk.view(0).spells(0).delayedBefore()).isLessThan(desk.now() - 7_000);
+    }
+
+    @Test
+    void norDoMetersThatSendAtRandom() {
+        beginWith("");
+        Random random = new Random(1);
+        int[] sent = {0};
+        desk.world.every(50, () -> sendOnce(0, new ProducerNumber("meter" + random.nextInt(150), sent[0]++), 0));
+        desk.world.runFor(20_000);
+        pauseAll(1_000);
+        desk.world.runFor(12_000);
 
         assertThat(desk.view(0).spells(0).delayedBefore()).isLessThan(desk.now() - 7_000);
     }

@@ -11,6 +11,7 @@ import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -77,6 +78,32 @@ final class FastDataInAHoldTest {
         assertThat(desk.follow(new Cursor("q", 0L)))
                 .noneMatch(line ->
                         line instanceof ResultLine.Lost || (line instanceof ResultLine.Window window && window.gap()));
+    }
+
+    @Test
+    void liveUploadsOfHalfAMinuteAreNotFastData() {
+        desk.world.runFor(1_000 - desk.now() % 1_000);
+        for (int upload = 0; upload < 4; upload++) {
+            if (upload == 3) {
+                desk.fleet.hosts().forEach(host -> host.machine().pause());
+            }
+            desk.world.runFor(1_000);
+            desk.fleet.hosts().forEach(host -> host.machine().resume());
+            desk.world.runFor(1_000);
+            long now = desk.now();
+            for (String gateway : List.of("one", "other")) {
+                desk.send(
+                        new ProducerNumber(gateway, upload),
+                        LongStream.range(-30, 0)
+                                .mapToObj(second -> "{\"ts\":" + (now + second * 1_000) + "}\n")
+                                .collect(Collectors.joining()));
+            }
+            desk.world.runFor(now + 28_000 - desk.now());
+        }
+
+        assertThat(Desk.only(ResultLine.Window.class, desk.follow(new Cursor("q", 0L))))
+                .hasSizeGreaterThan(8)
+                .noneMatch(ResultLine.Window::gap);
     }
 
     private void assertWholeOrMarked(int pace) {
