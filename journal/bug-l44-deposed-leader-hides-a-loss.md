@@ -8,6 +8,9 @@ If the survivor had also followed a few of its successor's ticks, it refused its
 **Fix.** A leader whose turn comes over 70 ms late appends an entry that does nothing, and proposes no tick until that has committed. The entry admits a start that no node has, so no format changes.
 The time of the followers' last replies would not do, since replies that waited through the stall look new.
 
+**The fix's own bug.** Its tester stopped a leader for 85 ms in each 100, with syncs of 30 ms. It doubted again at every turn, never ticked and never handed over, so the cluster was silent for 17 s of 20.
+Until its next tick, a leader that has doubted now does so again only after 300 ms. A second, shorter stall just then is not covered. `ThrottledLeaderTest` fails without that.
+
 **Test.** `LostEndTest.aLeaderThatWasFrozen...`.
 
 **Cost.** One more commit before the first tick after a leader's stall.

@@ -89,7 +89,8 @@ def alarms_in_an_outage(site):
         yield from load.verdicts()
         last = load.acks[-1].body["accepted_at"]
         for name in ("few", "mute"):
-            changes = [row for line in results(cluster.urls[0], name, last + 15_000) for row in line["rows"]]
+            lines = results(cluster.urls[0], name, last + 15_000)
+            changes = [row for line in lines if "lost" not in line for row in line["rows"]]
             yield equal(f"{name}: {changes}", [(row["alarm"], row["at"] > last) for row in changes], [("raised", True)])
 
 

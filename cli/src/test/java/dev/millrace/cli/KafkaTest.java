@@ -707,29 +707,29 @@ class KafkaTest {
     @Test
     void anExportTakesUpAQueryThatWasLongGoneWhenItIsCreatedAgain() throws Exception {
         client.sql("""
-                CREATE STREAM back_in (id BIGINT);
-                CREATE QUERY back WITH (retention = '1 second') AS SELECT id FROM back_in WHERE id = 1;
-                CREATE QUERY beside AS SELECT id FROM back_in WHERE id = 2""");
-        ChildJvm out = connector("out", "back", "beside", "--topic=back");
+                CREATE STREAM anew_in (id BIGINT);
+                CREATE QUERY anew WITH (retention = '1 second') AS SELECT id FROM anew_in WHERE id = 1;
+                CREATE QUERY beside AS SELECT id FROM anew_in WHERE id = 2""");
+        ChildJvm out = connector("out", "anew", "beside", "--topic=anew");
         out.awaitOutput("Writing to");
-        client.sql("DROP QUERY back");
-        out.awaitOutput("back was dropped");
-        await(() -> catchThrowable(() -> client.cursorsOfKept(List.of("back"))) != null);
-        try (KafkaProducer<String, String> rival = broker.producer(Map.of("transactional.id", "millrace-back"))) {
+        client.sql("DROP QUERY anew");
+        out.awaitOutput("anew was dropped");
+        await(() -> catchThrowable(() -> client.cursorsOfKept(List.of("anew"))) != null);
+        try (KafkaProducer<String, String> rival = broker.producer(Map.of("transactional.id", "millrace-anew"))) {
             rival.initTransactions();
         }
         out.awaitOutput("Standing by");
-        client.producer("back_in").append(2L).join();
-        while (messagesOf("back").isEmpty()) {
+        client.producer("anew_in").append(2L).join();
+        while (messagesOf("anew").isEmpty()) {
             Thread.sleep(100);
         }
 
-        client.sql("CREATE QUERY back AS SELECT id FROM back_in WHERE id = 1");
-        client.producer("back_in").append(1L).join();
-        client.sql("DROP QUERY beside; DROP QUERY back");
+        client.sql("CREATE QUERY anew AS SELECT id FROM anew_in WHERE id = 1");
+        client.producer("anew_in").append(1L).join();
+        client.sql("DROP QUERY beside; DROP QUERY anew");
 
         out.assertExits(0, "beside was dropped");
-        assertThat(messagesOf("back")).hasSize(2);
+        assertThat(messagesOf("anew")).hasSize(2);
     }
 
     /** By the epoch, Kafka tells if the log is later cut back and grows again. */

@@ -42,6 +42,9 @@ public final class Sequencer implements Root {
     /** A leader whose turn comes this late may have been replaced meanwhile. */
     private static final long STALL_MS = 70;
 
+    /** The same, if it has made no tick since it last doubted its lead. One that is throttled is late for every turn. */
+    private static final long FURTHER_STALL_MS = 300;
+
     private static final long RETRY_GAP_MS = 2;
     private static final int CATALOG_PER_REPLIES = 16;
     private static final int PRODUCERS_PERCENT_OF_CATALOG = 40;
@@ -73,6 +76,7 @@ public final class Sequencer implements Root {
     private @Nullable TickLink link;
     private @Nullable String knownLeader;
     private int knownTerm;
+    private boolean hasDoubted;
     private boolean isFirstProposal;
     private Loop.Timer nextTurn = () -> {};
     private long nextTurnAtMs = Long.MAX_VALUE;
@@ -204,13 +208,14 @@ public final class Sequencer implements Root {
     }
 
     private void takeTurn() {
-        boolean hasStalled = environment.clock().steadyMs() - STALL_MS > nextTurnAtMs;
+        boolean hasStalled = environment.clock().steadyMs() - (hasDoubted ? FURTHER_STALL_MS : STALL_MS) > nextTurnAtMs;
         nextTurnAtMs = Long.MAX_VALUE;
         noteLeader();
         if (hasStalled && consensus != null && consensus.voters().size() > 1) {
             // If its log were later the last one left, a tick of the present time would hide what a successor had
             // accepted.
             consensus.doubtLead();
+            hasDoubted = true;
         }
         if (consensus != null && consensus.isLeader()) {
             takeTurnWithin(lead(consensus));
@@ -280,6 +285,7 @@ public final class Sequencer implements Root {
             decisions.add(new Decision.Make(new Change.TailLost(lastTime())));
         }
         isFirstProposal = false;
+        hasDoubted = false;
         control.decide(raft, lastTime(), time, decisions);
         Map<WaitingEnvelopes.Name, Envelope> due =
                 waiting.take(envelope -> !state.instalments().holdUp(envelope.submission(), state.view()));
