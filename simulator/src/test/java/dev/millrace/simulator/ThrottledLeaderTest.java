@@ -29,7 +29,9 @@ class ThrottledLeaderTest {
             scene.machine(throttled).resume();
             scene.world.runFor(15);
             if (period >= 15) {
-                assertThat(acks.get(period - 15)).as("request %d, after 1.5 s", period - 15).isCompleted();
+                assertThat(acks.get(period - 15))
+                        .as("request %d, after 1.5 s", period - 15)
+                        .isCompleted();
             }
         }
     }
