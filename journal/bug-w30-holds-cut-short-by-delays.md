@@ -40,8 +40,4 @@ A silence whose last reading was delayed counts from when that landed.
 
 ## Still open
 
-**W55.** A query on `accepted_at` gives no line for a marked window that is empty, or that `HAVING` filters out (`StalledInputsTest.aWindowThatHavingFiltersOut...`). The same fix would give a line from nearly every query for each
-window of an overload, to programs that were promised none for a window with no rows, and slices would have to join them alike. It has not been tried. A rule that must not miss an event should be an alarm.
-
-**W56.** An alert or an alarm on records that reads the same alert's rows as an alarm on windows gets needless `lost` lines, about 10 a second while a stall's marks last (`anAlertThatReadsTheSameRows...`). They share one stream,
-and its marks do not say whether a loss is real. Sparing such a stream would bring the untold miss back, which is worse. A fix needs a third kind of mark in the log.
+[W55](bug-w55-filtered-windows-untold.md) is the same for plain queries, and this fix caused [W56](bug-w56-needless-lines-beside-an-alarm.md).

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.Node;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.testkit.KnownBug;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Two of three voters lose their disks twice within a few seconds. */
@@ -38,6 +40,36 @@ class SecondLossTest {
         assertThat(scene.lines)
                 .anyMatch(line -> line instanceof ResultLine.Lost lost && lost.from() <= lostAt && lostAt < lost.to());
         assertThat(standsAt).isLessThan(lostAt);
+    }
+
+    @Test
+    @KnownBug("L45")
+    void alsoIfTheFirstOrderWentToANodeThatDoesNotVote() {
+        Scene four = new Scene(4, "SELECT id FROM s");
+        four.world.runFor(11_000);
+        List<String> voters = ((Node) four.node(0)).view().voters();
+        int other = IntStream.range(0, 4)
+                .filter(node -> !voters.contains(four.machine(node).address()))
+                .findFirst()
+                .orElseThrow();
+        Runnable loseTwo = () -> four.fleet.hosts().stream()
+                .filter(host -> voters.indexOf(host.address()) > 0)
+                .forEach(host -> {
+                    host.machine().kill();
+                    host.machine().disk().wipe();
+                });
+        loseTwo.run();
+        four.world.runFor(5000);
+        four.await(four.node(other).acceptLoss().exceptionally(unanswered -> null));
+        four.world.runFor(2000);
+        long lostAt = four.world.wallMs();
+
+        loseTwo.run();
+        four.world.runFor(8000);
+
+        assertThat(((Node) four.node(other)).view().time())
+                .as("the log's time, with no second order")
+                .isLessThan(lostAt + 100);
     }
 
     private void loseTwoDisks() {

@@ -1,0 +1,10 @@
+# W56: readers beside an alarm get needless `lost` lines
+
+**Found by** an independent tester of the fix of [W30](bug-w30-holds-cut-short-by-delays.md), which caused it. An alert or an alarm on records that reads the same alert's rows as an alarm on windows gets about 10 `lost` lines a second while a stall's marks last.
+
+**Cause.** They share one stream, and its marks do not say whether a loss is real.
+
+**Open.** Sparing such a stream would bring the untold miss back, which is worse. A fix needs a third kind of mark in the log. `StalledInputsTest.anAlertThatReadsTheSameRows...` is expected to fail.
+
+**A line from 1970.** Once, in the last promise check, a query that was created beside an alarm as the leader paused began with a `lost` line from 0. Its windows were right. The guess is that `MeasuredStream.tellOfLoss` began at a watermark that was still 0.
+It did not repeat in 154 tries on real nodes, nor in the simulator with 30 readers created in a stall, or one created with its alarm. So no test shows it.
