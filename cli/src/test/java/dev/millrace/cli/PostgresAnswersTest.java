@@ -177,7 +177,7 @@ class PostgresAnswersTest {
     }
 
     @Test
-    void anIntervalScaledByAParameterOrInAnotherQueryMovesATime() throws IOException, SQLException {
+    void anIntervalScaledByAParameterOrInAStandingQueryMovesATime() throws IOException, SQLException {
         String moved = "SELECT TO_CHAR(ts + INTERVAL '1 hour' * ?, 'HH24:MI') FROM t WHERE id = 1";
         assertThat(ask(moved, 0.5)).containsExactly("08:30");
         assertThat(ask(moved, new BigDecimal("1.25"))).containsExactly("09:15");
