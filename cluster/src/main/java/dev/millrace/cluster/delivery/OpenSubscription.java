@@ -65,8 +65,8 @@ final class OpenSubscription implements Subscription {
                 allowance,
                 (request, then) -> all.reader().read(request, then, this::fail),
                 () -> legs.forEach(Leg::resume));
-        progress = new Progress(view, tracks, starts);
         hasCursorFromNow = starts.stream().anyMatch(Start::fromNow);
+        progress = new Progress(view, tracks, starts, isForUser && !hasCursorFromNow);
     }
 
     void addTrack(Start start, UnaryOperator<QueryInfo> spelling) {

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * holds it in the past. Such a subscription is also told how far it has come in the log's own time.
  */
 final class Progress {
+    /** A cursor that is further ahead comes from a wrong clock or a lost history, and would keep progress standing still. */
+    private static final long MOST_TRAILING_MS = 10_000;
+
     private final ClusterView view;
     private final List<Track> tracks;
 
@@ -32,11 +35,12 @@ final class Progress {
     private long logTime;
     private boolean openedMeasured;
 
-    Progress(ClusterView view, List<Track> tracks, List<Start> starts) {
+    /** @param isResumed whether a user gave every cursor. Such a one resumes from the last progress, which must not take it back */
+    Progress(ClusterView view, List<Track> tracks, List<Start> starts, boolean isResumed) {
         this.view = view;
         this.tracks = tracks;
-        time = Math.min(
-                view.time(), starts.stream().mapToLong(Start::after).min().orElseThrow());
+        long earliest = starts.stream().mapToLong(Start::after).min().orElseThrow();
+        time = isResumed && earliest <= view.time() + MOST_TRAILING_MS ? earliest : Math.min(view.time(), earliest);
     }
 
     long time() {
