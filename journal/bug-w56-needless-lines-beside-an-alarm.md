@@ -5,6 +5,3 @@
 **Cause.** They share one stream, and its marks do not say whether a loss is real.
 
 **Open.** Sparing such a stream would bring the untold miss back, which is worse. A fix needs a third kind of mark in the log. `StalledInputsTest.anAlertThatReadsTheSameRows...` is expected to fail.
-
-**A line from 1970.** Once, in the last promise check, a query that was created beside an alarm as the leader paused began with a `lost` line from 0. Its windows were right. The guess is that `MeasuredStream.tellOfLoss` began at a watermark that was still 0.
-It did not repeat in 154 tries on real nodes, nor in the simulator with 30 readers created in a stall, or one created with its alarm. So no test shows it.

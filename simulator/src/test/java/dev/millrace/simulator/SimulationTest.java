@@ -44,6 +44,12 @@ class SimulationTest {
         assertThat(Simulation.run(seed, line -> {}).acknowledged()).isPositive();
     }
 
+    /** When it was chosen, this seed created an alarm over results in a stall, before its stream had a watermark. */
+    @Test
+    void aLossBeginsNoEarlierThanItsQuery() {
+        assertThat(Simulation.run(990089, line -> {}).acknowledged()).isPositive();
+    }
+
     /** This seed draws a share for windows of under 0.5 MB. */
     @Test
     void windowsKeepToTheirShareOfATinyMemory() {

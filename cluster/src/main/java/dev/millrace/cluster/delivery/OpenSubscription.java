@@ -7,6 +7,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.WindowNote;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.Bytes;
@@ -157,6 +158,10 @@ final class OpenSubscription implements Subscription {
             length += window.length();
         }
         if (rowCount == 0) {
+            if (start <= 0 && life.measured() != null && first.place() > view.rulesChangedAt(Edition.SIXTH)) {
+                // The loss came before its shard knew the stream's watermark.
+                start = Math.max(start, life.givesEndsAfter() - life.sizeMs());
+            }
             send(new ResultLine.Lost(life, Math.max(start, lostFrom), first.end()));
         } else if (parts.size() == 1 && !allowance.fit(first).isStub()) {
             send(new ResultLine.Window(life, start, first.end(), gap, rowCount, first.body()));
