@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.millrace</groupId>
     <artifactId>millrace</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>millrace-kafka</artifactId>
   <description>Connectors from Kafka topics to streams, and from queries to topics</description>

@@ -40,7 +40,7 @@ import picocli.CommandLine.ScopeType;
         name = "millrace",
         description = "A parallel continuous query engine that routes work by backlog.",
         mixinStandardHelpOptions = true,
-        version = "millrace 0.3.0",
+        version = "millrace 0.4.0",
         scope = ScopeType.INHERIT,
         sortOptions = false,
         usageHelpWidth = 100,

@@ -14,5 +14,7 @@ public enum Edition {
     /** The rules of release 0.3.0 with data format 5. */
     FIFTH,
     /** The rules of release 0.3.0 with data format 6. */
-    SIXTH
+    SIXTH,
+    /** The rules of release 0.4.0. */
+    SEVENTH
 }

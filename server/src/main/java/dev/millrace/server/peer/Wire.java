@@ -23,7 +23,7 @@ final class Wire {
     static final int BULK_MAGIC = 0x4D4C5242;
 
     /** Raise this with any change to the layout above, or to a message. */
-    static final int VERSION = 6;
+    static final int VERSION = 7;
 
     /** The fixed part of a greeting, and also of a frame. */
     static final int HEADER_BYTES = 8;
