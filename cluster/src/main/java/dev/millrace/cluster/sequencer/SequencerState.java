@@ -4,6 +4,7 @@ import dev.millrace.cluster.placement.Lookalikes;
 import dev.millrace.cluster.placement.SplitRule;
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.view.Caller;
+import dev.millrace.cluster.view.Cases;
 import dev.millrace.cluster.view.Chain;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
@@ -71,6 +72,7 @@ public final class SequencerState {
     private final HoldRule holdRule = new HoldRule(view, this::make);
     private final LossRule lossRule = new LossRule(view, origins, registry, audit, this::make);
     private final Membership membership = new Membership(view, origins, this::make);
+    private final Cases<Decision> decisions = Cases.of(Decision.class, this::declare);
 
     /** The changes of the tick that is being made. */
     private List<Change> changes = new ArrayList<>();
@@ -190,7 +192,7 @@ public final class SequencerState {
         carryOut(others, inInstalments, receipts);
         Lookalikes.splitOff(changes, view, this::split);
         lossRule.nameLostEnd(proposal);
-        proposal.decisions().forEach(this::carryOut);
+        proposal.decisions().forEach(decisions::accept);
         registry.finishMoves(lastTime, this::make);
         derived.dropUnread(changes);
         producers.forgetIdle(time, view.running());
@@ -452,58 +454,58 @@ public final class SequencerState {
         return outcome;
     }
 
-    private void carryOut(Decision decision) {
-        if (decision instanceof Decision.Admit admit) {
-            membership.admit(admit);
-        } else if (decision instanceof Decision.Presence presence) {
-            membership.notePresence(presence);
-        } else if (decision instanceof Decision.GiveUpOn lost) {
-            membership.giveUpOn(lost.memberId());
-        } else if (decision instanceof Decision.CallUp callUp) {
-            membership.callUp(callUp.memberId());
-        } else if (decision instanceof Decision.ShardsSaved saved) {
-            // A fork that is newer than the decision still needs the log from its parent's checkpoints on.
-            long time = Math.min(saved.time(), view.shardMap().newbornsNeedLogFrom());
-            if (time > view.cut().time()) {
-                make(keeper.cutAt(time, view));
-            }
-        } else if (decision instanceof Decision.MoveQuery move) {
-            registry.beginMove(move.queryId(), registry.heavy()::destinationOf, this::make);
-        } else if (decision instanceof Decision.Split split) {
-            split(split.request());
-        } else if (decision instanceof Decision.Rejoin rejoin) {
-            registry.beginMove(rejoin.queryId(), HeavyQueries::foundingShardOf, this::make);
-        } else if (decision instanceof Decision.StopQuery stop) {
-            registry.stop(stop.stop(), this::make);
-        } else if (decision instanceof Decision.GiveUpQuery query) {
-            giveUp(query);
-        } else if (decision instanceof Decision.SplitOff split) {
-            registry.beginMove(split.queryId(), query -> new ShardId(query.lane(), split.partition()), this::make);
-        } else if (decision instanceof Decision.ChangeRules) {
+    private void declare(Cases<Decision> cases) {
+        cases.on(Decision.Admit.class, membership::admit);
+        cases.on(Decision.Presence.class, membership::notePresence);
+        cases.on(Decision.GiveUpOn.class, lost -> membership.giveUpOn(lost.memberId()));
+        cases.on(Decision.CallUp.class, callUp -> membership.callUp(callUp.memberId()));
+        cases.on(Decision.ShardsSaved.class, this::cut);
+        cases.on(
+                Decision.MoveQuery.class,
+                move -> registry.beginMove(move.queryId(), registry.heavy()::destinationOf, this::make));
+        cases.on(Decision.Split.class, split -> split(split.request()));
+        cases.on(
+                Decision.Rejoin.class,
+                rejoin -> registry.beginMove(rejoin.queryId(), HeavyQueries::foundingShardOf, this::make));
+        cases.on(Decision.StopQuery.class, stop -> registry.stop(stop.stop(), this::make));
+        cases.on(Decision.GiveUpQuery.class, this::giveUp);
+        cases.on(
+                Decision.SplitOff.class,
+                split -> registry.beginMove(
+                        split.queryId(), query -> new ShardId(query.lane(), split.partition()), this::make));
+        cases.on(Decision.ChangeRules.class, change -> {
             if (!view.follows(Edition.SECOND)) {
                 make(new Change.RulesChanged(view.time()));
             }
-        } else if (decision instanceof Decision.BeginEdition begin) {
+        });
+        cases.on(Decision.BeginEdition.class, begin -> {
             if (!view.follows(begin.edition())) {
                 make(new Change.EditionBegun(begin.edition(), view.time()));
             }
-        } else if (decision instanceof Decision.TrimProducers trim) {
-            producers.trimTo(trim.bytes());
-        } else if (decision instanceof Decision.Room room) {
-            producers.longReplies().trimTo(room.repliesBytes());
-        } else if (decision instanceof Decision.Make made && made.change() instanceof Change.QueriesExpired) {
+        });
+        cases.on(Decision.TrimProducers.class, trim -> producers.trimTo(trim.bytes()));
+        cases.on(Decision.Room.class, room -> producers.longReplies().trimTo(room.repliesBytes()));
+        cases.on(Decision.TicksArchived.class, archived -> keeper.archivedThrough(archived.index()));
+        cases.on(Decision.Make.class, made -> {
             // The rest of a list of drops would be refused for a name that had expired since it was checked.
-            if (!instalments.areDrops()) {
+            if (!(made.change() instanceof Change.QueriesExpired && instalments.areDrops())) {
                 make(made.change());
             }
-        } else if (decision instanceof Decision.TicksArchived archived) {
-            keeper.archivedThrough(archived.index());
-        } else if (!(decision instanceof Decision.OutOfStep
-                || decision instanceof Decision.Confirm
-                || decision instanceof Decision.Doubt
-                || decision instanceof Decision.ClocksSeemFast
-                || decision instanceof Decision.AllHeldUp)) {
-            make(((Decision.Make) decision).change());
+        });
+
+        // The rules of time and loss read these from the proposal, before its requests are judged.
+        cases.ignore(Decision.OutOfStep.class);
+        cases.ignore(Decision.Confirm.class);
+        cases.ignore(Decision.Doubt.class);
+        cases.ignore(Decision.ClocksSeemFast.class);
+        cases.ignore(Decision.AllHeldUp.class);
+    }
+
+    private void cut(Decision.ShardsSaved saved) {
+        // A fork that is newer than the decision still needs the log from its parent's checkpoints on.
+        long time = Math.min(saved.time(), view.shardMap().newbornsNeedLogFrom());
+        if (time > view.cut().time()) {
+            make(keeper.cutAt(time, view));
         }
     }
 

@@ -1,0 +1,121 @@
+package dev.millrace.cluster.view;
+
+import dev.millrace.engine.time.Edition;
+import java.util.List;
+import java.util.Objects;
+
+/** What statements define: streams, tables, queries, the streams that are derived from those, and tokens. */
+final class DefinitionPart implements ViewPart {
+    private final ClusterView view;
+
+    Catalog catalog = new Catalog();
+    Tokens tokens = new Tokens();
+    Purges purges = new Purges();
+    DerivedStreams derived = new DerivedStreams();
+    long alarmHandledAt;
+
+    DefinitionPart(ClusterView view) {
+        this.view = view;
+    }
+
+    @Override
+    public void declare(Cases<Change> changes) {
+        declareStreams(changes);
+        declareQueries(changes);
+        declareExpiry(changes);
+        changes.on(Change.TokenChanged.class, changed -> tokens.put(changed.token()));
+    }
+
+    private void declareStreams(Cases<Change> changes) {
+        changes.on(Change.StreamCreated.class, created -> catalog.add(created.stream()));
+        changes.on(Change.StreamAltered.class, altered -> catalog.alter(altered));
+        changes.on(Change.StreamDropped.class, dropped -> {
+            catalog.dropStream(dropped.streamId());
+            derived.remove(dropped.streamId());
+        });
+        changes.on(Change.StreamDerived.class, created -> derived.add(created.stream()));
+        changes.on(Change.DerivedMoved.class, moved -> derived.put(moved));
+        changes.on(Change.InputsBegun.class, begun -> derived.put(begun));
+        changes.on(Change.TableChanged.class, changed -> catalog.put(changed.table()));
+        changes.on(Change.LossAccepted.class, accepted -> catalog.giveUpDroppedTables());
+        changes.ignore(Change.RowsWritten.class);
+    }
+
+    private void declareQueries(Cases<Change> changes) {
+        changes.on(Change.QueryCreated.class, created -> catalog.put(created.query()));
+        changes.on(
+                Change.QueryDropped.class,
+                dropped -> catalog.put(known(dropped.queryId()).endingAt(dropped.endsAt())));
+        changes.on(Change.QueryStopped.class, stopped -> catalog.put(stopped));
+        changes.on(Change.QueryHandedOver.class, handover -> catalog.handOver(handover, view));
+        changes.on(
+                Change.HandoverBackdated.class,
+                backdated -> catalog.put(known(backdated.heirId()).givingAfter(backdated.place(), backdated.end())));
+        changes.on(Change.ReaderEnded.class, ended -> catalog.put(ended));
+        changes.on(Change.RuleReplaced.class, rule -> catalog.put(rule));
+        changes.on(Change.AlarmHandled.class, handled -> alarmHandledAt = handled.time());
+    }
+
+    private void declareExpiry(Cases<Change> changes) {
+        changes.on(Change.Cut.class, cut -> {
+            forgetBefore(cut);
+            purges.forgetOthers(catalog);
+            catalog.replacedRules().forgetBefore(cut.time(), catalog);
+        });
+        changes.on(Change.StreamsForgotten.class, forgotten -> {
+            for (int id : forgotten.streamIds()) {
+                if (catalog.forgetStream(id)) {
+                    view.onStreamForgotten(id);
+                }
+            }
+        });
+        changes.on(Change.QueriesExpired.class, expired -> catalog.expire(expired.queryIds()));
+        changes.on(Change.LivesForgotten.class, forgotten -> catalog.forgotten().restore(forgotten));
+        changes.on(Change.ResultsPurged.class, purged -> purges.add(purged));
+        changes.on(Change.PurgedEnds.class, purged -> purges.add(purged));
+        changes.on(Change.LastWindowsFound.class, found -> catalog.lastEnds().add(found));
+        changes.on(Change.TimeUncounted.class, uncounted -> catalog.leaveUncounted(uncounted.skip()));
+    }
+
+    private QueryInfo known(long queryId) {
+        return Objects.requireNonNull(catalog.query(queryId));
+    }
+
+    /** In the log of release 0.1.0 it is the cut that expires queries, and no change names them. */
+    void forgetBefore(Change.Cut cut) {
+        catalog.forgetTablesDroppedBy(cut.time());
+        if (!view.follows(Edition.SECOND)) {
+            catalog.expire(catalog.dueToExpireBy(cut.time(), Integer.MAX_VALUE));
+        }
+    }
+
+    @Override
+    public void snapshot(List<Change> changes) {
+        catalog.running().skips().forEach(skip -> changes.add(new Change.TimeUncounted(skip)));
+        tokens.all().forEach(token -> changes.add(new Change.TokenChanged(token)));
+        for (StreamInfo stream : catalog.streams()) {
+            changes.add(new Change.StreamCreated(stream));
+            if (!catalog.isLive(stream)) {
+                changes.add(new Change.StreamDropped(stream.id()));
+            }
+        }
+        catalog.tables().forEach(table -> changes.add(new Change.TableChanged(table)));
+        catalog.rememberedQueries().forEach(query -> changes.add(new Change.QueryCreated(query)));
+        changes.add(catalog.expiredSnapshot());
+        changes.addAll(catalog.stops());
+        changes.addAll(catalog.readerEnds());
+        changes.addAll(catalog.lastEnds().toChanges());
+        changes.addAll(catalog.replacedRules().all());
+        changes.addAll(purges.toChanges());
+        changes.addAll(derived.toChanges());
+        changes.add(catalog.forgotten().snapshot());
+    }
+
+    @Override
+    public void clear() {
+        catalog = new Catalog();
+        tokens = new Tokens();
+        purges = new Purges();
+        derived = new DerivedStreams();
+    }
+}

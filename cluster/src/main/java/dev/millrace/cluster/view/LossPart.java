@@ -1,0 +1,32 @@
+package dev.millrace.cluster.view;
+
+import java.util.List;
+
+/** The losses that the log has gone on without. */
+final class LossPart implements ViewPart {
+    NamedLosses named = new NamedLosses();
+    long acceptedThrough;
+
+    @Override
+    public void declare(Cases<Change> changes) {
+        changes.on(Change.LossAccepted.class, accepted -> acceptedThrough = accepted.throughTick());
+        changes.on(Change.LossAcceptedAt.class, accepted -> named.accept(accepted));
+        changes.on(Change.ShardRestarted.class, restarted -> named.add(restarted));
+        changes.on(Change.LossNamed.class, loss -> named.add(loss));
+        changes.on(Change.Cut.class, cut -> named.forgetBatchesNamedBy(cut.time()));
+        changes.ignore(Change.WindowsLost.class);
+        changes.ignore(Change.TailLost.class);
+    }
+
+    @Override
+    public void snapshot(List<Change> changes) {
+        changes.add(new Change.LossAccepted(acceptedThrough));
+        changes.addAll(named.toChanges());
+    }
+
+    @Override
+    public void clear() {
+        named = new NamedLosses();
+        acceptedThrough = 0;
+    }
+}

@@ -1,0 +1,101 @@
+package dev.millrace.cluster.view;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The members, which of them vote, how each is doing, and whose rows each expects. */
+final class MemberPart implements ViewPart {
+    private final ClusterView view;
+
+    final List<Member> byId = new ArrayList<>();
+    final Map<String, Member> byAddress = new HashMap<>();
+    final Map<Integer, Change.DeclaredLost> declarations = new TreeMap<>();
+    final Map<Integer, Set<Stranded.Sender>> senders = new TreeMap<>();
+    List<String> voters = List.of();
+    List<Integer> returning = List.of();
+    List<Integer> slow = List.of();
+    List<Absence> absences = List.of();
+    List<Stranded> stranded = List.of();
+    long standingsSinceTick;
+
+    MemberPart(ClusterView view) {
+        this.view = view;
+    }
+
+    @Override
+    public void declare(Cases<Change> changes) {
+        changes.on(Change.MemberChanged.class, changed -> put(changed.member()));
+        changes.on(Change.DeclaredLost.class, declared -> declarations.putIfAbsent(declared.memberId(), declared));
+        changes.on(Change.VotersChanged.class, changed -> voters = changed.addresses());
+        changes.on(Change.ReturningChanged.class, changed -> returning = changed.memberIds());
+        changes.on(Change.SlowChanged.class, changed -> slow = changed.memberIds());
+        changes.on(Change.AbsencesChanged.class, changed -> absences = changed.absences());
+        changes.on(Change.StrandedChanged.class, changed -> stranded = changed.stranded());
+        changes.on(Change.StreamsServed.class, this::replaceSenders);
+        changes.on(Change.SendersChanged.class, this::changeSenders);
+    }
+
+    private void put(Member member) {
+        if (member.id() == byId.size()) {
+            byId.add(member);
+        }
+        if (byId.set(member.id(), member).standing() != member.standing()) {
+            standingsSinceTick = view.tickIndex() + 1;
+        }
+        byAddress.put(member.address(), member);
+        if (member.standing() != Member.Standing.LOST) {
+            declarations.remove(member.id());
+        }
+    }
+
+    private void replaceSenders(Change.StreamsServed served) {
+        List<Stranded.Sender> unnamed =
+                served.streamIds().stream().map(Stranded.Sender::anyOf).toList();
+        senders.put(served.memberId(), new LinkedHashSet<>(unnamed));
+    }
+
+    private void changeSenders(Change.SendersChanged changed) {
+        Set<Stranded.Sender> own = senders.computeIfAbsent(changed.memberId(), id -> new LinkedHashSet<>());
+        changed.removed().forEach(own::remove);
+        own.addAll(changed.added());
+    }
+
+    boolean hasActiveHolder(TickBatch batch) {
+        for (int id : batch.holders()) {
+            if (id < byId.size() && byId.get(id).isActive()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @Override
+    public void snapshot(List<Change> changes) {
+        changes.add(new Change.VotersChanged(voters));
+        changes.add(new Change.ReturningChanged(returning));
+        changes.add(new Change.SlowChanged(slow));
+        changes.add(new Change.AbsencesChanged(absences));
+        changes.add(new Change.StrandedChanged(stranded));
+        byId.forEach(member -> changes.add(new Change.MemberChanged(member)));
+        changes.addAll(declarations.values());
+        senders.forEach((id, own) -> changes.add(new Change.SendersChanged(id, List.copyOf(own), List.of())));
+    }
+
+    @Override
+    public void clear() {
+        byId.clear();
+        byAddress.clear();
+        declarations.clear();
+        senders.clear();
+        voters = List.of();
+        returning = List.of();
+        slow = List.of();
+        absences = List.of();
+        stranded = List.of();
+    }
+}

@@ -1,0 +1,106 @@
+package dev.millrace.cluster.view;
+
+import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.Gap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Each stream's watermark, holds and marks, and what has distorted the cluster's own time. */
+final class TimePart implements ViewPart {
+    private final ClusterView view;
+
+    final Map<Integer, WatermarkTrail> trails = new TreeMap<>();
+    final Map<Integer, Spells> spells = new TreeMap<>();
+    MissedRows missedRows = new MissedRows();
+
+    @Nullable
+    Gap lastDistortion;
+
+    private Change.@Nullable Unsealed unsealed;
+
+    TimePart(ClusterView view) {
+        this.view = view;
+    }
+
+    @Override
+    public void declare(Cases<Change> changes) {
+        changes.on(Change.WatermarkMoved.class, moved -> {
+            trails.computeIfAbsent(moved.streamId(), id -> new WatermarkTrail()).add(moved.time(), moved.watermark());
+            missedRows.onMoved(moved);
+        });
+        changes.on(Change.QueryCreated.class, created -> missedRows.onCreated(created.query()));
+        changes.on(Change.StampsUnbelieved.class, news -> missedRows.add(news));
+        changes.on(Change.RowsMissed.class, missed -> missedRows.add(missed));
+        changes.on(Change.Cut.class, cut -> missedRows.forgetOthers(view.catalog()));
+        changes.on(Change.Unsealed.class, latest -> unsealed = latest);
+        changes.on(Change.TimeSkipped.class, skipped -> noteDistortion(skipped.gap()));
+        changes.on(Change.TimeBent.class, bent -> noteDistortion(bent.span()));
+        declareSpells(changes);
+    }
+
+    private void declareSpells(Cases<Change> changes) {
+        changes.on(
+                Change.WatermarkHeld.class,
+                held -> spellsOf(held.streamId()).apply(held, view.cut().time()));
+        changes.on(
+                Change.WindowsMarked.class,
+                marked -> spellsOf(marked.streamId()).apply(marked, view.cut().time()));
+        changes.on(
+                Change.TimersMarked.class,
+                marked -> spellsOf(marked.streamId()).apply(marked, view.cut().time()));
+        changes.on(
+                Change.RowsDelayed.class,
+                delayed -> spellsOf(delayed.streamId()).apply(delayed));
+        changes.on(Change.RowOnTime.class, row -> spellsOf(row.streamId()).apply(row));
+        changes.on(
+                Change.LatenessChanged.class,
+                changed -> spellsOf(changed.streamId()).apply(changed));
+        changes.on(Change.MoveHeldBack.class, move -> spellsOf(move.streamId()).apply(move));
+        changes.on(
+                Change.ProducersBehind.class,
+                behind -> spellsOf(behind.streamId()).apply(behind));
+    }
+
+    private Spells spellsOf(int streamId) {
+        return spells.computeIfAbsent(streamId, id -> new Spells());
+    }
+
+    private void noteDistortion(Gap span) {
+        if (view.follows(Edition.FIFTH)) {
+            lastDistortion = span;
+        }
+    }
+
+    long sealedThrough() {
+        return unsealed != null && unsealed.time() == view.time() ? unsealed.sealedThrough() : view.time();
+    }
+
+    void forget(int streamId) {
+        trails.remove(streamId);
+        spells.remove(streamId);
+    }
+
+    @Override
+    public void snapshot(List<Change> changes) {
+        if (lastDistortion != null) {
+            changes.add(new Change.TimeBent(lastDistortion));
+        }
+        if (sealedThrough() < view.time()) {
+            changes.add(new Change.Unsealed(view.time(), sealedThrough()));
+        }
+        trails.forEach((streamId, trail) -> changes.addAll(trail.toChanges(streamId)));
+        spells.forEach((streamId, past) -> changes.addAll(past.toChanges(streamId)));
+        changes.addAll(missedRows.toChanges());
+    }
+
+    @Override
+    public void clear() {
+        trails.clear();
+        spells.clear();
+        missedRows = new MissedRows();
+        lastDistortion = null;
+        unsealed = null;
+    }
+}
