@@ -7,8 +7,14 @@ import java.util.OptionalLong;
  *
  * @param after the last window end or progress that has been handled, or empty for "from now"
  * @param raised whether to begin with what the query, an alarm, has raised
+ * @param noticesAfter how far late notices have been handled. If it is empty, they begin where {@code after} closed
+ * @param life the {@code starts_at} of the query that {@code after} came from. It tells apart the queries that have had this name
  */
-public record Cursor(String query, OptionalLong after, boolean raised) {
+public record Cursor(String query, OptionalLong after, boolean raised, OptionalLong noticesAfter, OptionalLong life) {
+    public Cursor(String query, OptionalLong after, boolean raised) {
+        this(query, after, raised, OptionalLong.empty(), OptionalLong.empty());
+    }
+
     public Cursor(String query, OptionalLong after) {
         this(query, after, false);
     }
@@ -28,5 +34,13 @@ public record Cursor(String query, OptionalLong after, boolean raised) {
 
     public static Cursor after(String query, long handledUpTo) {
         return new Cursor(query, OptionalLong.of(handledUpTo));
+    }
+
+    public Cursor withNoticesAfter(long handledUpTo) {
+        return new Cursor(query, after, raised, OptionalLong.of(handledUpTo), life);
+    }
+
+    public Cursor withLife(long startsAt) {
+        return new Cursor(query, after, raised, noticesAfter, OptionalLong.of(startsAt));
     }
 }

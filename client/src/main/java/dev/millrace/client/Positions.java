@@ -10,7 +10,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** How far a subscription has got in each of its queries. Thread-safe. */
@@ -21,6 +23,8 @@ final class Positions {
     private final List<String> names;
     private final Map<String, Integer> indexByName = new HashMap<>();
     private final long[] after;
+    private final long[] noticesAfter;
+    private final long[] lives;
     private final BitSet live = new BitSet();
 
     /** Those that have ended are still asked for, since a later query may take the name. The cluster may have forgotten these,
@@ -35,12 +39,13 @@ final class Positions {
 
     private final BitSet awaitingRaised = new BitSet();
     private long progress = UNKNOWN;
+    private long noticeProgress = UNKNOWN;
 
     Positions(List<Cursor> cursors) {
         names = cursors.stream().map(Cursor::query).toList();
-        after = cursors.stream()
-                .mapToLong(cursor -> cursor.after().orElse(UNKNOWN))
-                .toArray();
+        after = timesOf(cursors, Cursor::after);
+        noticesAfter = timesOf(cursors, Cursor::noticesAfter);
+        lives = timesOf(cursors, Cursor::life);
         live.set(0, names.size());
         for (int index = 0; index < names.size(); index++) {
             awaitingRaised.set(index, cursors.get(index).raised());
@@ -60,6 +65,10 @@ final class Positions {
             throw Json.malformed("query " + query + " was not asked for");
         }
         return index;
+    }
+
+    int size() {
+        return names.size();
     }
 
     String name(int index) {
@@ -91,6 +100,22 @@ final class Positions {
 
     synchronized void skipThrough(int index, long windowEnd) {
         after[index] = Math.max(after[index], windowEnd);
+    }
+
+    synchronized boolean isNewNotice(int index, long at) {
+        return at > Math.max(noticesAfter[index], noticeProgress);
+    }
+
+    synchronized void skipNoticesThrough(int index, long at) {
+        noticesAfter[index] = Math.max(noticesAfter[index], at);
+    }
+
+    synchronized void onNoticeProgress(long time) {
+        noticeProgress = Math.max(noticeProgress, time);
+    }
+
+    synchronized void onLife(int index, long startsAt) {
+        lives[index] = startsAt;
     }
 
     synchronized long progress() {
@@ -162,11 +187,25 @@ final class Positions {
         return live.get(index) || inDoubt.get(index);
     }
 
-    private Cursor cursor(int index) {
+    synchronized Cursor cursor(int index) {
         if (awaitingRaised.get(index) && !forgotten.get(index)) {
             return Cursor.fromRaised(names.get(index));
         }
-        long position = position(index);
-        return position == UNKNOWN ? Cursor.fromNow(names.get(index)) : Cursor.after(names.get(index), position);
+        return new Cursor(
+                names.get(index),
+                ifKnown(position(index)),
+                false,
+                ifKnown(Math.max(noticesAfter[index], noticeProgress)),
+                ifKnown(lives[index]));
+    }
+
+    private static long[] timesOf(List<Cursor> cursors, Function<Cursor, OptionalLong> field) {
+        return cursors.stream()
+                .mapToLong(cursor -> field.apply(cursor).orElse(UNKNOWN))
+                .toArray();
+    }
+
+    private static OptionalLong ifKnown(long time) {
+        return time == UNKNOWN ? OptionalLong.empty() : OptionalLong.of(time);
     }
 }

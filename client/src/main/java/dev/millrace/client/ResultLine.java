@@ -5,8 +5,10 @@ import com.fasterxml.jackson.core.JsonToken;
 import dev.millrace.client.transport.Json;
 import dev.millrace.client.transport.Refusal;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.Notice;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,15 @@ final class ResultLine {
     long logProgress = ABSENT;
     Map<String, Object> after = Map.of();
     Map<String, Object> lost = Map.of();
+    Map<String, Object> lives = Map.of();
+    Map<String, Object> noticesAfter = Map.of();
+    long noticeProgress = ABSENT;
+    Map<String, Object> shortfall = Map.of();
+    long at;
+
+    /** Those that a stream's notice concerns, or none for all. */
+    final List<String> queries = new ArrayList<>();
+
     long endsAt = ABSENT;
 
     /** Tells the stops of a name's queries apart. */
@@ -49,11 +60,13 @@ final class ResultLine {
                 case "window_start" -> line.windowStart = parser.getLongValue();
                 case "window_end" -> line.windowEnd = parser.getLongValue();
                 case "partial" -> line.partial = value == JsonToken.VALUE_TRUE;
-                case "going_on" -> {
-                    for (String name = parser.nextTextValue(); name != null; name = parser.nextTextValue()) {
-                        line.goingOn.add(name);
-                    }
-                }
+                case "going_on" -> readNames(parser, line.goingOn);
+                case "queries" -> readNames(parser, line.queries);
+                case "short" -> line.shortfall = Json.readObject(parser);
+                case "at" -> line.at = parser.getLongValue();
+                case "lives" -> line.lives = Json.readObject(parser);
+                case "notices_after" -> line.noticesAfter = Json.readObject(parser);
+                case "notice_progress" -> line.noticeProgress = parser.getLongValue();
                 case "gap" -> line.gap = value == JsonToken.VALUE_TRUE;
                 case "as_of" -> line.asOf = parser.getLongValue();
                 case "held_back" -> line.heldBack = parser.getIntValue();
@@ -76,6 +89,26 @@ final class ResultLine {
             }
         }
         return line;
+    }
+
+    private static void readNames(JsonParser parser, List<String> names) throws IOException {
+        for (String name = parser.nextTextValue(); name != null; name = parser.nextTextValue()) {
+            names.add(name);
+        }
+    }
+
+    /** A cause that a later release adds is taken for a loss, so that it is not passed over. */
+    Notice notice() {
+        String word = Json.field(shortfall, "cause", String.class);
+        return new Notice(
+                Arrays.stream(Notice.Cause.values())
+                        .filter(cause -> cause.word().equals(word))
+                        .findAny()
+                        .orElse(Notice.Cause.LOST),
+                Json.field(shortfall, "from", Long.class),
+                Json.field(shortfall, "to", Long.class),
+                shortfall.get("count") instanceof Long count ? count : 0,
+                at);
     }
 
     static MillraceException stopped(String query, MillraceException cause) {

@@ -9,6 +9,7 @@ import dev.millrace.client.transport.Request;
 import dev.millrace.client.transport.Route;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.Notice;
 import dev.millrace.records.WindowFrames;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
@@ -18,6 +19,8 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /** Reads a subscription's lines, keeps its positions, and calls its listener. */
 final class ResultReader implements LineFeed.Reader {
@@ -70,9 +73,10 @@ final class ResultReader implements LineFeed.Reader {
                 json.writeStringField("name", cursor.query());
                 if (cursor.raised()) {
                     json.writeBooleanField("raised", true);
-                } else if (cursor.after().isPresent()) {
-                    json.writeNumberField("after", cursor.after().getAsLong());
                 }
+                writeIfPresent("after", cursor.after(), json);
+                writeIfPresent("notices_after", cursor.noticesAfter(), json);
+                writeIfPresent("life", cursor.life(), json);
                 if (positions.isForgotten(index)) {
                     json.writeBooleanField("ended", true);
                 }
@@ -84,6 +88,12 @@ final class ResultReader implements LineFeed.Reader {
             throw new UncheckedIOException(e);
         }
         return Request.post(Request.SUBSCRIBE_PATH, "application/json", Bytes.of(body.toByteArray()));
+    }
+
+    private static void writeIfPresent(String field, OptionalLong time, JsonGenerator json) throws IOException {
+        if (time.isPresent()) {
+            json.writeNumberField(field, time.getAsLong());
+        }
     }
 
     @Override
@@ -133,7 +143,9 @@ final class ResultReader implements LineFeed.Reader {
                 return false;
             }
             ResultLine line = ResultLine.read(parser, window);
-            if (line.query != null) {
+            if (!line.shortfall.isEmpty()) {
+                return onNotice(line);
+            } else if (line.query != null) {
                 return onQueryLine(positions.indexOf(line.query), line);
             } else if (line.progress != ResultLine.ABSENT) {
                 return onProgress(line);
@@ -205,12 +217,41 @@ final class ResultReader implements LineFeed.Reader {
         return true;
     }
 
+    private boolean onNotice(ResultLine line) {
+        Notice notice = line.notice();
+        if (line.query == null) {
+            IntStream concerned = line.queries.isEmpty()
+                    ? IntStream.range(0, positions.size())
+                    : line.queries.stream().mapToInt(positions::indexOf);
+            concerned.forEach(index -> listener.onShort(positions.name(index), notice));
+            return false;
+        }
+        int index = positions.indexOf(line.query);
+        if (!positions.isNewNotice(index, notice.at())) {
+            return false;
+        }
+        markLive();
+        listener.onShort(positions.name(index), notice);
+        positions.skipNoticesThrough(index, notice.at());
+        return true;
+    }
+
     /** A watermark may stand still while all is well, so the log's own progress is news too. */
     private boolean onProgress(ResultLine line) {
         hadProgress = true;
         line.goingOn.forEach(query -> positions.goOn(positions.indexOf(query)));
         for (String query : line.after.keySet()) {
             positions.skipThrough(positions.indexOf(query), Json.field(line.after, query, Long.class));
+        }
+        for (String query : line.noticesAfter.keySet()) {
+            positions.skipNoticesThrough(positions.indexOf(query), Json.field(line.noticesAfter, query, Long.class));
+        }
+        positions.onNoticeProgress(line.noticeProgress);
+        for (String query : line.lives.keySet()) {
+            int index = positions.indexOf(query);
+            long startsAt = Json.field(line.lives, query, Long.class);
+            listener.onLife(positions.name(index), startsAt);
+            positions.onLife(index, startsAt);
         }
         boolean further = positions.onProgress(line.progress) || line.logProgress > logProgress;
         logProgress = Math.max(logProgress, line.logProgress);

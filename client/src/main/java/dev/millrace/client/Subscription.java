@@ -34,9 +34,14 @@ public final class Subscription implements AutoCloseable {
         return reader.isStale() || done().isCompletedExceptionally();
     }
 
-    /** Where to resume the queries that have not ended. A window counts once the listener has returned from it. */
+    /** Where to resume the queries that have not ended. A window or a notice counts once the listener has returned from it. */
     public List<Cursor> cursors() {
         return positions.cursors();
+    }
+
+    /** Where to resume one query, named as in its cursor. Unlike {@link #cursors}, it takes no longer for many queries. */
+    public Cursor cursor(String query) {
+        return positions.cursor(positions.indexOf(query));
     }
 
     /** A call to the listener that is under way on another thread may still finish. */

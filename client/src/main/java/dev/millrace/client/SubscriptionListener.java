@@ -1,6 +1,7 @@
 package dev.millrace.client;
 
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.Notice;
 
 /**
  * Receives what a {@link Subscription} brings, one call at a time, on one of the client's threads. A slow listener holds
@@ -18,7 +19,7 @@ public interface SubscriptionListener {
 
     /**
      * Records that were lost, or that the cluster made late, could have given results between these times, where there are none. It comes in order with the
-     * query's windows, and {@code to} is a cursor as their ends are. Unless this is overridden, it logs a warning.
+     * query's windows, and {@code to} is a cursor as their ends are, except in a call from {@link #onShort}. Unless this is overridden, it logs a warning.
      */
     default void onLoss(String query, long from, long to) {
         System.getLogger(SubscriptionListener.class.getName())
@@ -27,6 +28,17 @@ public interface SubscriptionListener {
                         "Records were lost or made late, so results of " + query + " from " + from + " to " + to
                                 + " may be missing");
     }
+
+    /**
+     * The query's results may lack rows from this stretch. It comes outside the order of windows. Each late notice comes once, and the others
+     * may come again after a subscription has resumed. Unless this is overridden, it is told to {@link #onLoss}.
+     */
+    default void onShort(String query, Notice notice) {
+        onLoss(query, notice.from(), notice.to());
+    }
+
+    /** The lines that follow under this name are those of the query with this {@code starts_at}. It is the cursor's {@code life}. */
+    default void onLife(String query, long startsAt) {}
 
     /** A node broke its promise of order by sending a window that had already been passed. It was left out. */
     default void onRepeatedWindow(String query, long end) {}

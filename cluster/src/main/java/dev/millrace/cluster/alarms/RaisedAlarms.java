@@ -85,7 +85,8 @@ public final class RaisedAlarms {
                         namesakes.spell(raised.query(), cursor.name()), raised.asOf(), raised.keys()));
                 placed.add(new Cursor(cursor.name(), raised.asOf()));
             } else {
-                placed.add(new Cursor(cursor.name(), cursor.after(), false, cursor.ended()));
+                placed.add(new Cursor(
+                        cursor.name(), cursor.after(), false, cursor.ended(), cursor.noticesAfter(), cursor.life()));
             }
         }
         delivery.subscribe(placed, (more, sent) -> subscriber.deliver(openWith(opening, more), sent), reply);

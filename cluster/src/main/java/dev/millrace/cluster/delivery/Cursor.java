@@ -7,13 +7,29 @@ import org.jspecify.annotations.Nullable;
  *
  * @param raised the query is an alarm, and its first line is to say what it has raised. There is then no {@code after}
  * @param ended the subscriber has heard of the end of the name's last query. See {@link AwaitedNames}
+ * @param noticesAfter the last notice or notice progress that was handled. Without it, notices begin where {@code after} closed
+ * @param life the {@code starts_at} of the query that {@code after} came from, if the subscriber kept it
  */
-public record Cursor(String name, @Nullable Long after, boolean raised, boolean ended) {
+public record Cursor(
+        String name,
+        @Nullable Long after,
+        boolean raised,
+        boolean ended,
+        @Nullable Long noticesAfter,
+        @Nullable Long life) {
     public Cursor(String name, @Nullable Long after) {
         this(name, after, false);
     }
 
     public Cursor(String name, @Nullable Long after, boolean raised) {
-        this(name, after, raised, false);
+        this(name, after, raised, false, null, null);
+    }
+
+    public Cursor withNoticesAfter(@Nullable Long at) {
+        return new Cursor(name, after, raised, ended, at, life);
+    }
+
+    public Cursor withLife(@Nullable Long startsAt) {
+        return new Cursor(name, after, raised, ended, noticesAfter, startsAt);
     }
 }

@@ -3,9 +3,12 @@ package dev.millrace.cluster.delivery;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.Notice;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One line of a subscription. The HTTP reference gives the meaning of each. */
@@ -17,13 +20,26 @@ public sealed interface ResultLine
                 ResultLine.Progress,
                 ResultLine.Ended,
                 ResultLine.Stopped,
-                ResultLine.Failed {
+                ResultLine.Failed,
+                ResultLine.QueryNotice,
+                ResultLine.StreamNotice {
     /** Of a window's rows, in this line. */
     default long rowBytes() {
         if (this instanceof Window window) {
             return window.rows().length();
         }
         return this instanceof MoreRows more ? more.rows().length() : 0;
+    }
+
+    /** The notice that this line gives to the query which lines spell so, if it gives one. */
+    default Optional<Notice> noticeFor(String name) {
+        if (this instanceof QueryNotice own && own.query().name().written().equals(name)) {
+            return Optional.of(own.notice());
+        }
+        return this instanceof StreamNotice shared
+                        && (shared.queries().isEmpty() || shared.queries().contains(name))
+                ? Optional.of(shared.notice())
+                : Optional.empty();
     }
 
     /**
@@ -54,6 +70,16 @@ public sealed interface ResultLine
     /** Lost records could have given results over this stretch, which has none. Like a window's end, {@code to} is a cursor. */
     record Lost(QueryInfo query, long from, long to) implements ResultLine {}
 
+    /** Rows came too late for this query. */
+    record QueryNotice(QueryInfo query, Notice notice) implements ResultLine {}
+
+    /**
+     * Rows of a stream were held up or lost.
+     *
+     * @param queries the names that it concerns, or none if it concerns all of the subscription's
+     */
+    record StreamNotice(String stream, Notice notice, List<String> queries) implements ResultLine {}
+
     /** What an alarm had raised after its result that ends at {@code asOf}. */
     record Raised(QueryInfo query, long asOf, RaisedNow keys) implements ResultLine {}
 
@@ -63,8 +89,21 @@ public sealed interface ResultLine
      * @param logTime only where a query is on measured time: all that the log had closed by then has been sent
      * @param ahead the queries that begin later than {@code time}, in such a subscription's first line or the first after a name went on to its next query
      * @param goingOn the names that have come to an end, and are since known to have a later query
+     * @param notices only where a query can have late rows
+     * @param lives by name, the {@code starts_at} of each query whose lines follow, unless the subscriber knows it
      */
-    record Progress(long time, @Nullable Long logTime, List<Cursor> ahead, List<String> goingOn) implements ResultLine {
+    record Progress(
+            long time,
+            @Nullable Long logTime,
+            List<Cursor> ahead,
+            List<String> goingOn,
+            @Nullable NoticeProgress notices,
+            Map<String, Long> lives)
+            implements ResultLine {
+        public Progress(long time, @Nullable Long logTime, List<Cursor> ahead, List<String> goingOn) {
+            this(time, logTime, ahead, goingOn, null, Map.of());
+        }
+
         public Progress(long time) {
             this(time, null, List.of());
         }
@@ -73,6 +112,13 @@ public sealed interface ResultLine
             this(time, logTime, ahead, List.of());
         }
     }
+
+    /**
+     * No later notice has its {@code at} at or before {@code time}.
+     *
+     * @param ahead by name, where the notices begin that begin later than that, unless the subscriber said so itself
+     */
+    record NoticeProgress(long time, Map<String, Long> ahead) {}
 
     /** {@code goesOn} says that the name is known to have a later query. */
     record Ended(QueryInfo query, boolean goesOn) implements ResultLine {

@@ -30,7 +30,10 @@ final class ResultText {
     record ProgressLine(
             long progress,
             @Nullable Long logProgress,
+            @Nullable Long noticeProgress,
             @Nullable Map<String, Long> after,
+            @Nullable Map<String, Long> noticesAfter,
+            @Nullable Map<String, Long> lives,
             @Nullable List<String> goingOn) {}
 
     record EndLine(String query, long endsAt, @Nullable List<String> goingOn) {}
@@ -129,8 +132,16 @@ final class ResultText {
         } else if (line instanceof ResultLine.Lost lost) {
             WindowJson.writeLoss(lost.query().name().written(), lost.from(), lost.to(), out);
             out.writeRaw('\n');
+        } else if (line instanceof ResultLine.QueryNotice own) {
+            WindowJson.writeNotice(own.query().name().written(), own.notice(), out);
+            out.writeRaw('\n');
+        } else if (line instanceof ResultLine.StreamNotice shared) {
+            WindowJson.writeStreamNotice(shared.stream(), shared.notice(), shared.queries(), out);
+            out.writeRaw('\n');
         } else if (line instanceof ResultLine.Progress progress
                 && progress.logTime() == null
+                && progress.notices() == null
+                && progress.lives().isEmpty()
                 && progress.goingOn().isEmpty()) {
             out.writeStartObject();
             out.writeFieldName(PROGRESS);
@@ -164,8 +175,15 @@ final class ResultText {
         if (line instanceof ResultLine.Progress progress) {
             Map<String, Long> after = new LinkedHashMap<>();
             progress.ahead().forEach(cursor -> after.put(cursor.name(), cursor.after()));
+            ResultLine.NoticeProgress notices = progress.notices();
             return new ProgressLine(
-                    progress.time(), progress.logTime(), after.isEmpty() ? null : after, told(progress.goingOn()));
+                    progress.time(),
+                    progress.logTime(),
+                    notices == null ? null : notices.time(),
+                    unlessEmpty(after),
+                    notices == null ? null : unlessEmpty(notices.ahead()),
+                    unlessEmpty(progress.lives()),
+                    told(progress.goingOn()));
         }
         if (line instanceof ResultLine.Ended ended) {
             return new EndLine(
@@ -180,6 +198,10 @@ final class ResultText {
                     told(stopped.query(), stopped.goesOn()));
         }
         return ErrorDocument.of(null, ((ResultLine.Failed) line).error());
+    }
+
+    private static @Nullable Map<String, Long> unlessEmpty(Map<String, Long> byName) {
+        return byName.isEmpty() ? null : byName;
     }
 
     private @Nullable List<String> told(QueryInfo query, boolean goesOn) {

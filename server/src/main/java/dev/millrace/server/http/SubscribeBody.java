@@ -16,7 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads {@code {"queries": [{"name", "after", "raised"}]}}. An unknown field is refused, since it may be a misspelt "after". */
+/** Reads {@code {"queries": [{"name", "after", "notices_after", "life", "raised"}]}}. An unknown field is refused, since it may be a misspelt "after". */
 final class SubscribeBody {
     private static final JsonFactory JSON = JsonFactory.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -59,12 +59,15 @@ final class SubscribeBody {
         expect(in.currentToken() == JsonToken.START_OBJECT, "an object with \"name\"");
         String name = "";
         Long after = null;
+        Long noticesAfter = null;
+        Long life = null;
         boolean raised = false;
         boolean ended = false;
         for (String field = in.nextFieldName(); field != null; field = in.nextFieldName()) {
             expect(
-                    List.of("name", "after", "raised", "ended").contains(field),
-                    "\"raised\", \"name\" or \"after\", not \"" + field + "\"");
+                    List.of("name", "after", "notices_after", "life", "raised", "ended")
+                            .contains(field),
+                    "\"notices_after\", \"life\", \"raised\", \"name\" or \"after\", not \"" + field + "\"");
             JsonToken value = in.nextToken();
             if (field.equals("name")) {
                 expect(value == JsonToken.VALUE_STRING, "text for \"name\"");
@@ -75,16 +78,27 @@ final class SubscribeBody {
             } else if (field.equals("ended")) {
                 expect(value.isBoolean(), "true or false for \"ended\"");
                 ended = in.getBooleanValue();
-            } else if (value != JsonToken.VALUE_NULL) {
-                expect(
-                        value == JsonToken.VALUE_NUMBER_INT && in.getLongValue() >= 0,
-                        "epoch milliseconds for \"after\"");
-                after = in.getLongValue();
+            } else if (field.equals("notices_after")) {
+                noticesAfter = readTime(field);
+            } else if (field.equals("life")) {
+                life = readTime(field);
+            } else {
+                after = readTime(field);
             }
         }
         expect(!name.isEmpty(), "the field \"name\"");
         expect(!raised || after == null, "\"raised\" or \"after\", not both");
-        return new Cursor(name, after, raised, ended);
+        return new Cursor(name, after, raised, ended, noticesAfter, life);
+    }
+
+    private @Nullable Long readTime(String field) throws IOException {
+        if (in.currentToken() == JsonToken.VALUE_NULL) {
+            return null;
+        }
+        expect(
+                in.currentToken() == JsonToken.VALUE_NUMBER_INT && in.getLongValue() >= 0,
+                "epoch milliseconds for \"" + field + "\"");
+        return in.getLongValue();
     }
 
     private void expect(boolean found, String what) {

@@ -2,6 +2,7 @@ package dev.millrace.simulator.history;
 
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.records.Notice;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -36,6 +37,12 @@ public final class Session {
 
     public boolean isFromNow() {
         return cursors.get(0).after() == null;
+    }
+
+    public List<Notice> noticesFor(String name) {
+        return lines.stream()
+                .flatMap(heard -> heard.line().noticeFor(name).stream())
+                .toList();
     }
 
     @Override

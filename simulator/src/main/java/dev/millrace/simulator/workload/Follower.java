@@ -40,6 +40,8 @@ public final class Follower {
     private final List<String> names;
     private final Habits habits;
     private final Map<String, Long> positions = new HashMap<>();
+    private final Map<String, Long> noticePositions = new HashMap<>();
+    private final Map<String, Long> lives = new HashMap<>();
     private @Nullable Connection connection;
     private boolean finished;
 
@@ -74,14 +76,20 @@ public final class Follower {
                 + (connection == null ? "" : " with " + connection.session);
     }
 
+    private List<Cursor> cursors() {
+        return names.stream()
+                .map(name -> new Cursor(name, positions.get(name))
+                        .withNoticesAfter(noticePositions.get(name))
+                        .withLife(lives.get(name)))
+                .toList();
+    }
+
     private void connect() {
         if (finished) {
             return;
         }
         Host host = Objects.requireNonNullElseGet(habits.onlyHost(), fleet::anyHost);
-        List<Cursor> cursors = names.stream()
-                .map(name -> new Cursor(name, positions.get(name)))
-                .toList();
+        List<Cursor> cursors = cursors();
         Connection next = new Connection(host, new Session(host.address(), cursors, world.wallMs(), habits.slow()));
         connection = next;
         fleet.call("subscribe", host, node -> node.subscribe(cursors, next.pieces), next::open, next::fail);
@@ -152,18 +160,25 @@ public final class Follower {
                 positions.merge(window.query().name().written(), window.end(), Math::max);
             } else if (line instanceof ResultLine.Progress progress) {
                 names.forEach(name -> positions.merge(name, progress.time(), Math::max));
+                lives.putAll(progress.lives());
+                ResultLine.NoticeProgress notices = progress.notices();
+                if (notices != null) {
+                    names.forEach(name ->
+                            noticePositions.merge(name, notices.ahead().getOrDefault(name, notices.time()), Math::max));
+                }
+            } else if (line instanceof ResultLine.QueryNotice told) {
+                noticePositions.put(told.query().name().written(), told.notice().at());
             } else if (line instanceof ResultLine.Failed failed) {
                 fail(failed.error());
             }
         }
 
         void fail(@Nullable MillraceException error) {
-            List<Cursor> reached = names.stream()
-                    .map(name -> new Cursor(name, positions.get(name)))
-                    .toList();
-            history.noteFailure(host.address(), new History.Asked.Results(reached), error, world.wallMs());
+            history.noteFailure(host.address(), new History.Asked.Results(cursors()), error, world.wallMs());
             if (error != null && error.code() == ErrorCode.PAST_RETENTION) {
                 positions.clear();
+                noticePositions.clear();
+                lives.clear();
             } else if (error != null && !error.code().retryable()) {
                 finished = true;
             }

@@ -15,6 +15,7 @@ import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.records.Ack;
+import dev.millrace.records.Notice;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.text.RecordFormat;
@@ -172,6 +173,15 @@ final class Desk {
         return only(ResultLine.Window.class, lines).stream()
                 .map(window -> new Seen(window.start(), window.end(), valuesOf(window)))
                 .toList();
+    }
+
+    /** All that a query's subscriber has been told so far, from the query's start. */
+    List<Notice> notices(String query) {
+        return noticesIn(follow(new Cursor(query, 0L)), query);
+    }
+
+    static List<Notice> noticesIn(List<ResultLine> lines, String query) {
+        return lines.stream().flatMap(line -> line.noticeFor(query).stream()).toList();
     }
 
     static <T> List<T> only(Class<T> kind, List<ResultLine> lines) {

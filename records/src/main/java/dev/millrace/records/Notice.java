@@ -1,0 +1,47 @@
+package dev.millrace.records;
+
+import java.util.Locale;
+
+/**
+ * Tells that a query's results may lack rows. It comes outside the order of windows, and neither of its times is a cursor.
+ *
+ * @param from inclusive, in the time that the query's windows use
+ * @param to exclusive
+ * @param count how many rows came late, or 0 for the other causes, where nobody can know
+ * @param at the position of a late notice among its query's notices, or 0 for the other causes
+ */
+public record Notice(Cause cause, long from, long to, long count, long at) {
+    public enum Cause {
+        /** Rows that the query matches came after their windows had closed. */
+        LATE,
+
+        /** The cluster or a producer was held up, so rows may have come too late, or have counted in later windows. */
+        DELAYED,
+
+        /** Acknowledged records or results may be gone. */
+        LOST;
+
+        /** As JSON spells it. */
+        public String word() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /** With no position. */
+    public Notice(Cause cause, long from, long to, long count) {
+        this(cause, from, to, count, 0);
+    }
+
+    public boolean covers(long time) {
+        return from <= time && time < to;
+    }
+
+    /** The cause, as the start of a sentence for people. */
+    public String reason() {
+        return switch (cause) {
+            case LATE -> count + (count == 1 ? " row" : " rows") + " came late";
+            case DELAYED -> "rows were held up";
+            case LOST -> "records or results were lost";
+        };
+    }
+}
