@@ -45,6 +45,11 @@ public record RegisteredQuery(
         this(id, streamId, 0, lane, partition, startsAt, encodedPlan, false);
     }
 
+    public RegisteredQuery withId(long other) {
+        return new RegisteredQuery(
+                other, streamId, schemaVersion, lane, partition, startsAt, encodedPlan, takesOver, completeFrom);
+    }
+
     public RegisteredQuery inPartition(int other) {
         return new RegisteredQuery(
                 id, streamId, schemaVersion, lane, other, startsAt, encodedPlan, takesOver, completeFrom);

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.view;
 
+import dev.millrace.engine.Twin;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.Name;
@@ -130,14 +131,18 @@ public final class Catalog {
                 .sorted(Comparator.comparingLong(QueryInfo::id));
     }
 
-    /** It may have expired. */
+    /** It may have expired, or be a {@link Twin}. */
     public @Nullable QueryInfo query(long id) {
+        if (Twin.isTwin(id)) {
+            QueryInfo query = query(Twin.queryOf(id));
+            return query == null ? null : query.twin();
+        }
         QueryInfo kept = queries.get(id);
         return kept != null ? kept : expired.withId(id);
     }
 
     public boolean hasExpired(QueryInfo query) {
-        return !queries.containsKey(query.id());
+        return !queries.containsKey(Twin.queryOf(query.id()));
     }
 
     /** The {@link Charges} for its streams and {@link #queries}. */
@@ -171,7 +176,7 @@ public final class Catalog {
 
     /** Null unless the log has stopped this registration. A stop is kept as long as the registration. */
     public Change.@Nullable QueryStopped stop(long queryId) {
-        return stops.get(queryId);
+        return stops.get(Twin.queryOf(queryId));
     }
 
     /** In order of id, with those of registrations that have since been dropped or replaced. */
@@ -196,7 +201,7 @@ public final class Catalog {
 
     /** Nothing is folded or windowed for the registration past this time, because it was dropped or stopped. */
     public long worksUntil(QueryInfo query) {
-        Change.QueryStopped stopped = stops.get(query.id());
+        Change.QueryStopped stopped = stop(query.id());
         return stopped == null ? query.endsAt() : Math.min(query.endsAt(), stopped.time());
     }
 

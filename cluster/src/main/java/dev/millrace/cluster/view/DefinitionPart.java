@@ -33,7 +33,13 @@ final class DefinitionPart implements ViewPart {
             catalog.dropStream(dropped.streamId());
             derived.remove(dropped.streamId());
         });
-        changes.on(Change.StreamDerived.class, created -> derived.add(created.stream()));
+        changes.on(Change.StreamDerived.class, created -> {
+            if (catalog.isLive(catalog.stream(created.stream().streamId()))) {
+                derived.add(created.stream());
+            } else {
+                derived.addDropped(created.stream());
+            }
+        });
         changes.on(Change.DerivedMoved.class, moved -> derived.put(moved));
         changes.on(Change.InputsBegun.class, begun -> derived.put(begun));
         changes.on(Change.TableChanged.class, changed -> catalog.put(changed.table()));
@@ -65,6 +71,7 @@ final class DefinitionPart implements ViewPart {
         changes.on(Change.StreamsForgotten.class, forgotten -> {
             for (int id : forgotten.streamIds()) {
                 if (catalog.forgetStream(id)) {
+                    derived.forget(id);
                     view.onStreamForgotten(id);
                 }
             }

@@ -3,6 +3,7 @@ package dev.millrace.cluster.view;
 import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.Condition.Derived.Place;
 import dev.millrace.sql.plan.Derivation;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,9 +32,14 @@ public record DerivedStream(int streamId, Derivation plan, long[] lives, long co
 
     /** The input's newest registration. Null only if it has been dropped, and has expired. */
     public @Nullable QueryInfo input(int input, Catalog catalog) {
+        List<QueryInfo> all = registrations(input, catalog);
+        return all.isEmpty() ? null : all.get(all.size() - 1);
+    }
+
+    /** All of the input's that the catalog has, oldest first. */
+    List<QueryInfo> registrations(int input, Catalog catalog) {
         return catalog.lives(plan.inputs().get(input).query()).stream()
                 .filter(life -> life.startsAt() == lives[input])
-                .reduce((older, newer) -> newer)
-                .orElse(null);
+                .toList();
     }
 }

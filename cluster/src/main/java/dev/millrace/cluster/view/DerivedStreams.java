@@ -14,7 +14,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The live derived streams. */
+/** The live derived streams, and the inputs of the dropped ones that the catalog still has. */
 public final class DerivedStreams {
     /** Of all of them together. */
     public static final int MOST_INPUTS = 10_000;
@@ -23,6 +23,7 @@ public final class DerivedStreams {
     private final Map<Integer, DerivedStream.State> states = new TreeMap<>();
     private final Map<Integer, Change.InputsBegun> starts = new TreeMap<>();
     private final Map<String, Set<Integer>> idsByInput = new HashMap<>();
+    private final Map<Integer, DerivedStream> dropped = new TreeMap<>();
 
     /** In order of id, so each comes after those under it. */
     public Collection<DerivedStream> all() {
@@ -31,6 +32,12 @@ public final class DerivedStreams {
 
     public @Nullable DerivedStream get(int streamId) {
         return byId.get(streamId);
+    }
+
+    /** It may have been dropped. */
+    @Nullable
+    DerivedStream remembered(int streamId) {
+        return byId.getOrDefault(streamId, dropped.get(streamId));
     }
 
     /** Of a live one. */
@@ -106,6 +113,9 @@ public final class DerivedStreams {
         DerivedStream stream = byId.remove(streamId);
         states.remove(streamId);
         starts.remove(streamId);
+        if (stream != null) {
+            dropped.put(streamId, stream);
+        }
         for (Derivation.Input input :
                 stream == null ? List.<Derivation.Input>of() : stream.plan().inputs()) {
             idsByInput.computeIfPresent(
@@ -113,13 +123,26 @@ public final class DerivedStreams {
         }
     }
 
+    void forget(int streamId) {
+        dropped.remove(streamId);
+    }
+
+    /** Only a snapshot has these, after the stream's drop. */
+    void addDropped(DerivedStream stream) {
+        dropped.put(stream.streamId(), stream);
+    }
+
     List<Change> toChanges() {
+        return Stream.concat(dropped.values().stream().map(Change.StreamDerived::new), liveChanges())
+                .toList();
+    }
+
+    private Stream<Change> liveChanges() {
         return all().stream()
                 .flatMap(stream -> Stream.<Change>of(
                         new Change.StreamDerived(stream),
                         new Change.DerivedMoved(stream.streamId(), state(stream.streamId())),
                         starts.get(stream.streamId())))
-                .filter(Objects::nonNull)
-                .toList();
+                .filter(Objects::nonNull);
     }
 }

@@ -1,7 +1,9 @@
 package dev.millrace.cluster.view;
 
 import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.engine.Twin;
 import dev.millrace.records.Name;
+import dev.millrace.sql.plan.RowScope;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -151,6 +153,32 @@ public record QueryInfo(
     /** A window that starts before this is partial. */
     public long completeFrom() {
         return measured == null ? startsAt : registration.completeFrom();
+    }
+
+    /** Whether it is on measured time, so that it may leave rows out. */
+    public boolean hasTwin() {
+        return measured != null
+                || (registration.isAlarm() && RowScope.of(registration.plan().filter()) == RowScope.ON_TIME);
+    }
+
+    /** Its {@link Twin}, as a query on {@code accepted_at} with the same name, shard and span. Its plan is still the query's. */
+    public QueryInfo twin() {
+        return twinFor(this);
+    }
+
+    /** The same, for no longer than it concerns a query that reads this one. */
+    QueryInfo twinFor(QueryInfo reader) {
+        return new QueryInfo(
+                name,
+                registration.withId(Twin.idOf(id())),
+                List.of("count", "from", "to"),
+                Twin.WINDOW_MS,
+                retentionMs,
+                startsAt,
+                Math.max(givesAfter, reader.givesAfter),
+                reader.isDropped() ? Math.min(endsAt, Twin.windowEnd(reader.endsAt - 1)) : endsAt,
+                ending,
+                null);
     }
 
     /** The same query, under another text that finds it. */

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.view;
 
 import dev.millrace.engine.KeyRange;
+import dev.millrace.engine.Twin;
 import dev.millrace.engine.time.Edition;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -223,7 +224,7 @@ public final class ShardMap {
     }
 
     public boolean hasForked(long queryId) {
-        return forksByQuery.containsKey(queryId);
+        return forksByQuery.containsKey(Twin.queryOf(queryId));
     }
 
     /** The fork, or the first of the slices, that took the query from the shard. */
@@ -239,7 +240,7 @@ public final class ShardMap {
     /** Whether the query is or ever was in the shard. */
     public boolean hasHad(ShardId shard, QueryInfo query) {
         Fork fork = fork(shard);
-        return fork == null ? query.shard().equals(shard) : fork.has(query.id());
+        return fork == null ? query.shard().equals(shard) : fork.has(Twin.queryOf(query.id()));
     }
 
     /** The unexpired queries that the shard has or had, in order of id. For a founding shard it goes through the whole catalog. */
@@ -412,7 +413,7 @@ public final class ShardMap {
     }
 
     private List<Fork> forksOf(long queryId) {
-        return forksByQuery.getOrDefault(queryId, List.of());
+        return forksByQuery.getOrDefault(Twin.queryOf(queryId), List.of());
     }
 
     private long leavesAt(ShardId shard, long queryId) {

@@ -1,0 +1,37 @@
+package dev.millrace.engine;
+
+import dev.millrace.records.ResultValues;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import java.util.Objects;
+
+/**
+ * Some rows that a query matched and left out. A NULL stamp counts as the row's {@code accepted_at}.
+ *
+ * @param from their least stamp
+ * @param to just past their greatest
+ */
+public record LateRows(long count, long from, long to) {
+    /** From the row of a {@link Twin}'s window. */
+    public static LateRows read(Bytes row) {
+        ByteReader in = new ByteReader(row);
+        return new LateRows(readValue(in), readValue(in), readValue(in));
+    }
+
+    public Bytes toRow() {
+        ByteWriter row = new ByteWriter();
+        for (long value : new long[] {count, from, to}) {
+            row.putByte(ResultValues.INTEGER).putSigned(value);
+        }
+        return row.view();
+    }
+
+    public LateRows plus(LateRows more) {
+        return new LateRows(count + more.count, Math.min(from, more.from), Math.max(to, more.to));
+    }
+
+    private static long readValue(ByteReader in) {
+        return (Long) Objects.requireNonNull(ResultValues.read(in));
+    }
+}
