@@ -8,13 +8,13 @@ import dev.millrace.client.transport.Request;
 import dev.millrace.client.transport.Route;
 import dev.millrace.client.transport.Transport;
 import dev.millrace.records.Ack;
+import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.Condition;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
-import dev.millrace.records.Watermark;
 import dev.millrace.records.encoding.ColumnClaim;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Producer implements AutoCloseable {
     private static final int BATCH_BYTES = 1 << 20;
+    private static final int BATCH_ROWS = 4 * ColumnBatch.MAX_ROWS;
     private static final int PARSED_BYTES_PER_MS = 10_000;
 
     /** Roughly what a waiting request holds besides its body. */
@@ -96,7 +97,7 @@ public final class Producer implements AutoCloseable {
             }
             batcher.add(values);
             CompletableFuture<Ack> ack = batchAck;
-            if (batcher.rowCount() >= options.batchRows) {
+            if (batcher.rowCount() >= batchRows()) {
                 sendBatch();
             } else if (batcher.rowCount() == 1) {
                 dispatcher.later(options.linger.toMillis(), () -> onLingerOver(ack));
@@ -168,13 +169,17 @@ public final class Producer implements AutoCloseable {
     /** Until this is known, requests keep their order. */
     private synchronized Schema onSchema(Schema described) {
         claim = ColumnClaim.ofFirstColumns(described);
-        Watermark watermark = described.watermark();
-        boolean needsOrder = described.isTable() || (watermark != null && watermark.followsData());
+        boolean needsOrder = described.isTable() || described.watermark() != null;
         if (options.maxInFlight == null && !needsOrder) {
             oneAtATime = false;
             sender.widenSpan(Limits.REMEMBERED_SEQUENCES);
         }
         return described;
+    }
+
+    /** With one request in flight, a batch is all that a round trip carries. */
+    private int batchRows() {
+        return options.batchRows != null ? options.batchRows : oneAtATime ? Integer.MAX_VALUE : BATCH_ROWS;
     }
 
     /** A batch that would only wait behind another request goes on filling. */

@@ -1,6 +1,5 @@
 package dev.millrace.client;
 
-import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.Limits;
 import java.net.URI;
 import java.time.Duration;
@@ -19,9 +18,11 @@ public final class ProducerOptions {
     boolean spreads = true;
     boolean retriesRefusals = true;
     Duration linger = Duration.ofMillis(5);
-    int batchRows = 4 * ColumnBatch.MAX_ROWS;
 
-    /** Null leaves it to the stream. */
+    /** Null leaves it to the stream, as does the next. */
+    @Nullable
+    Integer batchRows;
+
     @Nullable
     Integer maxInFlight;
 
@@ -62,7 +63,7 @@ public final class ProducerOptions {
         return with(copy -> copy.linger = duration);
     }
 
-    /** How many appended rows are sent without waiting any longer. 8,192 by default. */
+    /** How many appended rows are sent without waiting any longer. By default 8,192, or with one request in flight, all that fit in 1 MiB. */
     public ProducerOptions withBatchRows(int rows) {
         require(rows >= 1, "a batch has at least one row");
         return with(copy -> copy.batchRows = rows);
@@ -70,7 +71,7 @@ public final class ProducerOptions {
 
     /**
      * How many requests may be out at once, up to 64. Only 1 keeps requests in order in the log. By default it is 1 for a table, and
-     * for a stream whose watermark follows its data, and otherwise 64.
+     * for a stream with a watermark, and otherwise 64.
      */
     public ProducerOptions withMaxInFlight(int requests) {
         require(requests >= 1 && requests <= Limits.REMEMBERED_SEQUENCES, "1 to 64 requests may be in flight");

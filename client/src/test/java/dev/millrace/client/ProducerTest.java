@@ -22,9 +22,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(FakeNode.PATIENCE_S)
 class ProducerTest {
@@ -284,6 +287,19 @@ class ProducerTest {
     }
 
     @Test
+    void withOneRequestInFlightABatchEndsOnlyAtItsSize() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(1)) {
+            Producer producer =
+                    cluster.client.producer("s", STICKY.withMaxInFlight(1).withLinger(Duration.ofHours(1)));
+            long batches = IntStream.range(0, 20_000)
+                    .mapToObj(row -> producer.append(row, "a"))
+                    .distinct()
+                    .count();
+            assertThat(batches).isOne();
+        }
+    }
+
+    @Test
     void closingReportsARefusedSend() throws Exception {
         try (FakeCluster cluster = new FakeCluster(1)) {
             Producer producer = cluster.client.producer("s");
@@ -294,12 +310,13 @@ class ProducerTest {
         }
     }
 
-    @Test
-    void byDefaultNoRequestOvertakesAnotherWhereTheWatermarkFollowsTheData() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void byDefaultNoRequestOvertakesAnotherOnAStreamWithAWatermark(boolean followsData) throws Exception {
         try (FakeCluster cluster = new FakeCluster(1)) {
             cluster.nodes.get(0).describeStreamAs("""
                     {'name':'s','columns':[{'name':'ts','type':'TIMESTAMP'}],
-                     'watermark':{'column':'ts','follows_data':true,'delay_ms':0,'max_ahead_ms':1,'max_jump_ms':1}}""");
+                     'watermark':{'column':'ts','follows_data':%s,'delay_ms':0,'max_ahead_ms':1,'max_jump_ms':1}}""".formatted(followsData));
             Producer producer = cluster.client.producer("s", ProducerOptions.DEFAULTS.withBatchRows(1));
             List<CompletableFuture<Ack>> acks = Stream.generate(
                             () -> producer.append(Instant.parse("2020-01-01T00:00:00Z")))
