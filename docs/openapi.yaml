@@ -67,6 +67,12 @@ paths:
         - $ref: "#/components/parameters/Stream"
         - $ref: "#/components/parameters/ProducerId"
         - $ref: "#/components/parameters/ProducerSeq"
+        - name: Sent-Through
+          in: header
+          description: >-
+            Epoch milliseconds, or `end`. All of this source's rows with earlier stamps are acknowledged once this request is, and the watermark
+            waits for it. It needs Producer-Id. With an empty body it needs neither Producer-Seq nor Content-Type
+          schema: {type: string}
         - {name: source, in: query, description: Moves this source's position with the records, schema: {type: string}}
         - {name: from, in: query, description: Where the source must be, schema: {type: string}}
         - {name: to, in: query, description: Its new position, schema: {type: string}}

@@ -15,6 +15,7 @@ import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
+import dev.millrace.records.SentThrough;
 import dev.millrace.records.encoding.ColumnClaim;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
@@ -113,26 +114,51 @@ public final class Producer implements AutoCloseable {
 
     /** Sends this body as one request. It must not change until the future completes. */
     public CompletableFuture<Ack> send(Bytes body, RecordFormat format) {
-        return send(path, body, format);
+        return send(path, body, format, null);
     }
 
     /** Sends these rows, and moves their source's position, both or neither. See {@link MillraceClient#position}. */
     public CompletableFuture<Ack> send(EncodedRows rows, Condition.Move move) {
+        return send(pathFor(move), rows.bytes(), RecordFormat.BINARY, null);
+    }
+
+    /**
+     * As {@link #send(EncodedRows, Condition.Move)}, and states how far that source has been sent. It leaves once the requests before it
+     * are acknowledged, and fails if one that it waits for does.
+     */
+    public CompletableFuture<Ack> send(EncodedRows rows, Condition.Move move, SentThrough through) {
+        return send(pathFor(move), rows.bytes(), RecordFormat.BINARY, through);
+    }
+
+    /**
+     * States that this producer has been given all its rows with stamps before that time. From then on the stream's watermark waits for it,
+     * until it states {@link SentThrough#END} or states nothing for a minute.
+     *
+     * <p>It leaves once those rows are acknowledged. If any request has failed since the last {@link #flush}, it fails too, unsent.
+     */
+    public synchronized CompletableFuture<Ack> sendThrough(SentThrough through) {
+        return unreportedFailure != null
+                ? CompletableFuture.failedFuture(unreportedFailure)
+                : send(path, Bytes.EMPTY, RecordFormat.NDJSON, through);
+    }
+
+    private String pathFor(Condition.Move move) {
         QueryStringEncoder url = new QueryStringEncoder(path);
         url.addParam("source", move.source());
         url.addParam("from", move.from());
         url.addParam("to", move.to());
-        return send(url.toString(), rows.bytes(), RecordFormat.BINARY);
+        return url.toString();
     }
 
-    private synchronized CompletableFuture<Ack> send(String url, Bytes body, RecordFormat format) {
+    private synchronized CompletableFuture<Ack> send(
+            String url, Bytes body, RecordFormat format, @Nullable SentThrough through) {
         awaitRoom();
         if (format == RecordFormat.BINARY || (options.maxInFlight == null && bufferedBytes > 0)) {
             var unused = askForSchema();
         }
         sendBatch();
         CompletableFuture<Ack> ack = new CompletableFuture<>();
-        submit(url, body, format, ack);
+        submit(url, body, format, through, ack);
         return ack;
     }
 
@@ -197,18 +223,20 @@ public final class Producer implements AutoCloseable {
         if (batcher != null && batcher.rowCount() > 0) {
             CompletableFuture<Ack> ack = batchAck;
             batchAck = new CompletableFuture<>();
-            submit(path, batcher.finish().bytes(), RecordFormat.BINARY, ack);
+            submit(path, batcher.finish().bytes(), RecordFormat.BINARY, null, ack);
         }
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The outcome goes to the ack.
-    private void submit(String url, Bytes body, RecordFormat format, CompletableFuture<Ack> ack) {
+    private void submit(
+            String url, Bytes body, RecordFormat format, @Nullable SentThrough through, CompletableFuture<Ack> ack) {
         long size = (long) body.length() + REQUEST_OVERHEAD_BYTES;
         bufferedBytes += size;
         CompletableFuture<Bytes> reply = body.length() > Limits.INGEST_BODY_BYTES
                 ? CompletableFuture.failedFuture(new MillraceException(
                         ErrorCode.LIMIT_EXCEEDED, "a request may hold at most " + Limits.INGEST_BODY_BYTES + " bytes"))
-                : sender.send(Request.post(url, format.mediaType(), withClaim(body, format)));
+                : sender.send(Request.post(url, format.mediaType(), withClaim(body, format))
+                        .stating(through));
         reply.thenApply(Producer::parseAck).whenComplete((accepted, wrapped) -> {
             Throwable failure = wrapped == null ? null : wrapped.getCause();
             if (failure == null) {

@@ -13,7 +13,8 @@ public sealed interface Condition
                 Condition.Points,
                 Condition.Derived,
                 Condition.RespeltPoints,
-                Condition.AskNext {
+                Condition.AskNext,
+                Condition.Stated {
     /**
      * The rows are left out if the stream has lately taken a request with this 128-bit fingerprint. The sequence number
      * is ignored. The logs of release 0.1.0 hold these, and it is what remains of {@link Points} once they are old.
@@ -26,6 +27,13 @@ public sealed interface Condition
      * long as the stream is.
      */
     record Move(String source, String from, String to) implements Condition {}
+
+    /**
+     * The request states its source's progress, if it is taken.
+     *
+     * @param isNumbered false if it has no rows and its sender gave no sequence number, which is then ignored
+     */
+    record Stated(SentThrough through, @Nullable Move move, boolean isNumbered) implements Condition {}
 
     /** Takes no rows. The acknowledgment gives the source's position. */
     record Ask(String source) implements Condition {}

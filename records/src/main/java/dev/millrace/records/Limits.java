@@ -72,6 +72,9 @@ public final class Limits {
     /** Sources that have a position, in all streams together. */
     public static final int SOURCES = 100_000;
 
+    /** Sources that state their progress, in all streams together. */
+    public static final int STATED_SOURCES = 10_000;
+
     /** Of line protocol: a point is known until this many others have come, or the cluster has run for this long. */
     public static final int REMEMBERED_POINTS = 2_000_000;
 

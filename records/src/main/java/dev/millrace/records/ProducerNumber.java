@@ -17,6 +17,13 @@ public record ProducerNumber(
         return new ProducerNumber(user + AFTER_USER + producerId, sequence, condition);
     }
 
+    /** Whether a repeat is known by its sequence number. Otherwise its condition decides, and the id may be no client's. */
+    public boolean goesByNumber() {
+        return condition == null
+                || condition instanceof Condition.Move
+                || (condition instanceof Condition.Stated stated && stated.isNumbered());
+    }
+
     /** The id as its client wrote it. */
     public String givenId() {
         return producerId.substring(producerId.indexOf(AFTER_USER) + 1);

@@ -6,11 +6,13 @@ import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Gives requests their producer numbers, and holds back any that is too far ahead of the lowest unanswered one for the
- * cluster to remember both. Thread-safe. It is the caller that bounds how much may wait here.
+ * cluster to remember both. One that states progress speaks for all before it, so it waits for their replies, and fails if one of
+ * them does. Thread-safe. It is the caller that bounds how much may wait here.
  */
 public final class NumberedSender {
     private record Numbered(Request request, CompletableFuture<Bytes> reply) {}
@@ -61,11 +63,23 @@ public final class NumberedSender {
                 && String.valueOf(refusal.getMessage()).contains(producerId);
     }
 
+    private void failStatements(Throwable error) {
+        List<Numbered> untrue = waiting.stream()
+                .filter(each -> each.request().through() != null)
+                .toList();
+        waiting.removeIf(each -> each.request().through() != null);
+        untrue.forEach(each -> each.reply().completeExceptionally(error));
+    }
+
     private void advance() {
         while (!sent.isEmpty() && sent.getFirst().isDone()) {
-            sent.removeFirst();
+            Throwable error =
+                    sent.removeFirst().handle((body, failure) -> failure).join();
+            if (error != null) {
+                failStatements(error);
+            }
         }
-        while (sent.size() < span && !waiting.isEmpty()) {
+        while (!waiting.isEmpty() && sent.size() < (waiting.getFirst().request().through() == null ? span : 1)) {
             Numbered next = waiting.removeFirst();
             sent.add(next.reply());
             new Call(route, next.request(), policy, next.reply()).start();

@@ -1,6 +1,7 @@
 package dev.millrace.client.transport;
 
 import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.SentThrough;
 import dev.millrace.records.WindowFrames;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An HTTP request. It is a GET if it has no content type.
  *
+ * @param through what it states of its sender's progress
  * @param follows its sender will go to the node that the reply names
  */
 public record Request(
@@ -25,15 +27,16 @@ public record Request(
         @Nullable String contentType,
         Bytes body,
         @Nullable ProducerNumber number,
+        @Nullable SentThrough through,
         boolean follows) {
     public static final String SUBSCRIBE_PATH = "/v1/subscribe";
 
     public static Request get(String path) {
-        return new Request(path, null, Bytes.EMPTY, null, false);
+        return new Request(path, null, Bytes.EMPTY, null, null, false);
     }
 
     public static Request post(String path, String contentType, Bytes body) {
-        return new Request(path, contentType, body, null, false);
+        return new Request(path, contentType, body, null, null, false);
     }
 
     public static String streamPath(String stream) {
@@ -54,11 +57,15 @@ public record Request(
     }
 
     Request numbered(ProducerNumber producerNumber) {
-        return new Request(path, contentType, body, producerNumber, follows);
+        return new Request(path, contentType, body, producerNumber, through, follows);
+    }
+
+    public Request stating(@Nullable SentThrough progress) {
+        return new Request(path, contentType, body, number, progress, follows);
     }
 
     Request following() {
-        return new Request(path, contentType, body, number, true);
+        return new Request(path, contentType, body, number, through, true);
     }
 
     FullHttpRequest toHttp(Node node) {
@@ -79,6 +86,9 @@ public record Request(
         }
         if (number != null) {
             headers.add("Producer-Id", number.producerId()).add("Producer-Seq", Long.toString(number.sequence()));
+        }
+        if (through != null) {
+            headers.add(SentThrough.HEADER, through.text());
         }
         if (path.equals(SUBSCRIBE_PATH)) {
             headers.add(HttpHeaderNames.ACCEPT, WindowFrames.MEDIA_TYPE + ", " + RecordFormat.NDJSON.mediaType());

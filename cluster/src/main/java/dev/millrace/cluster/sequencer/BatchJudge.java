@@ -106,7 +106,7 @@ final class BatchJudge {
 
     /** As a batch that has only this request, if that was applied before. Otherwise it never will be. */
     Outcome recall(Submission.Recall request, long time) {
-        if (!goesByNumber(request.number())) {
+        if (!request.number().goesByNumber()) {
             return new Outcome.Done();
         }
         long digest = digestFor(request.streamId(), request.digest());
@@ -118,10 +118,6 @@ final class BatchJudge {
             producers.rememberNoRoom(request.number(), digest, time);
         }
         return new Outcome.Done();
-    }
-
-    private static boolean goesByNumber(ProducerNumber number) {
-        return number.condition() == null || number.condition() instanceof Condition.Move;
     }
 
     /** The same rows for another stream are other content. */
@@ -146,9 +142,11 @@ final class BatchJudge {
         }
         long digest = digestFor(streamId, request.digest());
         Condition condition = number.condition();
-        boolean numbered = goesByNumber(number);
+        boolean numbered = number.goesByNumber();
         ProducerTable.Lookup lookup = numbered ? producers.lookUp(number, digest, time) : ProducerTable.NEW;
-        if (condition != null && lookup instanceof ProducerTable.Lookup.New) {
+        if (condition instanceof Condition.Stated stated) {
+            lookup = judgeStated(number.producerId(), stated, lookup, streamId, time, offset);
+        } else if (condition != null && lookup instanceof ProducerTable.Lookup.New) {
             lookup = conditions.judge(condition, streamId, time, offset);
         }
         if (lookup instanceof ProducerTable.Lookup.Repeat repeat) {
@@ -160,5 +158,28 @@ final class BatchJudge {
             producers.rememberRecords(number, digest, request.rowCount(), time, offset, watermark);
         }
         return null;
+    }
+
+    private ProducerTable.Lookup judgeStated(
+            String producerId,
+            Condition.Stated stated,
+            ProducerTable.Lookup byNumber,
+            int streamId,
+            long time,
+            long offset) {
+        StatedSources sources = registry.watermarks().sources();
+        ProducerTable.Lookup lookup = byNumber;
+        if (lookup instanceof ProducerTable.Lookup.New) {
+            Outcome.Refused noRoom = sources.refusalOf(streamId, producerId, stated);
+            if (noRoom != null) {
+                lookup = new ProducerTable.Lookup.Refusal(noRoom);
+            } else if (stated.move() != null) {
+                lookup = conditions.judge(stated.move(), streamId, time, offset);
+            }
+        }
+        if (!(lookup instanceof ProducerTable.Lookup.Refusal)) {
+            sources.note(streamId, producerId, stated, lookup instanceof ProducerTable.Lookup.Repeat, time);
+        }
+        return lookup;
     }
 }

@@ -34,9 +34,11 @@ public final class HoldRule {
     private static final long LONGEST_ASKED_WAIT_MS = 5_000;
 
     private final ClusterView view;
+    private final Watermarks watermarks;
     private final Consumer<Change> make;
 
-    HoldRule(ClusterView view, Consumer<Change> make) {
+    HoldRule(ClusterView view, Watermarks watermarks, Consumer<Change> make) {
+        this.watermarks = watermarks;
         this.view = view;
         this.make = make;
     }
@@ -82,6 +84,7 @@ public final class HoldRule {
                 make.accept(new Change.ProducersBehind(behind.streamId(), time, behind.producers()));
             }
         }
+        watermarks.sources().awaitedAt(time).forEach(stream -> cover(stream, time, 0, false, true));
         if (isThird
                 && proposal.decisions().stream()
                         .anyMatch(each -> each instanceof Decision.OutOfStep off && off.distortsStamps())) {

@@ -128,6 +128,11 @@ public final class Sequencer implements Root {
         return Optional.ofNullable(timekeeper.problem());
     }
 
+    /** Says which sources hold streams back. Of use on a voter only. */
+    public List<String> awaitedSources() {
+        return state.awaitedSources();
+    }
+
     public int term() {
         return consensus == null ? 0 : consensus.term();
     }

@@ -54,7 +54,8 @@ public final class SequencerState {
             @Appended List<Watermarks.Learnt> learnt,
             @Appended List<LongReplies.Saved> replies,
             @Appended boolean hasLostEnd,
-            @Appended List<Sharing> sharing) {
+            @Appended List<Sharing> sharing,
+            @Appended List<StatedSources.Saved> sources) {
         static final Codec<Saved> CODEC = Codec.of(Saved.class);
     }
 
@@ -69,7 +70,7 @@ public final class SequencerState {
     private final AuditLog audit = new AuditLog();
     private final DerivedRule derived = new DerivedRule(view, registry, this::make);
     private final BatchJudge judge = new BatchJudge(view, registry, producers, conditions, derived);
-    private final HoldRule holdRule = new HoldRule(view, this::make);
+    private final HoldRule holdRule = new HoldRule(view, registry.watermarks(), this::make);
     private final LossRule lossRule = new LossRule(view, origins, registry, audit, this::make);
     private final Membership membership = new Membership(view, origins, this::make);
     private final Cases<Decision> decisions = Cases.of(Decision.class, this::declare);
@@ -97,6 +98,10 @@ public final class SequencerState {
     /** What only voters keep of definitions and their replies. */
     long ownBytes() {
         return registry.textBytes() + producers.longReplies().bytes();
+    }
+
+    List<String> awaitedSources() {
+        return registry.watermarks().problems();
     }
 
     long producerBytes() {
@@ -238,7 +243,8 @@ public final class SequencerState {
                 registry.watermarks().learnt(),
                 producers.longReplies().snapshot(),
                 hasLostEnd,
-                registry.watermarks().sharing());
+                registry.watermarks().sharing(),
+                registry.watermarks().sources().snapshot());
     }
 
     void restore(Saved saved) {
@@ -255,6 +261,7 @@ public final class SequencerState {
         instalments.restore(saved.instalments());
         hasLostEnd = saved.hasLostEnd();
         registry.watermarks().restoreSharing(saved.sharing());
+        registry.watermarks().sources().restore(saved.sources());
     }
 
     private void noteOutOfStep(Decision.OutOfStep outOfStep, Gap span) {
@@ -512,6 +519,7 @@ public final class SequencerState {
     private void make(Change change) {
         if (change instanceof Change.StreamDropped dropped) {
             conditions.forget(dropped.streamId());
+            registry.watermarks().sources().forget(dropped.streamId());
             derived.onDropping(dropped.streamId());
         } else if (change instanceof Change.QueryDropped dropped) {
             derived.onDropping(dropped);

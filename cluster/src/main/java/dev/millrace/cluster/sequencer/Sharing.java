@@ -1,7 +1,6 @@
 package dev.millrace.cluster.sequencer;
 
 import dev.millrace.cluster.view.Stranded.Sender;
-import dev.millrace.records.Condition;
 import dev.millrace.records.ProducerNumber;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +19,7 @@ record Sharing(int streamId, int last, long sharedAt, long movedAt) {
 
     /** With a request, which is older if all its stamps are before the stream's newest. */
     Sharing and(@Nullable ProducerNumber number, int node, boolean isOlder, long time) {
-        boolean isNamed =
-                number != null && (number.condition() == null || number.condition() instanceof Condition.Move);
+        boolean isNamed = number != null && number.goesByNumber();
         int producer = isNamed ? Sender.producerOf(number) : node;
         // A producer's first request may simply follow another's last.
         boolean isSign = isNamed

@@ -39,6 +39,7 @@ final class Watermarks {
     private static final long LONGEST_UPLOAD_MS = 20 * 60_000;
 
     private final ClusterView view;
+    private final StatedSources sources;
     private final Map<Integer, Sharing> sharing = new TreeMap<>();
     private final Map<Integer, DataClock> clocks = new TreeMap<>();
 
@@ -53,6 +54,17 @@ final class Watermarks {
 
     Watermarks(ClusterView view) {
         this.view = view;
+        sources = new StatedSources(view);
+    }
+
+    StatedSources sources() {
+        return sources;
+    }
+
+    /** For the cluster's status. */
+    List<String> problems() {
+        return sources.problems(streamId ->
+                clocks.containsKey(streamId) && clockOf(streamId).believes(sources.leastThrough(streamId) + 1));
     }
 
     /** What the rows of the tick that is being made are judged by. It is 0 for a stream with no watermark. */
@@ -97,6 +109,7 @@ final class Watermarks {
             outdated.forEach(streamId -> renew(streamId, time, make));
             outdated.clear();
         }
+        Map<Integer, Long> givenUp = sources.giveUpSilent(lastTime, time);
         for (Iterator<Integer> streamIds = restless.iterator(); streamIds.hasNext(); ) {
             int streamId = streamIds.next();
             DataClock clock = clockOf(streamId);
@@ -105,15 +118,19 @@ final class Watermarks {
             }
             long clockTime = clockAt(streamId, time - 1);
             boolean isHeld = isHeld(streamId, time - 1);
-            if (isHeld ? clock.tickHeld(clockTime, time - 1 + uploadMs(streamId, clockTime)) : clock.tick(clockTime)) {
-                if (isHeld && isShared(streamId, clockTime)) {
+            long stated = sources.leastThrough(streamId);
+            if (isHeld
+                    ? clock.tickHeld(clockTime, time - 1 + uploadMs(streamId, clockTime), stated)
+                    : clock.tick(clockTime, stated)) {
+                if ((isHeld && isShared(streamId, clockTime))
+                        || clock.watermark() > givenUp.getOrDefault(streamId, Long.MAX_VALUE)) {
                     markOvertaken(streamId, lastTime, time, make);
                 } else if (!isHeld) {
                     sharing.computeIfPresent(streamId, (id, known) -> known.movedAt(time));
                 }
                 make.accept(new Change.WatermarkMoved(streamId, time, clock.watermark()));
             }
-            long unheld = clock.unheldAt(time - 1);
+            long unheld = clock.unheldAt(Math.min(time - 1, stated));
             if (view.follows(Edition.SIXTH)
                     && isHeld
                     && unheld
@@ -128,7 +145,7 @@ final class Watermarks {
         ahead.clear();
     }
 
-    /** Fast data takes a held watermark past rows that may be waiting. */
+    /** The watermark passes rows that may be waiting: fast data has overtaken a hold, or a silent source was given up. */
     private void markOvertaken(int streamId, long lastTime, long time, Consumer<Change> make) {
         make.accept(new Change.WindowsLost(streamId, lastTime, clockOf(streamId).watermark()));
         if (time > view.spells(streamId).timersMarkedBefore()) {

@@ -236,6 +236,7 @@ public final class StatusService {
         view.stranded()
                 .forEach(stranded -> problems.add("Results are marked, since rows may be waiting for "
                         + view.member(stranded.memberId()).address() + ". Start it again, or declare it lost."));
+        problems.addAll(sequencer.awaitedSources());
         sequencer.clockProblem().ifPresent(problems::add);
         problems.addAll(StoppedQueries.problems(view.catalog()));
         problems.addAll(culprits.problems());

@@ -125,20 +125,25 @@ public final class DataClock {
 
     /** Returns whether the watermark moved. */
     public boolean tick(long acceptedAt) {
+        return tick(acceptedAt, Long.MAX_VALUE);
+    }
+
+    /** As if no stamp after {@code ceiling} had come yet. */
+    public boolean tick(long acceptedAt, long ceiling) {
         if (habits != null && outliers.awaitLull() && acceptedAt >= habits.lullAt()) {
             newest = Math.max(newest, outliers.most());
             outliers = Outliers.NONE;
         }
-        return moveTo(Math.min(newest, acceptedAt));
+        return moveTo(Math.min(newest, Math.min(acceptedAt, ceiling)));
     }
 
     /**
      * In place of {@link #tick}, while rows that were sent since {@code heldAt} may be waiting. Live data gains on those by no more than
      * the time that passes, and a step or two. Data that runs faster is a backfill, whose windows must not all stay open.
      */
-    public boolean tickHeld(long heldAt, long now) {
+    public boolean tickHeld(long heldAt, long now, long ceiling) {
         long leadMs = now - heldAt + HELD_SLACK_MS + (habits == null ? 0 : 2 * habits.stride());
-        return moveTo(Math.min(newest - leadMs, heldAt));
+        return moveTo(Math.min(newest - leadMs, Math.min(heldAt, ceiling)));
     }
 
     /** Where {@link #tick} would take the watermark, short of believing more. */

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the parts of a request. Each method refuses a bad one with a message that names it. */
 final class Requests {
-    private static final AsciiString PRODUCER_ID = AsciiString.cached("Producer-Id");
-    private static final AsciiString PRODUCER_SEQ = AsciiString.cached("Producer-Seq");
+    static final AsciiString PRODUCER_ID = AsciiString.cached("Producer-Id");
+    static final AsciiString PRODUCER_SEQ = AsciiString.cached("Producer-Seq");
 
     private Requests() {}
 
@@ -41,11 +41,15 @@ final class Requests {
         if (id == null || id.isEmpty() || sequence == null) {
             throw bad("the headers Producer-Id and Producer-Seq must be sent together");
         }
+        return new ProducerNumber(checkedId(id), count("Producer-Seq", sequence));
+    }
+
+    static String checkedId(String id) {
         if (id.length() > Limits.NAME_CHARS) {
             throw new MillraceException(
                     ErrorCode.LIMIT_EXCEEDED, "Producer-Id is over the limit of " + Limits.NAME_CHARS + " bytes");
         }
-        return new ProducerNumber(id, count("Producer-Seq", sequence));
+        return id;
     }
 
     static RecordFormat recordFormat(HttpHeaders headers) {

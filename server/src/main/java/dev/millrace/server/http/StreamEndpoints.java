@@ -8,7 +8,6 @@ import dev.millrace.records.Limits;
 import dev.millrace.records.OnTime;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.Watermark;
-import dev.millrace.records.text.RecordFormat;
 import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.Map;
@@ -43,12 +42,12 @@ final class StreamEndpoints {
 
     static Call ingest(Request request) {
         Session node = request.node();
-        RecordFormat format = Requests.recordFormat(request.headers());
-        ProducerNumber number = SourceEndpoints.withMove(Requests.producerNumber(request.headers()), request.url());
+        IngestHead head = IngestHead.of(request.headers(), request.url());
+        ProducerNumber number = head.number();
         boolean follows = request.headers().containsValue(FOLLOWS_NEXT_NODE, "true", true);
         return new Call(
                 Limits.INGEST_BODY_BYTES,
-                body -> node.ingest(request.name(), format, body, number)
+                body -> node.ingest(request.name(), head.formatOf(body), body, number)
                         .handleAsync(
                                 (ack, failure) -> withAdvice(acknowledgment(ack, failure), node, number, follows),
                                 request.thread()),

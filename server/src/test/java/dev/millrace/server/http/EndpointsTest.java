@@ -2,9 +2,11 @@ package dev.millrace.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.records.Condition;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.SentThrough;
 import dev.millrace.records.text.RecordFormat;
 import java.io.IOException;
 import java.util.List;
@@ -26,6 +28,46 @@ class EndpointsTest extends HttpFixture {
         assertThat(response.body())
                 .isEqualTo(json("{'accepted':2,'accepted_at':99,'first_offset':40,'duplicate':false}"));
         assertThat(response.headers()).containsEntry("backlog-ms", "12");
+    }
+
+    @Test
+    void statedProgressGoesWithRowsAMoveOrNothing() throws Exception {
+        client.request(INGEST, "k\n1\n", CSV, "Producer-Id: p", "Producer-Seq: 7", "Sent-Through: 5");
+        assertIngests(RecordFormat.CSV, 7, new Condition.Stated(SentThrough.of(5), null, true));
+        client.request(INGEST + "?source=a&to=b", "", CSV, "Producer-Id: p", "Producer-Seq: 8", "Sent-Through: 6");
+        assertIngests(
+                RecordFormat.BINARY,
+                8,
+                new Condition.Stated(SentThrough.of(6), new Condition.Move("a", "", "b"), true));
+        client.request(INGEST, "", "Producer-Id: p", "Sent-Through: end");
+        assertIngests(RecordFormat.BINARY, 0, new Condition.Stated(SentThrough.END, null, false));
+    }
+
+    private void assertIngests(RecordFormat format, long sequence, Condition condition) throws Exception {
+        FakeNode.Ingest ingest = node.ingests.take();
+        assertThat(ingest.format()).isEqualTo(format);
+        assertThat(ingest.number()).isEqualTo(new ProducerNumber("p", sequence, condition));
+        ingest.ack().complete(ACK);
+        assertThat(client.read().status()).isEqualTo(200);
+    }
+
+    @Test
+    void aBadStatementOfProgressIsRefused() throws IOException {
+        for (String bad : List.of("", "soon", "-1", "1.5", "1799114700", "1799114700000000")) {
+            assertError(client.request(INGEST, "", "Producer-Id: p", "Sent-Through: " + bad), 400, "Sent-Through");
+        }
+        assertError(client.request(INGEST, "", "Sent-Through: 5"), 400, "Producer-Id");
+        assertError(client.request(INGEST, "", "Producer-Id: p", "Sent-Through: 5", "Sent-Through: 6"), 400, "once");
+        assertError(client.request(INGEST, "x", CSV, "Producer-Id: p", "Sent-Through: 5"), 400, "Producer-Seq");
+        assertError(
+                client.request(INGEST, "x", "Producer-Id: p", "Producer-Seq: 1", "Sent-Through: 5"),
+                400,
+                "Content-Type");
+        assertError(
+                client.request(INGEST + "?source=a&to=b", "", "Producer-Id: p", "Sent-Through: 5"),
+                400,
+                "Producer-Seq");
+        assertThat(node.ingests).isEmpty();
     }
 
     @Test

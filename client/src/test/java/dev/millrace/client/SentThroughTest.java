@@ -1,0 +1,51 @@
+package dev.millrace.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.client.FakeNode.Received;
+import dev.millrace.records.Ack;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.SentThrough;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(FakeNode.PATIENCE_S)
+class SentThroughTest {
+    private static final ProducerOptions PIPELINED = ProducerOptions.DEFAULTS.withMaxInFlight(8);
+
+    @Test
+    void aStatementLeavesOnceTheRowsBeforeItAreAcknowledged() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(1)) {
+            Producer producer = cluster.client.producer("s", PIPELINED);
+            var unused = producer.append(1, "a");
+            CompletableFuture<Ack> stated = producer.sendThrough(SentThrough.of(5));
+            cluster.next().refuse(ErrorCode.OVERLOADED);
+            assertThat(cluster.ack(0).header("Sent-Through")).isNull();
+            Received statement = cluster.ack(1);
+            stated.get();
+
+            assertThat(statement.header("Sent-Through")).isEqualTo("5");
+            assertThat(statement.body()).isEmpty();
+        }
+    }
+
+    @Test
+    void nothingIsStatedOfRowsThatFailedUntilAFlushHasReportedThem() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(1)) {
+            Producer producer = cluster.client.producer("s", PIPELINED);
+            var unused = producer.append(1, "a");
+            CompletableFuture<Ack> stated = producer.sendThrough(SentThrough.of(5));
+            cluster.next().refuse(ErrorCode.BAD_RECORD);
+            assertThatThrownBy(stated::join).hasCauseInstanceOf(MillraceException.class);
+            assertThatThrownBy(producer.sendThrough(SentThrough.of(6))::join)
+                    .hasCauseInstanceOf(MillraceException.class);
+            assertThatThrownBy(producer::flush).isInstanceOf(MillraceException.class);
+
+            unused = producer.sendThrough(SentThrough.END);
+            assertThat(cluster.next().header("Sent-Through")).isEqualTo("end");
+        }
+    }
+}

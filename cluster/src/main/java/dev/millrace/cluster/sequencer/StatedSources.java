@@ -1,0 +1,239 @@
+package dev.millrace.cluster.sequencer;
+
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Outcome;
+import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.records.Condition;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Limits;
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.Watermark;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sources that state their progress with {@link dev.millrace.records.SentThrough}, and how far each has come. A statement that comes
+ * with a move is of that position's source, so a connector that starts again under a new id takes over from itself. Any other is its
+ * producer's.
+ */
+final class StatedSources {
+    private static final long SILENCE_MS = 60_000;
+
+    /** A source that has stood still for less is simply between two statements. */
+    private static final long STANDS_STILL_MS = 2_000;
+
+    /** No statement can arrive much fresher than this, so a shorter delay would be held for good. */
+    private static final long LEAST_AGE_MS = 500;
+
+    /** @param text a position's source, or a producer's id */
+    record Name(boolean hasPosition, String text) {}
+
+    /**
+     * @param producerId who last spoke for it
+     * @param heardAt by its stream's {@link SilenceClock}
+     * @param movedAt in the log's time
+     */
+    record Source(Name name, String producerId, long through, long heardAt, long movedAt) {
+        private static final Comparator<Source> BY_PROGRESS = Comparator.comparingLong(Source::through)
+                .thenComparing(source -> source.name.hasPosition)
+                .thenComparing(source -> source.name.text);
+    }
+
+    /** The sources are in the order in which they were last heard. */
+    record Saved(int streamId, long silenceClock, List<Source> sources) {}
+
+    private static final class OfStream {
+        final SilenceClock clock;
+
+        /** The longest silent first. */
+        final Map<Name, Source> byName = new LinkedHashMap<>();
+
+        final NavigableSet<Source> byProgress = new TreeSet<>(Source.BY_PROGRESS);
+
+        OfStream(long silenceClock) {
+            clock = new SilenceClock(silenceClock);
+        }
+    }
+
+    private final ClusterView view;
+    private final Map<Integer, OfStream> streams = new TreeMap<>();
+    private int count;
+
+    StatedSources(ClusterView view) {
+        this.view = view;
+    }
+
+    /** Why a request with this statement cannot be taken, if so. */
+    Outcome.@Nullable Refused refusalOf(int streamId, String producerId, Condition.Stated stated) {
+        return count < Limits.STATED_SOURCES
+                        || stated.through().isEnd()
+                        || ruleOf(streamId) == null
+                        || !meantBy(streamId, producerId, stated).isEmpty()
+                ? null
+                : new Outcome.Refused(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "this source is past the limit of " + Limits.STATED_SOURCES + " that send Sent-Through");
+    }
+
+    /** For a request that the tick with this time acknowledges. A repeat may be a stray copy from before the end, so it begins nothing. */
+    void note(int streamId, String producerId, Condition.Stated stated, boolean isRepeat, long time) {
+        Watermark rule = ruleOf(streamId);
+        Collection<Source> known = meantBy(streamId, producerId, stated);
+        if (rule == null || (isRepeat && (known.isEmpty() || stated.through().isEnd()))) {
+            return;
+        }
+        OfStream stream = streams.computeIfAbsent(streamId, id -> new OfStream(0));
+        known.forEach(source -> remove(stream, source));
+        if (stated.through().isEnd()) {
+            return;
+        }
+        // The highest time is kept, so one from a wrong clock must not count for ever.
+        long through = Math.min(stated.through().epochMs(), time + rule.maxAheadMs());
+        long now = stream.clock.now();
+        if (known.isEmpty()) {
+            add(stream, new Source(nameIn(producerId, stated), producerId, through, now, time));
+        }
+        for (Source old : known) {
+            Name name = stated.move() == null ? old.name : nameIn(producerId, stated);
+            long movedAt = through > old.through ? time : old.movedAt;
+            add(stream, new Source(name, producerId, Math.max(through, old.through), now, movedAt));
+        }
+    }
+
+    /** The least time that any of the stream's sources has stated, or {@link Long#MAX_VALUE}. */
+    long leastThrough(int streamId) {
+        OfStream stream = streams.get(streamId);
+        return stream == null || stream.byProgress.isEmpty() ? Long.MAX_VALUE : stream.byProgress.first().through;
+    }
+
+    /** The streams whose watermarks follow the clock, and would by this time have passed a source. */
+    List<StreamInfo> awaitedAt(long time) {
+        return streams.isEmpty()
+                ? List.of()
+                : streams.keySet().stream()
+                        .filter(streamId -> isBehindClock(streamId, time))
+                        .map(view.catalog()::stream)
+                        .toList();
+    }
+
+    /**
+     * For each tick, once its requests are noted.
+     *
+     * @return by stream, the least time of the sources that were given up
+     */
+    Map<Integer, Long> giveUpSilent(long lastTime, long time) {
+        if (streams.isEmpty()) {
+            return Map.of();
+        }
+        Map<Integer, Long> givenUp = new TreeMap<>();
+        streams.forEach((streamId, stream) -> {
+            stream.clock.advance(view.spells(streamId), lastTime, time);
+            while (!stream.byName.isEmpty()) {
+                Source source = stream.byName.values().iterator().next();
+                if (stream.clock.msSince(source.heardAt) <= SILENCE_MS) {
+                    break;
+                }
+                remove(stream, source);
+                givenUp.merge(streamId, source.through, Math::min);
+            }
+        });
+        streams.values().removeIf(stream -> stream.byName.isEmpty());
+        return givenUp;
+    }
+
+    /** @param hasPassed whether a stream's data has gone beyond its slowest source */
+    List<String> problems(IntPredicate hasPassed) {
+        return streams.entrySet().stream()
+                .filter(each -> isBehindClock(each.getKey(), view.time())
+                        || (view.time() - each.getValue().byProgress.first().movedAt > STANDS_STILL_MS
+                                && hasPassed.test(each.getKey())))
+                .map(each -> problemOf(each.getKey(), each.getValue().byProgress.first()))
+                .toList();
+    }
+
+    void forget(int streamId) {
+        OfStream stream = streams.remove(streamId);
+        count -= stream == null ? 0 : stream.byName.size();
+    }
+
+    List<Saved> snapshot() {
+        return streams.entrySet().stream()
+                .map(each -> new Saved(
+                        each.getKey(),
+                        each.getValue().clock.now(),
+                        List.copyOf(each.getValue().byName.values())))
+                .toList();
+    }
+
+    void restore(List<Saved> all) {
+        streams.clear();
+        count = 0;
+        for (Saved saved : all) {
+            OfStream stream = new OfStream(saved.silenceClock);
+            streams.put(saved.streamId, stream);
+            saved.sources.forEach(source -> add(stream, source));
+        }
+    }
+
+    private String problemOf(int streamId, Source slowest) {
+        String who = slowest.name.hasPosition
+                ? "the source " + slowest.name.text
+                : "the producer " + new ProducerNumber(slowest.name.text, 0).givenId();
+        return "Results on the measured time of "
+                + view.catalog().stream(streamId).name().written()
+                + (view.spells(streamId).markedBefore() > view.time() ? " are marked because of " : " wait for ")
+                + who + ", which has sent its rows only through " + Instant.ofEpochMilli(slowest.through) + ".";
+    }
+
+    private boolean isBehindClock(int streamId, long time) {
+        Watermark rule = Objects.requireNonNull(ruleOf(streamId));
+        return !rule.followsData() && leastThrough(streamId) < Math.min(rule.behind(time), time - LEAST_AGE_MS);
+    }
+
+    /** A producer speaks for the sources that it last moved, and one that begins to move a source no longer speaks for itself. */
+    private Collection<Source> meantBy(int streamId, String producerId, Condition.Stated stated) {
+        OfStream stream = streams.get(streamId);
+        if (stream == null) {
+            return List.of();
+        }
+        Source named = stream.byName.get(nameIn(producerId, stated));
+        if (named != null) {
+            return List.of(named);
+        }
+        return stream.byName.values().stream()
+                .filter(source ->
+                        source.producerId.equals(producerId) && source.name.hasPosition == (stated.move() == null))
+                .toList();
+    }
+
+    private static Name nameIn(String producerId, Condition.Stated stated) {
+        Condition.Move move = stated.move();
+        return move == null ? new Name(false, producerId) : new Name(true, move.source());
+    }
+
+    private void add(OfStream stream, Source source) {
+        stream.byName.put(source.name, source);
+        stream.byProgress.add(source);
+        count++;
+    }
+
+    private void remove(OfStream stream, Source source) {
+        stream.byName.remove(source.name);
+        stream.byProgress.remove(source);
+        count--;
+    }
+
+    private @Nullable Watermark ruleOf(int streamId) {
+        return view.catalog().stream(streamId).schema().watermark();
+    }
+}
