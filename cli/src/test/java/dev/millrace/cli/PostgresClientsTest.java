@@ -380,7 +380,7 @@ class PostgresClientsTest {
         assertRefused(
                 "0A000", "READ COMMITTED", () -> jdbc.setTransactionIsolation(Connection.TRANSACTION_SERIALIZABLE));
 
-        assertRefused("0A000", "always UTC", () -> execute(jdbc, "SET TIME ZONE 'Europe/Paris'"));
+        assertRefused("0A000", "always UTF8", () -> execute(jdbc, "SET client_encoding = 'LATIN1'"));
         assertRefused("0A000", "COPY", () -> execute(jdbc, "COPY s FROM STDIN"));
         assertRefused("0A000", "second SELECT", () -> execute(jdbc, "SELECT 1 UNION SELECT 2"));
         assertRefused("42704", "work_mem", () -> execute(jdbc, "SET work_mem = 1"));

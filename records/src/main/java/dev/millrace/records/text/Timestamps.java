@@ -6,6 +6,7 @@ import java.math.RoundingMode;
 import java.time.ZoneOffset;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the times of requests and statements: epoch milliseconds, or a date and time. One with no offset is in UTC. */
 public final class Timestamps {
@@ -19,11 +20,13 @@ public final class Timestamps {
                 : parseCalendar(new String(text, offset, length));
     }
 
-    /** The offset that a time is written with, or 0. Call it only for text that {@link #parse} takes. */
-    public static long offsetMsOf(String text) {
-        CalendarTime time = isWholeNumber(text.toCharArray(), 0, text.length()) ? null : CalendarTime.parse(text, null);
-        ZoneOffset offset = time == null ? null : time.offset();
-        return offset == null ? 0 : 1000L * offset.getTotalSeconds();
+    /** The offset that a time is written with, if any. Epoch milliseconds are in UTC. Call it only for text that {@link #parse} takes. */
+    public static @Nullable ZoneOffset offsetOf(String text) {
+        if (isWholeNumber(text.toCharArray(), 0, text.length())) {
+            return ZoneOffset.UTC;
+        }
+        CalendarTime time = CalendarTime.parse(text, null);
+        return time == null ? null : time.offset();
     }
 
     /** As {@link #parse}, for a record. Its number may have been a float, and must not be plainly in another unit. */

@@ -8,11 +8,13 @@ import dev.millrace.server.postgres.read.Context;
 import dev.millrace.server.postgres.read.ListingRows;
 import dev.millrace.server.postgres.read.Select;
 import dev.millrace.server.postgres.wire.ClientMessage.Formats;
+import dev.millrace.server.postgres.wire.Field;
 import dev.millrace.server.postgres.wire.PgType;
 import dev.millrace.server.postgres.wire.SqlState;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Flavour;
 import dev.millrace.sql.plan.ReadPlan;
+import dev.millrace.sql.plan.SessionZone;
 import dev.millrace.sql.planner.ReadPlanner;
 import dev.millrace.sql.syntax.Outline;
 import java.util.HashMap;
@@ -26,6 +28,7 @@ import java.util.stream.IntStream;
 /** Tells what kind a statement is, and makes its portal. Only running that portal changes anything. */
 final class Commands {
     private static final Set<String> ENDINGS = Set.of("COMMIT", "END", "ROLLBACK", "ABORT");
+    private static final Set<String> WRITES = Set.of("INSERT", "UPSERT", "UPDATE", "DELETE");
     private static final Set<String> NOISE = Set.of("", "WORK", "TRANSACTION");
 
     /** PostgreSQL's statements that have no counterpart here. */
@@ -94,31 +97,24 @@ final class Commands {
     }
 
     private Portal select(Prepared statement, Formats formats, Function<List<PgType>, List<Expr>> binder) {
-        ReadPlanner planner = new ReadPlanner(statement.outline().text());
+        ReadPlanner planner = new ReadPlanner(statement.outline().text(), settings.zone());
         if (planner.readsAnything()) {
             transaction.checkMayRead();
         }
         Select select = new Select(planner, context);
         List<PgType> types = statement.types(() -> impliedTypes(select, planner));
-        // A time whose type the client left open may stand where a local one is wanted.
-        List<PgType> readAs = IntStream.range(0, types.size())
-                .mapToObj(index -> types.get(index) == PgType.TIMESTAMPTZ && !statement.isDeclared(index)
-                        ? PgType.TIMESTAMP
-                        : types.get(index))
-                .toList();
-        List<Expr> values = binder.apply(readAs);
+        List<Expr> values = binder.apply(types);
         ReadPlan plan = select.plan(
                 IntStream.range(0, values.size())
-                        .mapToObj(index -> readAs.get(index) == PgType.TIMESTAMP
-                                        && values.get(index) instanceof Expr.TextLiteral time
-                                ? planner.flavouredTime(types.get(index).flavour(), time.value())
-                                : planner.flavoured(types.get(index).flavour(), values.get(index)))
+                        .mapToObj(index -> planner.flavoured(
+                                types.get(index).flavour(), values.get(index), !statement.isDeclared(index)))
                         .toList(),
                 settings.facts());
-        statement.checkColumns(plan.columns());
+        List<Field> fields = Field.of(plan.columns(), planner.outputFlavours());
+        statement.checkColumns(fields);
         formats.checkFits(plan.outputs().size());
         TableVersion table = select.table();
-        return Portal.ofRows(plan.columns(), formats, select.rows(plan))
+        return Portal.ofRows(fields, formats, select.rows(plan))
                 .holding(table == null ? null : context.reader().pin(table));
     }
 
@@ -143,9 +139,10 @@ final class Commands {
 
     /** Only its answer says what columns such a statement has. It changes nothing, so it has been run already. */
     private Portal portalOf(Listing listing, Prepared statement, Formats formats) {
-        statement.checkColumns(listing.columns());
+        List<Field> fields = Field.of(listing.columns());
+        statement.checkColumns(fields);
         formats.checkFits(listing.columns().size());
-        return Portal.ofRows(listing.columns(), formats, new ListingRows(listing, context.memory()));
+        return Portal.ofRows(fields, formats, new ListingRows(listing, context.memory()));
     }
 
     /** Whether a row was there to update or delete is not known, so those tags have no count. */
@@ -158,7 +155,9 @@ final class Commands {
                 outline.keyword(0) + " " + outline.keyword(outline.keyword(1).equals("OR") ? 3 : 1);
         };
         return Portal.ofAction(() -> {
-            transaction.add(text);
+            SessionZone zone = settings.zone();
+            boolean hasZone = WRITES.contains(outline.keyword(0)) && !zone.isUtc();
+            transaction.add(hasZone ? text + " WITH (time_zone = '" + zone.name() + "')" : text);
             return tag;
         });
     }

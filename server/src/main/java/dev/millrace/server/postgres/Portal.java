@@ -1,8 +1,8 @@
 package dev.millrace.server.postgres;
 
-import dev.millrace.records.Column;
 import dev.millrace.server.postgres.read.Rows;
 import dev.millrace.server.postgres.wire.ClientMessage.Formats;
+import dev.millrace.server.postgres.wire.Field;
 import dev.millrace.server.postgres.wire.Replies;
 import dev.millrace.server.postgres.wire.Replies.Mark;
 import dev.millrace.server.postgres.wire.SqlState;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class Portal {
     private static final Rows NO_ROWS = () -> null;
 
-    private final List<Column> columns;
+    private final List<Field> columns;
     private final Formats formats;
     private Rows rows;
     private ReplyBudget.@Nullable Pin table;
@@ -23,14 +23,14 @@ final class Portal {
     /** Does what the statement does, and gives its tag. It is null for a statement with rows. */
     private @Nullable Supplier<String> action;
 
-    private Portal(List<Column> columns, Formats formats, Rows rows, @Nullable Supplier<String> action) {
+    private Portal(List<Field> columns, Formats formats, Rows rows, @Nullable Supplier<String> action) {
         this.columns = columns;
         this.formats = formats;
         this.rows = rows;
         this.action = action;
     }
 
-    static Portal ofRows(List<Column> columns, Formats formats, Rows rows) {
+    static Portal ofRows(List<Field> columns, Formats formats, Rows rows) {
         return new Portal(columns, formats, rows, null);
     }
 

@@ -1,6 +1,6 @@
 package dev.millrace.server.postgres;
 
-import dev.millrace.records.Column;
+import dev.millrace.server.postgres.wire.Field;
 import dev.millrace.server.postgres.wire.PgType;
 import dev.millrace.server.postgres.wire.SqlState;
 import dev.millrace.sql.syntax.Outline;
@@ -18,7 +18,7 @@ final class Prepared {
     private final Outline outline;
     private final List<Integer> declared;
     private @Nullable List<PgType> types;
-    private @Nullable List<Column> columns;
+    private @Nullable List<Field> columns;
 
     Prepared(Outline outline, List<Integer> declared) {
         this.outline = outline;
@@ -60,7 +60,7 @@ final class Prepared {
     }
 
     /** A client need not ask for the columns again, and would misread rows that had others. */
-    void checkColumns(List<Column> now) {
+    void checkColumns(List<Field> now) {
         if (columns != null && !columns.equals(now)) {
             throw SqlState.INVALID_SQL_STATEMENT_NAME.because(
                     "the columns of this prepared statement have changed; prepare it again");

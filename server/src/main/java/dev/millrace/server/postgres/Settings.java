@@ -7,6 +7,7 @@ import dev.millrace.records.Limits;
 import dev.millrace.server.postgres.wire.Replies;
 import dev.millrace.server.postgres.wire.SqlState;
 import dev.millrace.sql.plan.SessionFacts;
+import dev.millrace.sql.plan.SessionZone;
 import dev.millrace.sql.syntax.Outline;
 import dev.millrace.sql.syntax.SqlErrors;
 import java.util.HashMap;
@@ -26,7 +27,7 @@ final class Settings {
     private static final String APPLICATION_NAME = "application_name";
     private static final String STATEMENT_TIMEOUT = "statement_timeout";
     private static final String ISOLATION = "transaction_isolation";
-    private static final String TIME_ZONE = "TimeZone";
+    private static final String TIME_ZONE = "timezone";
 
     /** Clients choose what to send by this number. */
     private static final String VERSION = "15.0 (Millrace)";
@@ -47,7 +48,6 @@ final class Settings {
             new Fixed("client_encoding", "UTF8", "'?(utf-?8|unicode|sql_ascii)'?"),
             new Fixed("DateStyle", "ISO, YMD", "iso.*"),
             new Fixed("IntervalStyle", "postgres", ".*"),
-            new Fixed(TIME_ZONE, "UTC", "(etc/)?(utc|gmt)|[+-]?0+(:00)?"),
             new Fixed("integer_datetimes", "on", ""),
             new Fixed("standard_conforming_strings", "on", "on"),
             new Fixed("extra_float_digits", "1", "[123]"),
@@ -58,10 +58,10 @@ final class Settings {
 
     private final Replies replies;
     private final Map<String, String> facts;
-    private final Map<String, String> initial = new HashMap<>(Map.of(APPLICATION_NAME, "", STATEMENT_TIMEOUT, "0"));
+    private final Map<String, String> initial =
+            new HashMap<>(Map.of(APPLICATION_NAME, "", STATEMENT_TIMEOUT, "0", TIME_ZONE, SessionZone.UTC.name()));
     private final Map<String, String> current = new HashMap<>(initial);
 
-    /** Drivers send their machine's time zone unasked. They are told UTC in return, and every time carries its offset. */
     Settings(Map<String, String> startup, Caller caller, Replies replies) {
         this.replies = replies;
         String claimed = startup.getOrDefault("user", "");
@@ -82,7 +82,7 @@ final class Settings {
         startup.forEach((name, value) -> {
             if (name.equals("options")) {
                 setOptions(value);
-            } else if (!name.equals("user") && !name.equals("database") && !name.equalsIgnoreCase(TIME_ZONE)) {
+            } else if (!name.equals("user") && !name.equals("database")) {
                 set(name, value);
             }
         });
@@ -109,9 +109,13 @@ final class Settings {
         return millis(current.getOrDefault(STATEMENT_TIMEOUT, "0"));
     }
 
+    SessionZone zone() {
+        return zoneNamed(current.getOrDefault(TIME_ZONE, SessionZone.UTC.name()));
+    }
+
     void report() {
         FIXED.forEach(setting -> replies.parameterStatus(setting.name(), setting.value()));
-        reportName();
+        reportChanges();
     }
 
     /** Empty if the statement shows no setting. */
@@ -141,14 +145,19 @@ final class Settings {
                 throw SqlState.FEATURE_NOT_SUPPORTED.because("READ ONLY is supported only after BEGIN");
             }
         } else if (name.equals("TIME")) {
-            set(TIME_ZONE, wordsOf(statement, at + 2, ""));
+            if (Set.of("LOCAL", "DEFAULT").contains(statement.keyword(at + 2))) {
+                reset(TIME_ZONE);
+            } else {
+                set(TIME_ZONE, wordsOf(statement, at + 2, ""));
+                reportChanges();
+            }
         } else if (!Set.of("=", "TO").contains(statement.keyword(at + 1))) {
             throw SqlState.FEATURE_NOT_SUPPORTED.because("only SET name = value is supported");
         } else if (statement.keyword(at + 2).equals("DEFAULT")) {
             reset(name);
         } else {
             set(name, wordsOf(statement, at + 2, ""));
-            reportName();
+            reportChanges();
         }
     }
 
@@ -160,11 +169,14 @@ final class Settings {
         } else if (fixed(key).isEmpty()) {
             set(key, initial.getOrDefault(key, ""));
         }
-        reportName();
+        reportChanges();
     }
 
-    private void reportName() {
+    private void reportChanges() {
         replies.parameterStatus(APPLICATION_NAME, current.getOrDefault(APPLICATION_NAME, ""));
+        SessionZone zone = zone();
+        replies.parameterStatus("TimeZone", zone.name());
+        replies.setZone(zone);
     }
 
     /** As in {@code -c statement_timeout=5s}. */
@@ -182,7 +194,13 @@ final class Settings {
     private void set(String name, String value) {
         String key = name.toLowerCase(Locale.ROOT);
         if (current.containsKey(key)) {
-            current.put(key, key.equals(STATEMENT_TIMEOUT) ? Long.toString(millis(value)) : value);
+            current.put(
+                    key,
+                    switch (key) {
+                        case STATEMENT_TIMEOUT -> Long.toString(millis(value));
+                        case TIME_ZONE -> zoneNamed(value).name();
+                        default -> value;
+                    });
             return;
         }
         Fixed setting = fixed(key)
@@ -190,6 +208,14 @@ final class Settings {
         if (!value.toLowerCase(Locale.ROOT).matches(setting.synonyms())) {
             throw SqlState.FEATURE_NOT_SUPPORTED.because(setting.name() + " is always " + setting.value());
         }
+    }
+
+    private static SessionZone zoneNamed(String name) {
+        SessionZone zone = SessionZone.named(name);
+        if (zone == null) {
+            throw SqlState.INVALID_PARAMETER_VALUE.because(SessionZone.unknown(name));
+        }
+        return zone;
     }
 
     private static long millis(String timeout) {
@@ -212,7 +238,7 @@ final class Settings {
     private static String wordsOf(Outline statement, int from, String between) {
         return statement.words().stream()
                 .skip(from)
-                .map(word -> word.startsWith("'")
+                .map(word -> word.startsWith("'") || word.startsWith("\"")
                         ? word.substring(1, word.length() - 1).replace("''", "'")
                         : word)
                 .collect(Collectors.joining(between));

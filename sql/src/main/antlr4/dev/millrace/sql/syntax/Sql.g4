@@ -16,7 +16,7 @@ statement
     | ALTER STREAM name ADD COLUMN? column (',' ADD COLUMN? column)* EOF  # alterStream
     | CREATE TABLE ifAbsent? table=name '(' tableColumn (',' tableColumn)*
       (',' PRIMARY KEY '(' key+=name (',' key+=name)* ')' (NOT ENFORCED)?)? ')' settings? EOF # createTable
-    | write EOF                                                           # writeRows
+    | write settings* EOF                                                 # writeRows
     | inquiry EOF                                                         # ask
     ;
 

@@ -4,6 +4,7 @@ import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Operator;
 import dev.millrace.sql.plan.Scalar;
+import dev.millrace.sql.plan.SessionZone;
 import dev.millrace.sql.plan.TimeField;
 import dev.millrace.sql.plan.TimeFormat;
 import dev.millrace.sql.plan.ZoneHistory;
@@ -11,24 +12,19 @@ import dev.millrace.sql.syntax.SqlErrors;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks and builds the functions of times. A TIMESTAMP is PostgreSQL's {@code timestamptz} in a session on UTC. What a zone's
+ * Checks and builds the functions of times. A TIMESTAMP is PostgreSQL's {@code timestamptz}. What a zone's
  * clocks show is held in one too, and is known for that by its {@link Flavour}.
  */
 final class Calendar {
-    /** The zones' rules by name, so that plans share one copy. There are about 600. */
+    /** The zones' rules by name, so that plans share one copy. There are about 600, and the fixed offsets of sessions. */
     private static final Map<String, Expr> ZONES = new ConcurrentHashMap<>();
-
-    private static final Map<String, String> ZONE_IDS = ZoneId.getAvailableZoneIds().stream()
-            .collect(Collectors.toUnmodifiableMap(id -> id.toLowerCase(Locale.ROOT), id -> id));
 
     private Calendar() {}
 
@@ -82,15 +78,19 @@ final class Calendar {
 
     private static Expr truncate(List<Expr> arguments, Token place) {
         Functions.checkArity("DATE_TRUNC", arguments, 2, 3, place);
-        TimeField unit = field(Scalars.constant(arguments.get(0), "unit", place), place);
-        if (!unit.isUnit()) {
-            throw SqlErrors.bad(place, "a time cannot be truncated to " + unit);
-        }
-        Expr name = new Expr.TextLiteral(unit.name());
+        Expr name = unitOf(arguments.get(0), place);
         return arguments.size() == 2
                 ? Scalars.checked(Scalar.DATE_TRUNC, List.of(arguments.get(1), name), place)
                 : Scalars.checked(
                         Scalar.TRUNC_IN_ZONE, List.of(arguments.get(1), name, rulesOf(arguments.get(2), place)), place);
+    }
+
+    static Expr unitOf(Expr written, Token place) {
+        TimeField unit = field(Scalars.constant(written, "unit", place), place);
+        if (!unit.isUnit()) {
+            throw SqlErrors.bad(place, "a time cannot be truncated to " + unit);
+        }
+        return new Expr.TextLiteral(unit.name());
     }
 
     private static Expr format(List<Expr> arguments, Token place) {
@@ -122,7 +122,7 @@ final class Calendar {
     /** An offset such as '+01:00' is refused, since PostgreSQL reads it as west of Greenwich and everyone else as east. */
     private static Expr rulesOf(Expr zone, Token place) {
         String name = Scalars.constant(zone, "time zone", place);
-        String id = ZONE_IDS.get(name.toLowerCase(Locale.ROOT));
+        String id = SessionZone.regionNamed(name);
         // To PostgreSQL, CET and its like are offsets that have no summer time.
         if (id == null || id.endsWith("ET")) {
             throw SqlErrors.bad(
@@ -130,8 +130,11 @@ final class Calendar {
                     "unknown time zone " + SqlErrors.quote(name)
                             + "; write it like 'Europe/Paris', or add an INTERVAL for a fixed offset");
         }
+        return rulesOf(ZoneId.of(id));
+    }
+
+    static Expr rulesOf(ZoneId zone) {
         return ZONES.computeIfAbsent(
-                id,
-                known -> new Expr.TextLiteral(ZoneHistory.of(ZoneId.of(known)).toText()));
+                zone.getId(), id -> new Expr.TextLiteral(ZoneHistory.of(zone).toText()));
     }
 }

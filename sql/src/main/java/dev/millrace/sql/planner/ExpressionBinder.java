@@ -23,7 +23,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 
@@ -31,6 +30,8 @@ import org.antlr.v4.runtime.Token;
 final class ExpressionBinder extends SqlBaseVisitor<Expr> {
     private final Resolver scope;
     private final Flavours flavours;
+    private final SessionTimes session;
+    private final ValueTests tests;
     private final TermCounts terms = new TermCounts();
     private Clause clause;
     private int treeDepth;
@@ -39,6 +40,8 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
         this.scope = scope;
         this.clause = clause;
         flavours = scope.flavours();
+        session = flavours.session();
+        tests = new ValueTests(flavours, clause == Clause.TABLE_CHANGE);
     }
 
     Expr bind(ParserRuleContext expression) {
@@ -126,27 +129,20 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
 
     private Expr bindTest(Expr value, SqlParser.TestContext test) {
         Token place = test.start;
-        UnaryOperator<Expr> compared = other -> flavours.comparedWith(value, other, place);
         if (test instanceof SqlParser.ComparisonContext comparison) {
-            Expr other = bind(comparison.value());
-            return Comparisons.compare(
-                    Comparisons.spelt(place.getText()),
-                    flavours.comparedWith(other, value, place),
-                    compared.apply(other),
-                    place);
+            return tests.compare(Comparisons.spelt(place.getText()), value, bind(comparison.value()), place);
         } else if (test instanceof SqlParser.BetweenContext between) {
-            return Comparisons.between(
-                    value, compared.apply(bind(between.low)), compared.apply(bind(between.high)), place);
+            return tests.between(value, bind(between.low), bind(between.high), place);
         } else if (test instanceof SqlParser.InListContext in) {
-            return Comparisons.in(
-                    value, bindAll(in.condition()).stream().map(compared).toList(), place);
+            return tests.in(value, bindAll(in.condition()), place);
         } else if (test instanceof SqlParser.LikeContext like) {
             String escape = like.STRING() == null ? null : Tokens.unquote(like.stop);
             return like.ILIKE() == null
                     ? Calls.like(value, bind(like.value()), escape, place)
                     : Calls.likeInAnyCase(value, bind(like.value()), escape, place);
         } else if (test instanceof SqlParser.DistinctTestContext distinct) {
-            return Comparisons.distinct(value, compared.apply(bind(distinct.value())), place);
+            List<Expr> pair = tests.wholePair(value, bind(distinct.value()), place);
+            return Comparisons.distinct(pair.get(0), pair.get(1), place);
         } else if (test instanceof SqlParser.TruthTestContext truth) {
             Expr condition = Types.require(value, ColumnType.BOOLEAN, "IS " + Tokens.keyword(truth.truth), place);
             return truth.UNKNOWN() != null
@@ -180,8 +176,9 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
         if (literal.DATE() != null) {
             return flavours.as(Flavour.DATE, TimeLiterals.date(text, literal.stop));
         }
-        Expr instant = TimeLiterals.time(text, literal.stop);
-        return literal.TIMESTAMP() != null ? flavours.written(Flavour.LOCAL, text, instant) : instant;
+        return literal.TIMESTAMP() != null
+                ? flavours.written(Flavour.LOCAL, text, TimeLiterals.time(text, literal.stop))
+                : session.instant(new Expr.TextLiteral(text), literal.stop);
     }
 
     @Override
@@ -200,7 +197,9 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
         return cast(bind(cast.value()), cast.type());
     }
 
-    private Expr cast(Expr value, SqlParser.TypeContext type) {
+    private Expr cast(Expr written, SqlParser.TypeContext type) {
+        boolean toTime = TypeNames.ofParameter(type) == ColumnType.TIMESTAMP;
+        Expr value = toTime ? session.beforeCast(written, TypeNames.flavourOf(type), type.start) : written;
         Expr cast = TypeNames.cast(value, type);
         Expr shown = cast.type() == ColumnType.VARCHAR ? flavours.toShow(value, type.start) : value;
         return flavours.cast(
@@ -212,7 +211,8 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
         String field = extract.name() == null
                 ? Tokens.unquote(extract.STRING().getSymbol())
                 : Tokens.name(extract.name()).written();
-        return Calendar.extract(field, bind(extract.condition()), extract.start);
+        return Calendar.extract(
+                field, session.forField(field, bind(extract.condition()), extract.start), extract.start);
     }
 
     @Override
@@ -265,15 +265,12 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
             conditions.add(
                     subject == null
                             ? Types.require(when, ColumnType.BOOLEAN, "WHEN", branch.start)
-                            : Comparisons.compare(
-                                    Operator.EQUAL,
-                                    subject,
-                                    flavours.comparedWith(subject, when, branch.start),
-                                    branch.start));
+                            : tests.compare(Operator.EQUAL, subject, when, branch.start));
             values.add(bind(branch.then));
         }
         values.add(choice.otherwise == null ? Types.BARE_NULL : bind(choice.otherwise));
-        return flavours.likeAll(Calls.choose(conditions, values, choice.start), values);
+        List<Expr> results = session.argumentsOf("CASE", values, choice.start);
+        return flavours.likeAll(Calls.choose(conditions, results, choice.start), results);
     }
 
     @Override
@@ -298,15 +295,17 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
                 && flavours.of(arguments.get(0)) != Flavour.WIDE) {
             return scope.call(function, List.of(Scalars.inOwnWidth(arguments.get(0))), place);
         } else if (function.equals("NULLIF") && arguments.size() == 2) {
-            List<Expr> compared =
-                    List.of(arguments.get(0), flavours.comparedWith(arguments.get(0), arguments.get(1), place));
+            List<Expr> compared = tests.wholePair(arguments.get(0), arguments.get(1), place);
             Expr kept = flavours.likeAll(scope.call(function, compared, place), compared.subList(0, 1));
             return flavours.widenedTo(compared.get(1), kept);
         } else if (function.equals("MOD")) {
             Functions.checkArity(function, arguments, 2, 2, place);
             return flavours.arithmetic(Operator.REMAINDER, arguments.get(0), arguments.get(1), place);
+        } else if (function.equals("DATE_TRUNC") && session.truncatesOnClock(arguments)) {
+            return session.truncated(arguments.get(0), arguments.get(1), place);
         }
-        return flavours.ofCall(function, scope.call(function, arguments, place), arguments);
+        List<Expr> converted = session.argumentsOf(function, arguments, place);
+        return flavours.ofCall(function, scope.call(function, converted, place), converted);
     }
 
     private Expr bindAggregate(Aggregate.Kind kind, SqlParser.CallContext call) {
@@ -330,6 +329,10 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
             case "TIME_WEIGHTED_AVG" ->
                 scope.series(call.start).timeWeightedMean(aggregate.argument(), filter, call.start);
             case "COUNT" -> scope.aggregate(aggregate, call.start);
+            case "SUM" -> {
+                Expr sum = flavours.likeAll(scope.aggregate(aggregate, call.start), written.subList(0, 1));
+                yield scope.sumsAreNumeric() ? flavours.summed(written.get(0), sum) : sum;
+            }
             default ->
                 flavours.likeAll(
                         scope.aggregate(aggregate, call.start),
@@ -382,8 +385,16 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
         Operator operator = Calls.arithmeticSpelt(arithmetic.operator);
         Span span = operator == Operator.ADD || operator == Operator.SUBTRACT ? Span.of(arithmetic.right) : null;
         Expr left = bind(arithmetic.left);
-        return span != null && span.months() != 0
-                ? flavours.movedFrom(left, span.move(left, operator, arithmetic.operator))
-                : flavours.arithmetic(operator, left, bind(arithmetic.right), arithmetic.operator);
+        Token symbol = arithmetic.operator;
+        if (span != null && session.movesOnClock(left, span)) {
+            return session.moved(left, span, operator, symbol);
+        } else if (span != null && span.months() != 0) {
+            return flavours.movedFrom(left, span.move(left, operator, symbol));
+        }
+        Expr right = bind(arithmetic.right);
+        Span first = operator == Operator.ADD ? Span.of(arithmetic.left) : null;
+        return first != null && session.movesOnClock(right, first)
+                ? session.moved(right, first, operator, symbol)
+                : flavours.arithmetic(operator, left, right, symbol);
     }
 }

@@ -3,6 +3,7 @@ package dev.millrace.sql.planner;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Flavour;
+import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.Operator;
 import dev.millrace.sql.syntax.SqlErrors;
 import java.util.IdentityHashMap;
@@ -22,6 +23,17 @@ final class Flavours {
 
     /** The times that were written with an offset and no type that keeps it, and their texts. */
     private final IdentityHashMap<Expr, String> withOffsets = new IdentityHashMap<>(0);
+
+    private final SessionTimes session = new SessionTimes(this);
+    private final FineTimes fine = new FineTimes();
+
+    SessionTimes session() {
+        return session;
+    }
+
+    FineTimes fine() {
+        return fine;
+    }
 
     Flavour of(Expr expr) {
         return byExpr.getOrDefault(expr, Flavour.PLAIN);
@@ -47,7 +59,11 @@ final class Flavours {
      * clock shows, as in PostgreSQL.
      */
     Expr written(Flavour flavour, String text, Expr instant) {
-        if (!TimeLiterals.hasOffset(text)) {
+        fine.read(text, instant);
+        boolean isOpen = flavour == Flavour.PLAIN && !session.isUtc();
+        if (isOpen && !TimeLiterals.namesOffset(text)) {
+            return as(Flavour.LOCAL, instant);
+        } else if (!isOpen && !TimeLiterals.hasOffset(text)) {
             return as(flavour, instant);
         }
         Expr copy = copyOf(instant);
@@ -118,7 +134,7 @@ final class Flavours {
         requireTold(time, place);
         return of(time) == Flavour.LOCAL || of(time) == Flavour.SHIFTED
                 ? Calendar.fromLocal(of(time) == Flavour.LOCAL ? time : onItsClock(time, place), zone, place)
-                : as(Flavour.LOCAL, Calendar.toLocal(time, zone, place));
+                : as(Flavour.LOCAL, Calendar.toLocal(session.instant(time, place), zone, place));
     }
 
     /** For an integer that PostgreSQL would have converted to the other's type. */
@@ -127,6 +143,27 @@ final class Flavours {
         return hasFraction && Types.isInteger(value.type()) && of(value) != Flavour.INTERVAL
                 ? as(Flavour.NUMERIC, value)
                 : value;
+    }
+
+    /** For a sum of these values, which PostgreSQL gives as a {@code numeric} unless they fit in 32 bits. */
+    Expr summed(Expr value, Expr sum) {
+        return Types.isInteger(value.type()) && of(value) != Flavour.INTERVAL && !isNarrow(value)
+                ? as(Flavour.NUMERIC, sum)
+                : sum;
+    }
+
+    /** Whether PostgreSQL would hold the integer in 32 bits, though arithmetic here has 64. */
+    private boolean isNarrow(Expr integer) {
+        if (of(integer) == Flavour.WIDE || of(integer) == Flavour.NUMERIC) {
+            return false;
+        } else if (integer.type() == ColumnType.INT || integer instanceof Expr.NullLiteral) {
+            return true;
+        }
+        return integer instanceof Expr.Call call
+                ? call.operands().stream()
+                        .filter(operand -> Types.isInteger(operand.type()))
+                        .allMatch(this::isNarrow)
+                : integer instanceof Expr.LongLiteral literal && literal.value() == (int) literal.value();
     }
 
     /** For a time that is another moved by an interval. */
@@ -149,10 +186,15 @@ final class Flavours {
         return values.stream().map(value -> toShow(value, place)).toList();
     }
 
-    /** Text that is compared with a date is a date, and with a local time, a local time. */
+    /** Text is read as the kind of value that it is compared with, such as a date, a local time or a number. */
     Expr comparedWith(Expr value, Expr other, Token place) {
         if (other instanceof Expr.TextLiteral text && of(value) == Flavour.DATE) {
-            return TimeLiterals.date(text.value(), place);
+            return as(Flavour.DATE, TimeLiterals.date(text.value(), place));
+        } else if (other instanceof Expr.TextLiteral text && Types.isNumber(value.type())) {
+            Expr number = of(value) == Flavour.INTERVAL
+                    ? Span.lengthOf(text.value())
+                    : Literals.parse(text.value(), Types.widened(value.type()));
+            return number == null ? other : number;
         }
         boolean hasNoZone = of(value) == Flavour.LOCAL || of(value) == Flavour.DATE;
         return hasNoZone && (textOf(other) != null || of(other) == Flavour.SHIFTED) ? onItsClock(other, place) : other;
@@ -166,7 +208,7 @@ final class Flavours {
                     "this is used as a local time, but is computed from a TIMESTAMP that has an offset; leave the offset out, or"
                             + " make that a TIMESTAMPTZ");
         }
-        return TimeLiterals.local(text, place);
+        return as(Flavour.LOCAL, fine.read(text, TimeLiterals.local(text, place)));
     }
 
     private @Nullable String textOf(Expr value) {
@@ -178,6 +220,14 @@ final class Flavours {
             requireTold(left, symbol);
             requireTold(right, symbol);
         }
+        if (!session.isUtc() && left.type() == ColumnType.TIMESTAMP && right.type() == ColumnType.TIMESTAMP) {
+            List<Expr> times = session.aligned(List.of(left, right), symbol);
+            return arithmeticOfAligned(operator, times.get(0), times.get(1), symbol);
+        }
+        return arithmeticOfAligned(operator, left, right, symbol);
+    }
+
+    private Expr arithmeticOfAligned(Operator operator, Expr left, Expr right, Token symbol) {
         if (of(left) == Flavour.DATE && of(right) == Flavour.DATE && operator == Operator.SUBTRACT) {
             return Calls.arithmetic(Operator.DIVIDE, Calls.arithmetic(operator, left, right, symbol), DAY_MS, symbol);
         } else if (of(left) == Flavour.DATE && isBareNumber(right)) {
@@ -229,7 +279,7 @@ final class Flavours {
         return of(time) == Flavour.LOCAL || of(time) == Flavour.UNTOLD || of(time) == Flavour.SHIFTED;
     }
 
-    private void requireTold(Expr value, Token place) {
+    void requireTold(Expr value, Token place) {
         if (of(value) == Flavour.UNTOLD) {
             throw SqlErrors.bad(
                     place,
@@ -272,13 +322,13 @@ final class Flavours {
                 : operands.contains(Flavour.NUMERIC) ? Flavour.NUMERIC : Flavour.PLAIN;
     }
 
-    private static Expr copyOf(Expr expr) {
+    private Expr copyOf(Expr expr) {
         if (expr instanceof Expr.Call call) {
             return new Expr.Call(call.operator(), call.operands(), call.type());
         } else if (expr instanceof Expr.Input input) {
             return new Expr.Input(input.index(), input.type());
         } else if (expr instanceof Expr.LongLiteral integer) {
-            return new Expr.LongLiteral(integer.value(), integer.type());
+            return fine.like(expr, new Expr.LongLiteral(integer.value(), integer.type()));
         } else if (expr instanceof Expr.DoubleLiteral real) {
             return new Expr.DoubleLiteral(real.value());
         }

@@ -98,6 +98,11 @@ final class ReadBinder implements Resolver {
     }
 
     @Override
+    public boolean sumsAreNumeric() {
+        return true;
+    }
+
+    @Override
     public Expr resolve(ReferenceContext reference, Clause clause) {
         Expr found = ReadPlanner.find(input.columns(), reference);
         if (reference.qualifier != null) {
@@ -144,7 +149,8 @@ final class ReadBinder implements Resolver {
         String fact = constants.facts().functions().get(function);
         return switch (function) {
             case "NOW", "CURRENT_TIMESTAMP" -> now();
-            case "CURRENT_DATE" -> flavours.as(Flavour.DATE, Calendar.startOfDay(now()));
+            case "CURRENT_DATE" ->
+                flavours.as(Flavour.DATE, Calendar.startOfDay(flavours.session().onClock(now(), read.start)));
             default -> fact == null ? null : new Expr.TextLiteral(fact);
         };
     }

@@ -9,6 +9,7 @@ import dev.millrace.sql.plan.Flavour;
 import dev.millrace.sql.plan.ReadPlan;
 import dev.millrace.sql.plan.ReadPlan.Named;
 import dev.millrace.sql.plan.SessionFacts;
+import dev.millrace.sql.plan.SessionZone;
 import dev.millrace.sql.syntax.Outline;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlLexer;
@@ -25,7 +26,6 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -75,7 +75,12 @@ public final class ReadPlanner {
 
     /** The statement must begin with SELECT. */
     public ReadPlanner(String statement) {
+        this(statement, SessionZone.UTC);
+    }
+
+    public ReadPlanner(String statement, SessionZone zone) {
         this(new StatementReader(statement).nextRead(), new Flavours());
+        flavours.session().setZone(zone);
     }
 
     private ReadPlanner(ReadContext read, Flavours flavours) {
@@ -119,14 +124,24 @@ public final class ReadPlanner {
         });
     }
 
-    /** The constant to give for a parameter that was sent with this flavour. */
-    public Expr flavoured(Flavour flavour, Expr parameter) {
-        return flavours.as(flavour, parameter);
+    /**
+     * The constant to give for a parameter that was sent with this flavour.
+     *
+     * @param isOpen the client left its type open, so a time may stand where a local one is wanted
+     */
+    public Expr flavoured(Flavour flavour, Expr parameter, boolean isOpen) {
+        String text = TimeLiterals.textOfUnread(parameter);
+        if (text == null) {
+            return flavours.as(flavour, parameter);
+        }
+        return flavour == Flavour.PLAIN && !isOpen
+                ? flavours.session().instant(new Expr.TextLiteral(text), read.start)
+                : flavours.written(flavour, text, TimeLiterals.time(text, read.start));
     }
 
-    /** The same for a time that was sent as text, whose type has no zone or was left open. */
-    public Expr flavouredTime(Flavour flavour, String text) {
-        return flavours.written(flavour, text, Objects.requireNonNull(TimeLiterals.parse(text)));
+    /** Of each output, once the statement is planned. */
+    public List<Flavour> outputFlavours() {
+        return outputFlavours;
     }
 
     private <T> Map<Integer, T> ofParameters(Function<ParseTree, @Nullable T> implied) {

@@ -10,6 +10,7 @@ import dev.millrace.sql.Cohorts;
 import dev.millrace.sql.Inquiry;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.ResultSchema;
+import dev.millrace.sql.plan.SessionZone;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlLexer;
 import dev.millrace.sql.syntax.SqlParser;
@@ -124,7 +125,8 @@ public final class RequestPlanner {
         } else if (statement instanceof WriteRowsContext rows) {
             NameContext table = RowsPlanner.tableOf(rows.write());
             budget.startStatement();
-            return new RowsPlanner(table, streams.tableOf(table), budget).plan(rows.write());
+            SessionZone zone = new Settings(rows.settings(), List.of(Settings.TIME_ZONE)).zone();
+            return new RowsPlanner(table, streams.tableOf(table), zone, budget).plan(rows.write());
         } else if (statement instanceof CreateQueryContext create) {
             checkCount(++queriesCreated, Limits.QUERIES, "queries", create.start);
             return create(

@@ -19,6 +19,11 @@ interface Resolver {
         return new Flavours();
     }
 
+    /** Whether the SUM of a BIGINT divides as PostgreSQL's does, with a fraction. In a standing query it is an integer like any other. */
+    default boolean sumsAreNumeric() {
+        return false;
+    }
+
     /** A scalar function, whose name is in capitals. */
     default Expr call(String function, List<Expr> arguments, Token place) {
         return Functions.call(function, arguments, place);

@@ -11,6 +11,7 @@ import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.Operator;
+import dev.millrace.sql.plan.SessionZone;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlParser.AssignmentContext;
 import dev.millrace.sql.syntax.SqlParser.ConditionContext;
@@ -36,10 +37,11 @@ final class RowsPlanner {
     private final Name table;
     private final Schema schema;
     private final FromClause from;
+    private final SessionTimes session;
     private final PlanBudget budget;
     private final RowsWriter rows;
 
-    RowsPlanner(NameContext name, Schema schema, PlanBudget budget) {
+    RowsPlanner(NameContext name, Schema schema, SessionZone zone, PlanBudget budget) {
         table = Tokens.name(name);
         if (!schema.isTable()) {
             throw SqlErrors.bad(
@@ -49,6 +51,8 @@ final class RowsPlanner {
         this.schema = schema;
         this.budget = budget;
         from = new FromClause(table, new StreamColumns(schema), budget);
+        session = from.scope.flavours().session();
+        session.setZone(zone);
         rows = new RowsWriter(schema.types());
     }
 
@@ -189,7 +193,9 @@ final class RowsPlanner {
 
     private Expr constant(Expr written, int column, Token place) {
         ColumnType type = schema.columns().get(column).type();
-        Expr value = Types.isInteger(type) ? Types.asIntegerIfWhole(written) : written;
+        Expr value = Types.isInteger(type)
+                ? Types.asIntegerIfWhole(written)
+                : type == ColumnType.TIMESTAMP ? session.instant(written, place) : written;
         if (!Literals.isLiteral(value)) {
             throw SqlErrors.bad(place, "the value of " + nameOf(column) + " must be a constant");
         } else if (value instanceof Expr.TextLiteral text) {

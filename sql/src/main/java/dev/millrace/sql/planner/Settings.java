@@ -2,6 +2,7 @@ package dev.millrace.sql.planner;
 
 import dev.millrace.records.Limits;
 import dev.millrace.records.Priority;
+import dev.millrace.sql.plan.SessionZone;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlParser.SettingContext;
 import dev.millrace.sql.syntax.SqlParser.SettingsContext;
@@ -20,6 +21,8 @@ final class Settings {
     static final String UNKNOWN_FIELDS = "unknown_fields";
 
     static final String PRIORITY = "priority";
+
+    static final String TIME_ZONE = "time_zone";
 
     private final Map<String, SettingContext> byKey = new HashMap<>();
 
@@ -58,6 +61,19 @@ final class Settings {
                         setting.text != null && priority.name().equalsIgnoreCase(Tokens.unquote(setting.text)))
                 .findAny()
                 .orElseThrow(() -> SqlErrors.bad(setting.start, "priority must be 'low', 'normal' or 'high'"));
+    }
+
+    SessionZone zone() {
+        SettingContext setting = byKey.get(TIME_ZONE);
+        if (setting == null) {
+            return SessionZone.UTC;
+        }
+        String name = setting.text == null ? "" : Tokens.unquote(setting.text);
+        SessionZone zone = SessionZone.named(name);
+        if (zone == null) {
+            throw SqlErrors.bad(setting.start, SessionZone.unknown(name));
+        }
+        return zone;
     }
 
     long retentionMs() {

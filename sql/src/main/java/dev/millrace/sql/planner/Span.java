@@ -15,8 +15,13 @@ import org.antlr.v4.runtime.CommonToken;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
-/** An interval in an expression. It may have several parts, and months, which have a length only once they are added to a time. */
-public record Span(long months, long millis) {
+/** An interval in an expression. It may have several parts, and months, which have a length only once they are added to a time.
+ *
+ * @param daysMs the part of {@code millis} that was written in days or weeks
+ */
+public record Span(long months, long millis, long daysMs) {
+    private static final Pattern DAYS =
+            Pattern.compile(" *+[-+]?\\d+(?:\\.0*)? *+(?:d|days?|weeks?) *+", Pattern.CASE_INSENSITIVE);
     private static final Pattern PART = Pattern.compile(
             " *+(?:([-+]?)(\\d{1,9}):([0-5]\\d)(?::([0-5]\\d(?:\\.\\d{1,9})?))?"
                     + "|([-+]?\\d{1,6}) *+(mon|month|year)s?\\b|([-+]?[\\d.]++ *+\\p{Alpha}++)) *+",
@@ -56,21 +61,25 @@ public record Span(long months, long millis) {
     static Span parse(String text, Token place) {
         long months = 0;
         long millis = 0;
+        long daysMs = 0;
         Matcher part = PART.matcher(text);
         do {
             if (!part.lookingAt()) {
                 // It is no single length either, and that says best what is wrong.
-                return new Span(0, Durations.millis(text, place));
+                return new Span(0, Durations.millis(text, place), 0);
             } else if (part.group(5) != null) {
                 months += Long.parseLong(part.group(5)) * (part.group(6).equalsIgnoreCase("year") ? 12 : 1);
             } else {
+                daysMs = part.group(7) != null && DAYS.matcher(part.group(7)).matches()
+                        ? sum(daysMs, Durations.millis(part.group(7), place), place)
+                        : daysMs;
                 millis = sum(
                         millis,
                         part.group(7) != null ? Durations.millis(part.group(7), place) : clock(part, place),
                         place);
             }
         } while (part.region(part.end(), text.length()).regionStart() < text.length());
-        return new Span(months, millis);
+        return new Span(months, millis, daysMs);
     }
 
     Expr asLength(Token place) {
@@ -85,7 +94,7 @@ public record Span(long months, long millis) {
     /** The months come first, as in PostgreSQL. */
     Expr move(Expr time, Operator direction, Token place) {
         Expr count = Scalars.integer(direction == Operator.ADD ? months : -months);
-        Expr moved = Scalars.checked(Scalar.ADD_MONTHS, List.of(time, count), place);
+        Expr moved = months == 0 ? time : Scalars.checked(Scalar.ADD_MONTHS, List.of(time, count), place);
         return millis == 0 ? moved : Calls.arithmetic(direction, moved, Scalars.integer(millis), place);
     }
 

@@ -6,7 +6,10 @@ import dev.millrace.records.MillraceException;
 import dev.millrace.records.text.Timestamps;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
+import dev.millrace.sql.plan.Operator;
 import dev.millrace.sql.syntax.SqlErrors;
+import java.time.ZoneOffset;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.antlr.v4.runtime.Token;
@@ -20,6 +23,8 @@ public final class TimeLiterals {
             Pattern.compile("(\\d{4}-\\d\\d-\\d\\d) *+(Z|[-+]\\d\\d(?::\\d\\d)?)");
     private static final Pattern DATE_FIRST = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d)[ T+-].*");
 
+    private static final Pattern PAST_MILLISECOND = Pattern.compile("(?:[:.]\\d\\d|\\d{6})[.,]\\d{3}0*[1-9]");
+
     private TimeLiterals() {}
 
     /** Null if the text is no time. */
@@ -31,9 +36,31 @@ public final class TimeLiterals {
         return isRefused ? null : Literals.parse(spelt, ColumnType.TIMESTAMP);
     }
 
+    /** For a parameter, whose place decides what its text means. Null if the text is no time. */
+    public static @Nullable Expr unread(String text) {
+        return parse(text) == null
+                ? null
+                : new Expr.Call(Operator.CAST, List.of(new Expr.TextLiteral(text)), ColumnType.TIMESTAMP);
+    }
+
+    static @Nullable String textOfUnread(Expr parameter) {
+        return parameter instanceof Expr.Call cast
+                ? ((Expr.TextLiteral) cast.operands().get(0)).value()
+                : null;
+    }
+
     /** Whether the text is a time with an offset other than 0. */
-    public static boolean hasOffset(String text) {
+    static boolean hasOffset(String text) {
         return parse(text) != null && offsetMsOf(text) != 0;
+    }
+
+    /** Whether a time is an instant by itself, in any session. */
+    static boolean namesOffset(String time) {
+        return Timestamps.offsetOf(asForIngest(time.strip())) != null;
+    }
+
+    static boolean hasPartsOfMillisecond(String time) {
+        return PAST_MILLISECOND.matcher(time).find();
     }
 
     /** What its clock shows, whatever offset follows. */
@@ -43,7 +70,8 @@ public final class TimeLiterals {
     }
 
     private static long offsetMsOf(String time) {
-        return Timestamps.offsetMsOf(asForIngest(time.strip()));
+        ZoneOffset offset = Timestamps.offsetOf(asForIngest(time.strip()));
+        return offset == null ? 0 : 1000L * offset.getTotalSeconds();
     }
 
     private static String asForIngest(String bare) {

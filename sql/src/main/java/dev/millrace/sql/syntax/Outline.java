@@ -133,9 +133,11 @@ public record Outline(String text, List<String> words, int parameters, Set<Strin
     }
 
     private static String spell(Expr constant, Flavour flavour) {
-        if (constant instanceof Expr.TextLiteral text) {
-            return (flavour == Flavour.LOCAL ? "TIMESTAMP '" : "'")
-                    + text.value().replace("'", "''") + "'";
+        if (constant instanceof Expr.Call unreadTime) {
+            return (flavour == Flavour.LOCAL ? "TIMESTAMP " : "TIMESTAMPTZ ")
+                    + spell(unreadTime.operands().get(0), flavour);
+        } else if (constant instanceof Expr.TextLiteral text) {
+            return "'" + text.value().replace("'", "''") + "'";
         } else if (constant instanceof Expr.DoubleLiteral real) {
             return Double.toString(real.value());
         } else if (constant instanceof Expr.LongLiteral integer) {

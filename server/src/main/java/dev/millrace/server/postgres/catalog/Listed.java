@@ -8,6 +8,7 @@ import dev.millrace.records.Limits;
 import dev.millrace.records.Schema;
 import dev.millrace.server.postgres.read.Relation;
 import dev.millrace.server.postgres.wire.PgType;
+import dev.millrace.sql.planner.ReadPlanner;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,9 +63,14 @@ record Listed(long oid, String name, String kind, Supplier<List<Attribute>> colu
     }
 
     private static List<Attribute> columnsOf(QueryInfo query) {
-        return Relation.of(query).columns().stream()
-                .map(column ->
-                        new Attribute(column.name(), PgType.of(column.value().type()), false))
+        ReadPlanner.Input row = Relation.of(query);
+        return IntStream.range(0, row.columns().size())
+                .mapToObj(index -> new Attribute(
+                        row.columns().get(index).name(),
+                        PgType.ofResult(
+                                row.columns().get(index).value().type(),
+                                row.flavours().get(index)),
+                        false))
                 .toList();
     }
 }

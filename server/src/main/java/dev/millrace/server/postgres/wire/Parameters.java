@@ -8,6 +8,11 @@ import dev.millrace.sql.planner.TimeLiterals;
 import dev.millrace.sql.syntax.SqlErrors;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +25,7 @@ public final class Parameters {
 
     private Parameters() {}
 
-    /** A {@code timestamp} that has an offset stays text, since its place decides whether the offset counts. */
+    /** A time may stay {@link TimeLiterals#unread}, since its place decides what its offset and its last digits do. */
     public static Expr read(@Nullable ByteBuffer value, PgType type, boolean binary) {
         if (value == null) {
             return new Expr.NullLiteral(type.columnType());
@@ -37,7 +42,7 @@ public final class Parameters {
             case FLOAT4 -> finite(value.getFloat());
             case FLOAT8 -> finite(value.getDouble());
             case NUMERIC -> ofText(numeric(value).toPlainString(), type);
-            case TIMESTAMP, TIMESTAMPTZ -> time(Math.floorDiv(value.getLong(), 1000));
+            case TIMESTAMP, TIMESTAMPTZ -> fineTime(value.getLong(), type);
             case DATE -> time(TimeUnit.DAYS.toMillis(value.getInt()));
             case INTERVAL -> interval(value);
             case TEXT, VARCHAR, BPCHAR -> new Expr.TextLiteral(Fields.utf8(value));
@@ -57,8 +62,7 @@ public final class Parameters {
             case NUMERIC -> number(text);
             case INTERVAL -> Span.lengthOf(text);
             case DATE -> TimeLiterals.parseDate(text);
-            case TIMESTAMP -> TimeLiterals.hasOffset(text) ? new Expr.TextLiteral(text) : TimeLiterals.parse(text);
-            case TIMESTAMPTZ -> TimeLiterals.parse(text);
+            case TIMESTAMP, TIMESTAMPTZ -> TimeLiterals.unread(text);
             default -> Literals.parse(text, type.columnType());
         };
         if (value == null) {
@@ -97,11 +101,26 @@ public final class Parameters {
 
     /** Microseconds, days and months. */
     private static Expr interval(ByteBuffer in) {
-        long millis = in.getLong() / 1000 + TimeUnit.DAYS.toMillis(in.getInt());
-        if (in.getInt() != 0) {
+        long micros = in.getLong();
+        long millis = micros / 1000 + TimeUnit.DAYS.toMillis(in.getInt());
+        if (micros % 1000 != 0) {
+            throw SqlState.INVALID_PARAMETER_VALUE.because("an interval must be a whole number of milliseconds");
+        } else if (in.getInt() != 0) {
             throw SqlState.FEATURE_NOT_SUPPORTED.because("an interval with months is not supported as a parameter");
         }
         return new Expr.LongLiteral(millis, ColumnType.BIGINT);
+    }
+
+    private static Expr fineTime(long microsSince2000, PgType type) {
+        Expr whole = time(Math.floorDiv(microsSince2000, 1000));
+        if (microsSince2000 % 1000 == 0) {
+            return whole;
+        }
+        Instant time = Instant.ofEpochMilli(PgType.EPOCH_MS).plus(microsSince2000, ChronoUnit.MICROS);
+        String text = type == PgType.TIMESTAMP
+                ? LocalDateTime.ofInstant(time, ZoneOffset.UTC).toString()
+                : time.toString();
+        return Objects.requireNonNullElse(TimeLiterals.unread(text), whole);
     }
 
     private static Expr time(long msSince2000) {

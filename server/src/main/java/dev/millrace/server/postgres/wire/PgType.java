@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** PostgreSQL's types that have a counterpart here. The first of each {@link ColumnType} is the one that results have. */
+/** PostgreSQL's types that have a counterpart here. The first of each {@link ColumnType} is the one that results have, but for dates and local times. */
 public enum PgType {
     INT8(20, 8, ColumnType.BIGINT),
     INT4(23, 4, ColumnType.INT),
@@ -44,6 +44,11 @@ public enum PgType {
     /** What a parameter is sent as, if its place implies this. */
     public static PgType of(ColumnType type, Flavour flavour) {
         return flavour == Flavour.DATE ? DATE : flavour == Flavour.INTERVAL ? INTERVAL : of(type);
+    }
+
+    /** What a column is sent as. A client would move a date or a local time to its own zone, if it came as an instant. */
+    public static PgType ofResult(ColumnType type, Flavour flavour) {
+        return flavour == Flavour.DATE ? DATE : flavour == Flavour.LOCAL ? TIMESTAMP : of(type);
     }
 
     public static PgType withOid(int oid) {

@@ -1,8 +1,8 @@
 package dev.millrace.server.postgres.wire;
 
-import dev.millrace.records.Column;
 import dev.millrace.server.postgres.wire.ClientMessage.Formats;
 import dev.millrace.server.runtime.Utf8Pieces;
+import dev.millrace.sql.plan.SessionZone;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -36,6 +36,11 @@ public final class Replies {
 
     private final Values speller = new Values();
     private ByteBuf out = Unpooled.buffer();
+
+    /** Instants are spelt in this zone from now on. */
+    public void setZone(SessionZone zone) {
+        speller.setZone(zone);
+    }
 
     public int size() {
         return out.readableBytes();
@@ -95,12 +100,12 @@ public final class Replies {
     }
 
     /** No column is of a table, or has a type modifier. */
-    public void columns(List<Column> columns, Formats formats) {
+    public void columns(List<Field> columns, Formats formats) {
         message('T', () -> {
             out.writeShort(columns.size());
             for (int index = 0; index < columns.size(); index++) {
-                PgType type = PgType.of(columns.get(index).type());
-                text(columns.get(index).name().written());
+                PgType type = columns.get(index).type();
+                text(columns.get(index).name());
                 out.writeInt(0)
                         .writeShort(0)
                         .writeInt(type.oid())
@@ -125,7 +130,7 @@ public final class Replies {
      *
      * @param drain called between the pieces of a long row, which is never gathered whole. It must not throw
      */
-    public void row(@Nullable Object[] values, List<Column> columns, Formats formats, Runnable drain) {
+    public void row(@Nullable Object[] values, List<Field> columns, Formats formats, Runnable drain) {
         if (charsIn(values, columns.size()) > PIECE_CHARS) {
             longRow(values, columns, formats, drain);
             return;
@@ -139,7 +144,7 @@ public final class Replies {
     }
 
     /** Whatever could fail has been tried by the time that the row's length is known. */
-    private void longRow(@Nullable Object[] values, List<Column> columns, Formats formats, Runnable drain) {
+    private void longRow(@Nullable Object[] values, List<Field> columns, Formats formats, Runnable drain) {
         ByteBuf others = Unpooled.buffer();
         long length = Integer.BYTES + Short.BYTES;
         for (int index = 0; index < columns.size() && length <= MOST_ROW_BYTES; index++) {
@@ -167,7 +172,7 @@ public final class Replies {
         }
     }
 
-    private void value(@Nullable Object value, Column column, boolean binary, ByteBuf into) {
+    private void value(@Nullable Object value, Field column, boolean binary, ByteBuf into) {
         int lengthAt = into.writerIndex();
         into.writeInt(-1);
         if (value != null) {

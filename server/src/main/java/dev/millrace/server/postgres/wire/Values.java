@@ -1,12 +1,15 @@
 package dev.millrace.server.postgres.wire;
 
 import com.fasterxml.jackson.core.io.NumberOutput;
-import dev.millrace.records.ColumnType;
+import dev.millrace.sql.plan.SessionZone;
 import io.netty.buffer.ByteBuf;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.Arrays;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Writes result values as PostgreSQL would. A value is a Boolean, Long, Double or String. */
@@ -22,35 +25,58 @@ public final class Values {
 
     private final @Nullable String[] recentTexts = new String[RECENT_TIMES];
 
-    void write(Object value, ColumnType type, boolean binary, ByteBuf out) {
-        if (!binary || type == ColumnType.VARCHAR) {
+    private SessionZone zone = SessionZone.UTC;
+
+    void setZone(SessionZone zone) {
+        this.zone = zone;
+        Arrays.fill(recentTexts, null);
+    }
+
+    void write(Object value, PgType type, boolean binary, ByteBuf out) {
+        if (!binary || type == PgType.TEXT) {
             out.writeCharSequence(text(value, type), StandardCharsets.UTF_8);
             return;
         }
         switch (type) {
-            case BOOLEAN -> out.writeBoolean((Boolean) value);
-            case INT -> out.writeInt(((Long) value).intValue());
-            case DOUBLE -> out.writeDouble((Double) value);
-            case TIMESTAMP -> out.writeLong((inCalendar((Long) value) - PgType.EPOCH_MS) * 1000);
+            case BOOL -> out.writeBoolean((Boolean) value);
+            case INT4 -> out.writeInt(((Long) value).intValue());
+            case FLOAT8 -> out.writeDouble((Double) value);
+            case TIMESTAMP, TIMESTAMPTZ -> out.writeLong((inCalendar((Long) value) - PgType.EPOCH_MS) * 1000);
+            case DATE ->
+                out.writeInt(
+                        (int) Math.floorDiv(inCalendar((Long) value) - PgType.EPOCH_MS, TimeUnit.DAYS.toMillis(1)));
             default -> out.writeLong((Long) value);
         }
     }
 
     /** As in {@code 2027-01-31 08:30:00.25+00}. */
     public static String time(long epochMs) {
+        return time(epochMs, ZoneOffset.UTC);
+    }
+
+    private static String time(long epochMs, ZoneOffset offset) {
+        String spelt = offset.equals(ZoneOffset.UTC) ? "+00" : offset.getId();
+        boolean isWholeHours = spelt.length() == "+01:00".length() && spelt.endsWith(":00");
+        return clock(epochMs + 1000L * offset.getTotalSeconds())
+                + (isWholeHours ? spelt.substring(0, "+01".length()) : spelt);
+    }
+
+    private static String clock(long epochMs) {
         String iso = Instant.ofEpochMilli(inCalendar(epochMs)).toString();
         int end = iso.length() - "Z".length();
         while (epochMs % 1000 != 0 && iso.charAt(end - 1) == '0') {
             end--;
         }
-        return iso.substring(0, end).replace('T', ' ') + "+00";
+        return iso.substring(0, end).replace('T', ' ');
     }
 
-    String text(Object value, ColumnType type) {
+    String text(Object value, PgType type) {
         return switch (type) {
-            case BOOLEAN -> (Boolean) value ? "t" : "f";
-            case DOUBLE -> real((Double) value);
-            case TIMESTAMP -> recentTime((Long) value);
+            case BOOL -> (Boolean) value ? "t" : "f";
+            case FLOAT8 -> real((Double) value);
+            case TIMESTAMPTZ -> recentTime((Long) value);
+            case TIMESTAMP -> clock((Long) value);
+            case DATE -> clock((Long) value).substring(0, "2027-01-31".length());
             default -> value.toString();
         };
     }
@@ -59,7 +85,7 @@ public final class Values {
         int slot = Math.floorMod(epochMs, RECENT_TIMES);
         String text = recentTexts[slot];
         if (text == null || recentMs[slot] != epochMs) {
-            text = time(epochMs);
+            text = time(epochMs, zone.offsetAt(epochMs));
             recentMs[slot] = epochMs;
             recentTexts[slot] = text;
         }

@@ -1,0 +1,143 @@
+package dev.millrace.cli;
+
+import static dev.millrace.cli.PostgresCluster.assertRefused;
+import static dev.millrace.cli.PostgresCluster.execute;
+import static dev.millrace.cli.PostgresCluster.rows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Sessions that are not on UTC, the types of dates, and times between two milliseconds. The rows lie around Berlin's clock changes. */
+class PostgresZonesTest {
+    private static final Map<String, String> IN_BERLIN = Map.of("PGTZ", "Europe/Berlin");
+
+    @TempDir
+    static Path dir;
+
+    private static PostgresCluster cluster;
+
+    @BeforeAll
+    static void startNodes() throws SQLException {
+        cluster = PostgresCluster.start(dir, 1, false);
+        try (Connection jdbc = inBerlin("")) {
+            execute(jdbc, """
+                    CREATE TABLE t (id INT PRIMARY KEY, kw DOUBLE, wh BIGINT, ts TIMESTAMP);
+                    INSERT INTO t VALUES (1, 0, 450, '2026-03-28 23:30'), (2, 1, 450, TIMESTAMP '2026-03-29 00:30'),
+                        (3, 2, 450, '2026-03-29T10:00Z'), (4, 3, 450, '2026-10-25 02:30')""");
+        }
+    }
+
+    @AfterAll
+    static void stopNodes() {
+        cluster.stop();
+    }
+
+    /** The answers are those of PostgreSQL 15, where the column is a {@code timestamptz(3)}. The zone comes with the connection. */
+    @ParameterizedTest(name = "{0}")
+    @CsvFileSource(resources = "postgres-answers-in-berlin.txt", delimiterString = " => ", quoteCharacter = '`')
+    void givesPostgresAnswer(String statement, String answer) throws IOException {
+        String printed = cluster.psql(IN_BERLIN, "\\set QUIET\n\\t\n\\pset null null\n" + statement);
+
+        assertThat(String.join(";", printed.lines().toList())).isEqualTo(answer);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"binaryTransfer=false", "prepareThreshold=-1"})
+    void datesAndLocalTimesComeAsThoseTypes(String options) throws SQLException {
+        try (Connection jdbc = inBerlin(options);
+                PreparedStatement statement =
+                        jdbc.prepareStatement("SELECT ts::date, ts::timestamp, ts FROM t WHERE id = 2");
+                ResultSet row = statement.executeQuery()) {
+            assertThat(row.next()).isTrue();
+            assertThat(row.getObject(1, LocalDate.class)).isEqualTo("2026-03-29");
+            assertThat(row.getObject(2, LocalDateTime.class)).isEqualTo("2026-03-29T00:30");
+            assertThat(row.getObject(3, OffsetDateTime.class)).isEqualTo("2026-03-28T23:30Z");
+        }
+    }
+
+    @Test
+    void theCatalogsGiveTheTypesThatAQuerysColumnsComeAs() throws SQLException {
+        try (Connection jdbc = inBerlin("")) {
+            execute(jdbc, """
+                    CREATE STREAM s (ts TIMESTAMP);
+                    CREATE QUERY days AS SELECT ts::date AS day, ts AT TIME ZONE 'Asia/Tokyo' AS clock FROM s""");
+
+            assertThat(rows(jdbc, """
+                            SELECT data_type FROM information_schema.columns
+                            WHERE table_name = 'days' AND column_name IN ('day', 'clock') ORDER BY ordinal_position""")).containsExactly("date", "timestamp without time zone");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"binaryTransfer=false", "prepareThreshold=-1"})
+    void parametersKeepTheirZoneAndTheirMicroseconds(String options) throws SQLException {
+        String from = "SELECT MIN(id) FROM t WHERE ts >= ?";
+        try (Connection jdbc = inBerlin(options)) {
+            assertThat(ask(jdbc, from, LocalDate.parse("2026-03-29"))).containsExactly("2");
+            assertThat(ask(jdbc, from, LocalDateTime.parse("2026-03-29T00:30"))).containsExactly("2");
+            assertThat(ask(jdbc, from, LocalDateTime.parse("2026-03-29T00:30:00.0005")))
+                    .containsExactly("3");
+            assertThat(ask(jdbc, from, OffsetDateTime.parse("2026-03-28T23:30Z")))
+                    .containsExactly("2");
+            assertThat(ask(jdbc, from, OffsetDateTime.parse("2026-03-28T23:30:00.0005Z")))
+                    .containsExactly("3");
+        }
+    }
+
+    @Test
+    void aKeyIsFoundByTheTimeThatItWasWrittenWith() throws SQLException {
+        try (Connection jdbc = inBerlin("")) {
+            execute(jdbc, "CREATE TABLE k (ts TIMESTAMP PRIMARY KEY)");
+            execute(jdbc, "INSERT INTO k VALUES ('2026-07-01 08:00:00.0005'), ('2026-07-01 09:00')");
+            execute(jdbc, "DELETE FROM k WHERE ts IN ('2026-07-01 08:00:00.0005', DATE '2026-07-02')");
+
+            assertThat(rows(jdbc, "SELECT TO_CHAR(ts AT TIME ZONE 'UTC', 'HH24') FROM k"))
+                    .containsExactly("07");
+        }
+    }
+
+    @Test
+    void whatHasNoExactAnswerIsRefused() throws SQLException {
+        try (Connection jdbc = inBerlin("")) {
+            assertRefused("22023", "unknown time zone", () -> execute(jdbc, "SET TIME ZONE '+02:00'"));
+            assertRefused(
+                    "42601",
+                    "SET TIME ZONE 'UTC'",
+                    () -> execute(jdbc, "SELECT ('2026-07-0' || id)::timestamptz FROM t"));
+            assertRefused(
+                    "42601",
+                    "parts of a millisecond",
+                    () -> execute(jdbc, "SELECT NULLIF(ts, '2026-03-28T23:30:00.0005Z') FROM t"));
+        }
+    }
+
+    private static Connection inBerlin(String options) throws SQLException {
+        Connection jdbc = cluster.connect(0, "", options);
+        execute(jdbc, "SET TIME ZONE 'Europe/Berlin'");
+        return jdbc;
+    }
+
+    private static List<String> ask(Connection jdbc, String sql, Object parameter) throws SQLException {
+        try (PreparedStatement statement = jdbc.prepareStatement(sql)) {
+            statement.setObject(1, parameter);
+            return rows(statement.executeQuery());
+        }
+    }
+}
