@@ -298,6 +298,11 @@
             <systemPropertyVariables>
               <millrace.warmUpMs>0</millrace.warmUpMs>
             </systemPropertyVariables>
+            <!-- A test that passes its limit is interrupted. One that ignores that ends with its JVM. -->
+            <properties>
+              <configurationParameters>junit.jupiter.execution.timeout.default = 10 m</configurationParameters>
+            </properties>
+            <forkedProcessTimeoutInSeconds>3600</forkedProcessTimeoutInSeconds>
           </configuration>
         </plugin>
         <plugin>
@@ -317,7 +322,23 @@
   </build>
 
   <profiles>
-    <!-- Gains the release's archive. It is off because no test needs it. Turn it on for a release, as .ci/run does. No gain was measured; see journal/packaging.md. -->
+    <!-- With -Donly=MODULE, the modules that it needs are built but not tested. -->
+    <profile>
+      <id>another-module</id>
+      <activation>
+        <property>
+          <name>only</name>
+        </property>
+        <file>
+          <missing>${basedir}/src/main/java/dev/millrace/${only}</missing>
+        </file>
+      </activation>
+      <properties>
+        <maven.test.skip>true</maven.test.skip>
+      </properties>
+    </profile>
+
+    <!-- Gains the release's archive. It is off because no test needs it. Turn it on for a release, as ./check does. See journal/packaging.md. -->
     <profile>
       <id>archive</id>
       <modules>

@@ -9,6 +9,11 @@
   <artifactId>millrace-cli</artifactId>
   <description>The commands</description>
 
+  <properties>
+    <!-- Its tests mostly wait for real processes. With few cores there is still one JVM. -->
+    <forkCount>0.25C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.millrace</groupId>

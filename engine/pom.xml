@@ -9,6 +9,11 @@
   <artifactId>millrace-engine</artifactId>
   <description>The mega graph and its operators</description>
 
+  <properties>
+    <!-- Its tests share no port or file. With few cores there is still one JVM. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.millrace</groupId>

@@ -9,6 +9,11 @@
   <artifactId>millrace-server</artifactId>
   <description>The real clock, sockets and disk; HTTP; the node process</description>
 
+  <properties>
+    <!-- Its tests mostly wait for real processes. With few cores there is still one JVM. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.millrace</groupId>

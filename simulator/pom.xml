@@ -10,8 +10,8 @@
   <description>Whole clusters on one thread from a seed</description>
 
   <properties>
-    <!-- Its tests share no port or file, and in one JVM they are the longest part of a build. Under 16 cores there is still one. -->
-    <forkCount>0.125C</forkCount>
+    <!-- Its tests share no port or file, and in one JVM they are the longest part of a build. Under 8 cores there is still one. -->
+    <forkCount>0.25C</forkCount>
   </properties>
 
   <dependencies>

@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.platform.engine.TestExecutionResult;
 import org.junit.platform.engine.discovery.DiscoverySelectors;
 import org.junit.platform.launcher.TestExecutionListener;
 import org.junit.platform.launcher.TestIdentifier;
@@ -14,7 +15,7 @@ import org.junit.platform.launcher.core.LauncherDiscoveryRequestBuilder;
 import org.junit.platform.launcher.core.LauncherFactory;
 
 class KnownBugTest {
-    /** The build leaves nested classes out, so only the test below runs these. */
+    /** The build leaves nested classes out, so only the tests below run these. */
     static class Samples {
         @Test
         @KnownBug("X1")
@@ -42,26 +43,47 @@ class KnownBugTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "fails, X1, the sum",
-        "hangs, X2, no end within 1 s",
-        "fillsTheHeap, X3, exit code 3",
-        "passes, X4, did not show"
-    })
-    void everyOutcomeIsASkipThatNamesTheBug(String method, String bug, String outcome) {
-        List<String> reasons = new ArrayList<>();
+    @CsvSource({"fails, X1, the sum", "hangs, X2, no end within 1 s", "fillsTheHeap, X3, exit code 3"})
+    void aBugThatStillShowsIsASkipThatSaysHow(String method, String bug, String outcome) {
+        assertThat(outcomesOf(method, "check")).singleElement().asString().contains("skipped", bug, outcome);
+    }
+
+    @Test
+    void aBugThatNoLongerShowsFails() {
+        assertThat(outcomesOf("passes", "check")).singleElement().asString().contains("FAILED", "X4", "did not show");
+    }
+
+    @Test
+    void theBuildDoesNotRunThem() {
+        assertThat(outcomesOf("fails", "build"))
+                .singleElement()
+                .asString()
+                .contains("skipped", "X1")
+                .doesNotContain("the sum");
+    }
+
+    private static List<String> outcomesOf(String method, String mode) {
+        List<String> outcomes = new ArrayList<>();
         TestExecutionListener listener = new TestExecutionListener() {
             @Override
             public void executionSkipped(TestIdentifier test, String reason) {
-                reasons.add(reason);
+                outcomes.add("skipped: " + reason);
+            }
+
+            @Override
+            public void executionFinished(TestIdentifier test, TestExecutionResult result) {
+                if (test.isTest()) {
+                    outcomes.add(result.toString());
+                }
             }
         };
         LauncherFactory.create()
                 .execute(
                         LauncherDiscoveryRequestBuilder.request()
                                 .selectors(DiscoverySelectors.selectMethod(Samples.class, method))
+                                .configurationParameter("millrace.knownBugs", mode)
                                 .build(),
                         listener);
-        assertThat(reasons).singleElement().asString().contains(bug, outcome);
+        return outcomes;
     }
 }

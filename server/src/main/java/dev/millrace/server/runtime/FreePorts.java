@@ -1,9 +1,13 @@
 package dev.millrace.server.runtime;
 
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.SocketException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
@@ -18,10 +22,13 @@ public final class FreePorts {
     /** Guarded by the class. It starts at random, so that processes seldom meet. */
     private static int next = ThreadLocalRandom.current().nextInt(FIRST, END);
 
+    /** Guarded by the class. Holding a port's UDP twin until this process ends tells other processes that it is spoken for. */
+    private static final Map<Integer, DatagramSocket> claims = new HashMap<>();
+
     private FreePorts() {}
 
     /**
-     * The first of so many ports in a row that are free just now. Successive calls give different ones.
+     * The first of so many ports in a row that are free just now. Successive calls give different ones, and so do other processes.
      *
      * @throws StartFailure if there are none
      */
@@ -30,11 +37,23 @@ public final class FreePorts {
             int first = next + count <= END ? next : FIRST;
             next = first + count;
             if (IntStream.range(first, first + count)
-                    .allMatch(port -> isFree(new InetSocketAddress(InetAddress.getLoopbackAddress(), port)))) {
+                    .allMatch(port ->
+                            claim(port) && isFree(new InetSocketAddress(InetAddress.getLoopbackAddress(), port)))) {
                 return first;
             }
         }
         throw new StartFailure("cannot find " + count + " free ports in a row");
+    }
+
+    private static boolean claim(int port) {
+        try {
+            if (!claims.containsKey(port)) {
+                claims.put(port, new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+            }
+            return true;
+        } catch (SocketException taken) {
+            return false;
+        }
     }
 
     /** An address whose two ports are free just now. */

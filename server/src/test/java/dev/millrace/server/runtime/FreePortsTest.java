@@ -1,7 +1,11 @@
 package dev.millrace.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.net.BindException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
 import org.junit.jupiter.api.Test;
 
 class FreePortsTest {
@@ -15,5 +19,13 @@ class FreePortsTest {
 
         assertThat(Math.max(first, second) + 1).isLessThan(FIRST_OUTGOING_PORT);
         assertThat(Math.abs(first - second)).isGreaterThan(1);
+    }
+
+    @Test
+    void aPortIsSpokenForBeforeAnythingListensOnIt() {
+        int port = FreePorts.inARow(1);
+
+        assertThatThrownBy(() -> new DatagramSocket(port, InetAddress.getLoopbackAddress()).close())
+                .isInstanceOf(BindException.class);
     }
 }
