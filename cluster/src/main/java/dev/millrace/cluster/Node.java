@@ -81,7 +81,7 @@ public final class Node implements Backend {
         }
         CompletableFuture<ClusterStatus> status = new CompletableFuture<>();
         parts.status.status(status);
-        var unused = status.whenComplete((known, failure) -> {
+        environment.loop().whenDone(status, (known, failure) -> {
             if (known != null && known.nodes().get(member.id()).state().equals("drained")) {
                 parts.timedProducers.onStopWhenDrained();
                 parts.ticks.reportNow();

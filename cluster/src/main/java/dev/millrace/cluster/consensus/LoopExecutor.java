@@ -1,5 +1,6 @@
 package dev.millrace.cluster.consensus;
 
+import java.util.concurrent.CompletableFuture;
 import dev.millrace.cluster.runtime.Loop;
 import io.microraft.RaftNodeStatus;
 import io.microraft.executor.RaftNodeExecutor;
@@ -48,6 +49,15 @@ final class LoopExecutor implements RaftNodeExecutor {
         runOrStop(task::run);
     }
 
+    /** For a call of the library that catches its exceptions, and puts them in the future that it returns. */
+    void stopIfFails(CompletableFuture<?> call) {
+        loop.whenDone(call, (done, failure) -> {
+            if (failure != null) {
+                stop(failure);
+            }
+        });
+    }
+
     void close() {
         closed = true;
     }
@@ -75,16 +85,20 @@ final class LoopExecutor implements RaftNodeExecutor {
         }
     }
 
-    /** Thrown from here, it would meet the library's next catch. */
     private void runOrStop(Work work) {
         try {
             work.run();
         } catch (Throwable failure) {
-            close();
-            loop.execute(() -> {
-                throw new IllegalStateException("broken invariant: Raft's work does not fail", failure);
-            });
+            stop(failure);
         }
+    }
+
+    /** Thrown from here, it would meet the library's next catch. */
+    private void stop(Throwable failure) {
+        close();
+        loop.execute(() -> {
+            throw new IllegalStateException("broken invariant: Raft's work does not fail", failure);
+        });
     }
 
     private static MethodHandle findTaskBody() {

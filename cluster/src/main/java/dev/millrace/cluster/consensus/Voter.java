@@ -365,9 +365,9 @@ final class Voter {
         LOG.info("Leading the voters in term {}", raft().term());
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // If the library has nothing new to save, the next scrub asks again.
+    /** If the library has nothing new to save, the next scrub asks again. */
     void takeSnapshot() {
-        node.takeSnapshot();
+        executor.stopIfFails(node.takeSnapshot());
     }
 
     private RaftNodeStatus status() {

@@ -24,7 +24,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows one input of a derived stream. Its windows are charged as open ones are, until their rows are in the log. */
-@SuppressWarnings("FutureReturnValueIgnored") // Each outcome is handled.
 final class InputReader implements Subscriber {
     /** Past this, it asks for no more while it has a whole window. The rest wait among the stored results. */
     private static final long READ_AHEAD_BYTES = 2 << 20;
@@ -64,7 +63,7 @@ final class InputReader implements Subscriber {
 
     void follow(long after) {
         CompletableFuture<Subscription> reply = new CompletableFuture<>();
-        reply.whenComplete((opened, error) -> {
+        host.environment().loop().whenDone(reply, (opened, error) -> {
             if (error != null) {
                 onError((MillraceException) error);
             } else if (deriver.isClosed()) {

@@ -107,7 +107,7 @@ public final class HoldUps {
                 streamName == null ? Patience.leastIn(ticks.view().catalog()) : Patience.of(stream),
                 bodyBytes);
         unanswered.add(request);
-        reply.whenComplete((done, failure) -> {
+        loop.whenDone(reply, (done, failure) -> {
             unanswered.remove(request);
             Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
             if (cause instanceof MillraceException refusal && isOurDoing(refusal.code())) {
@@ -150,7 +150,7 @@ public final class HoldUps {
         isLookingUp = true;
         CompletableFuture<Boolean> fresh = new CompletableFuture<>();
         watch(null, 0, fresh);
-        fresh.whenComplete((done, failure) -> {
+        loop.whenDone(fresh, (done, failure) -> {
             isLookingUp = false;
             if (ticks.view().catalog().findStream(streamName) != null) {
                 watch(streamName, bodyBytes, reply);

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.routing;
 
+import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.admission.Admission;
 import dev.millrace.cluster.admission.RequestMemory;
 import dev.millrace.cluster.log.HoldUps;
@@ -40,6 +41,7 @@ public final class Entrance {
     private static final Leg FROM_CLIENT = new Leg(Reason.HOME, Homes.NO_TAG, 0, "", 0);
 
     private final String address;
+    private final Loop loop;
     private final TickLink ticks;
     private final HoldUps holdUps;
     private final LocalEntry local;
@@ -66,6 +68,7 @@ public final class Entrance {
         this.local = local;
         this.memory = memory;
         address = environment.address();
+        loop = environment.loop();
         homes = new Homes(ticks.view(), address);
         peers = new PeerDelays(environment.clock(), messenger.health(), local::copyDelayMs);
         producers = new Producers(environment);
@@ -194,7 +197,7 @@ public final class Entrance {
             long bytes = memoryFor(request);
             PeerDelays.Outcome outcome = peers.onSent(to.address());
             CompletableFuture<Ack> passed = new CompletableFuture<>();
-            passed.whenComplete((ack, failure) -> {
+            loop.whenDone(passed, (ack, failure) -> {
                 if (failure == null) {
                     reply.complete(ack);
                 } else if (failure instanceof MillraceException refusal && refusal.code() == ErrorCode.DISK_FULL) {

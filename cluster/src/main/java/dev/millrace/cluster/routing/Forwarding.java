@@ -1,5 +1,6 @@
 package dev.millrace.cluster.routing;
 
+import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.log.Log;
 import dev.millrace.cluster.runtime.Bulk;
 import dev.millrace.cluster.runtime.Clock;
@@ -74,6 +75,7 @@ final class Forwarding {
     private record Awaited(String target, long sentAtMs, Runnable giveUp) {}
 
     private final Clock clock;
+    private final Loop loop;
     private final Messenger messenger;
     private final TickLink ticks;
     private final Receiver receiver;
@@ -84,6 +86,7 @@ final class Forwarding {
 
     Forwarding(Environment environment, Messenger messenger, TickLink ticks, Receiver receiver) {
         clock = environment.clock();
+        loop = environment.loop();
         watch = new Pulse(environment.loop(), LOOK_GAP_MS, this::giveUpOnSilentTargets);
         this.messenger = messenger;
         this.ticks = ticks;
@@ -152,7 +155,6 @@ final class Forwarding {
     }
 
     /** One that may be a repeat gets no answer, since the first copy may have been applied. */
-    @SuppressWarnings("FutureReturnValueIgnored") // The outcome goes to the sender.
     private void take(String from, ForwardedIngest forwarded, Consumer<ForwardReply> reply) {
         Member self = ticks.self();
         if (self == null || self.incarnation() != forwarded.toIncarnation() || !isNew(from, forwarded)) {
@@ -162,7 +164,7 @@ final class Forwarding {
         ticks.hurry();
         CompletableFuture<Ack> outcome = new CompletableFuture<>();
         Supplier<Advice> advice = receiver.receive(forwarded.request(), forwarded.leg(), outcome);
-        outcome.whenComplete((ack, failure) -> reply.accept(new ForwardReply(
+        loop.whenDone(outcome, (ack, failure) -> reply.accept(new ForwardReply(
                 ack,
                 failure instanceof MillraceException error
                         ? new Declined(error.code(), error.getMessage(), error.retryAfterMs())

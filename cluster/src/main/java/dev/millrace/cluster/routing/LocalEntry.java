@@ -1,5 +1,6 @@
 package dev.millrace.cluster.routing;
 
+import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.admission.Admission;
 import dev.millrace.cluster.log.Log;
 import dev.millrace.cluster.tables.TableHost;
@@ -16,13 +17,15 @@ public final class LocalEntry {
     /** Reading a request, answering it and handing it on, as measured. For a small one that is more than its rows take. */
     private static final double REQUEST_CPU_MS = 0.035;
 
+    private final Loop loop;
     private final Admission admission;
     private final TableHost tables;
     private final Log log;
     private final OwnBatches folds;
     private volatile long lastDelayMs;
 
-    public LocalEntry(Admission admission, TableHost tables, Log log, OwnBatches folds) {
+    public LocalEntry(Loop loop, Admission admission, TableHost tables, Log log, OwnBatches folds) {
+        this.loop = loop;
         this.admission = admission;
         this.tables = tables;
         this.log = log;
@@ -54,7 +57,6 @@ public final class LocalEntry {
     }
 
     /** {@code onParsed} gets its encoded rows. */
-    @SuppressWarnings("FutureReturnValueIgnored") // A failure goes to whoever holds the reply.
     void take(Ingest request, Priority priority, Consumer<Bytes> onParsed, CompletableFuture<Ack> reply) {
         MillraceException tooManyChanges = tables.refusal(request.stream());
         if (tooManyChanges != null) {
@@ -68,7 +70,7 @@ public final class LocalEntry {
                 priority,
                 bodyBytes,
                 pass -> {
-                    reply.whenComplete((ack, failure) -> {
+                    loop.whenDone(reply, (ack, failure) -> {
                         if (failure == null) {
                             folds.afterFolding(
                                     ack.acceptedAt(),

@@ -1,5 +1,7 @@
 package dev.millrace.cluster.runtime;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.BiConsumer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -23,6 +25,22 @@ public interface Loop extends Executor {
         schedule(gapMs, () -> {
             task.run();
             every(gapMs, task);
+        });
+    }
+
+    /**
+     * As {@link CompletableFuture#whenComplete}, which would keep the handler's exception in a future that nobody reads. Here it is thrown on
+     * the loop, and so stops the node.
+     */
+    default <T> void whenDone(CompletableFuture<T> future, BiConsumer<T, @Nullable Throwable> handler) {
+        var unused = future.whenComplete((value, failure) -> {
+            try {
+                handler.accept(value, failure);
+            } catch (RuntimeException | Error thrown) {
+                execute(() -> {
+                    throw thrown;
+                });
+            }
         });
     }
 

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.consensus;
 
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,11 +20,17 @@ class LoopExecutorTest {
     private static final Seat SEAT = new Seat("n0", 1);
 
     private final List<Runnable> onLoop = new ArrayList<>();
-    private final Loop loop = (Loop) Proxy.newProxyInstance(
-            Loop.class.getClassLoader(), new Class<?>[] {Loop.class}, (proxy, method, arguments) -> {
-                onLoop.add((Runnable) arguments[0]);
-                return null;
-            });
+    private final Loop loop = new Loop() {
+        @Override
+        public void execute(Runnable task) {
+            onLoop.add(task);
+        }
+
+        @Override
+        public Timer schedule(long delayMs, Runnable task) {
+            throw new UnsupportedOperationException();
+        }
+    };
     private final LoopExecutor executor = new LoopExecutor(loop, () -> RaftNodeStatus.ACTIVE);
 
     @Test
@@ -50,6 +57,33 @@ class LoopExecutorTest {
         assertThat(ran).isEmpty();
         assertThat(onLoop).hasSize(1);
         assertThatThrownBy(onLoop.get(0)::run).cause().isSameAs(failure);
+    }
+
+    @Test
+    void soDoesOneThatTheLibraryPutsInAFuture() {
+        RuntimeException failure = new IllegalArgumentException();
+        executor.stopIfFails(CompletableFuture.completedFuture(null));
+        assertThat(onLoop).isEmpty();
+
+        executor.stopIfFails(CompletableFuture.failedFuture(failure));
+        List<String> ran = new ArrayList<>();
+        executor.execute(() -> ran.add("more work"));
+
+        assertThat(ran).isEmpty();
+        assertThatThrownBy(onLoop.get(0)::run).cause().isSameAs(failure);
+    }
+
+    @Test
+    void anExceptionInTheHandlerOfAFutureReachesTheLoop() {
+        RuntimeException failure = new IllegalArgumentException();
+        CompletableFuture<String> reply = new CompletableFuture<>();
+        loop.whenDone(reply, (value, error) -> {
+            throw failure;
+        });
+
+        reply.complete("done");
+
+        assertThatThrownBy(onLoop.get(0)::run).isSameAs(failure);
     }
 
     private static <T> T idle(Class<T> type) {
