@@ -4,4 +4,12 @@
 
 **Cause.** A consent ends when its node applies a Raft entry, and only voters do. The other node answers the next blocked election with the same consent.
 
-**Open, and no fix has been tried.** That node could end its consent at its next tick, if it can tell a new tick from one that it is only catching up with. `SecondLossTest.alsoIfTheFirstOrderWent...` is expected to fail.
+**Fix.** A blocked candidate names the starts of its electors, and a consent is for those. It is void in an election where any of those voters has another start. A voter cannot lose its log without starting again,
+so this holds whichever node took the order, and however late its messages come.
+
+**Ways not taken.** Ending the consent at the node's next tick needs it to tell a new tick from one that it is only catching up with. Naming only the emptied voters says nothing where none is emptied, and the election
+is blocked because a commit is known that no log has.
+
+**Test.** `SecondLossTest.alsoIfTheFirstOrderWent...` fails without the fix.
+
+**Cost.** If a voter restarts between the order and the election, the operator gives the order again.

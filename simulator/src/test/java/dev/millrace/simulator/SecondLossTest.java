@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.Node;
 import dev.millrace.cluster.delivery.ResultLine;
-import dev.millrace.testkit.KnownBug;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -43,7 +42,6 @@ class SecondLossTest {
     }
 
     @Test
-    @KnownBug("L45")
     void alsoIfTheFirstOrderWentToANodeThatDoesNotVote() {
         Scene four = new Scene(4, "SELECT id FROM s");
         four.world.runFor(11_000);
@@ -70,6 +68,10 @@ class SecondLossTest {
         assertThat(((Node) four.node(other)).view().time())
                 .as("the log's time, with no second order")
                 .isLessThan(lostAt + 100);
+
+        four.await(four.node(other).acceptLoss().exceptionally(unanswered -> null));
+        four.world.runFor(3000);
+        assertThat(((Node) four.node(other)).view().time()).isGreaterThan(lostAt + 8000);
     }
 
     private void loseTwoDisks() {

@@ -182,7 +182,7 @@ final class Elections {
      * older the log is, since one backup may be restored twice.
      */
     private boolean leaps(List<Ballot> ballots) {
-        boolean isAccepted = host.blockedElection().isAccepted();
+        boolean isAccepted = host.blockedElection().isAcceptedFor(startsOf(ballots));
         int lastTerm = raft.log().lastLogOrSnapshotTerm();
         String doubt = lastTerm == 0 || followsALoss(raft.term(), lastTerm) ? null : doubtOf(ballots);
         boolean isDue = isAccepted ? !hasLeapt : doubt != null;
@@ -253,11 +253,18 @@ final class Elections {
         boolean enoughAreComplete = roster().voters().size() - complete < roster().majority();
         long lastIndex = raft.log().lastLogOrSnapshotIndex();
         boolean hasAllCommits = ballots.stream().allMatch(ballot -> ballot.commitHeardOf() <= lastIndex);
-        if ((enoughAreComplete && hasAllCommits) || (host.blockedElection().isAccepted() && !isOutdone())) {
+        List<Peers.Start> starts = startsOf(ballots);
+        if ((enoughAreComplete && hasAllCommits) || (host.blockedElection().isAcceptedFor(starts) && !isOutdone())) {
             return true;
         }
-        host.blockedElection().announce(enoughAreComplete ? List.of() : forgetful);
+        host.blockedElection().announce(enoughAreComplete ? List.of() : forgetful, starts);
         return false;
+    }
+
+    private static List<Peers.Start> startsOf(List<Ballot> ballots) {
+        return ballots.stream()
+                .map(ballot -> new Peers.Start(ballot.voter(), ballot.start()))
+                .toList();
     }
 
     /** Copies count as complete only if there is nothing else, since then the whole cluster was restored or moved, which is meant. */
