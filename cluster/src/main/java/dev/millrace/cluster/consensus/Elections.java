@@ -201,7 +201,7 @@ final class Elections {
 
     /**
      * Why these voters may have forgotten a commit, or null. A disk that was rolled back whole does not show it, so beside one that is known
-     * to be bad, any voter that has restarted may be the second. A copy cannot tell whether it was moved or is a backup.
+     * to be bad, or was declared lost, any voter that has restarted may be the second. A copy cannot tell whether it was moved or is a backup.
      */
     private @Nullable String doubtOf(List<Ballot> ballots) {
         if (isWonByTheUngated(ballots)) {
@@ -210,13 +210,13 @@ final class Elections {
             return "Every voter's folder is a copy, which may be older than the original";
         }
         List<Ballot> originals = ballots.stream().filter(Ballot::isOriginal).toList();
-        boolean isOneTooMany = roster().voters().size() - originals.size() + 1 >= roster().majority();
-        return originals.size() < ballots.size()
-                        && isOneTooMany
-                        && originals.stream().anyMatch(Ballot::gated)
-                ? "The voters " + forgetful(ballots)
-                        + " have lost their logs or been restored from copies, and another has restarted,"
-                        + " perhaps with an older disk"
+        List<String> bad = roster().voterAddresses().stream()
+                .filter(voter -> originals.stream().map(Ballot::voter).noneMatch(voter::equals))
+                .toList();
+        boolean isOneTooMany = bad.size() + 1 >= roster().majority();
+        return !bad.isEmpty() && isOneTooMany && originals.stream().anyMatch(Ballot::gated)
+                ? "The voters " + bad + " are gone, have lost their logs or were restored from copies,"
+                        + " and another has restarted, perhaps with an older disk"
                 : null;
     }
 

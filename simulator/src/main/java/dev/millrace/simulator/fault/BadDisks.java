@@ -22,7 +22,7 @@ final class BadDisks {
         this.history = history;
     }
 
-    /** Its node starts again on it. */
+    /** Its node starts again on it, or is declared lost. */
     void onDamage(Host host) {
         victim = host;
         damagedAt = logTime();
