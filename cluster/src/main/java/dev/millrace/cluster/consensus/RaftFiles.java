@@ -76,6 +76,7 @@ final class RaftFiles {
         this.disk = disk;
         this.account = account;
         boolean restored = noteIfRestored(disk);
+        disk.markAsOriginal();
         snapshotFile = snapshotFile(disk);
 
         snapshotFile.first().spool().delete();

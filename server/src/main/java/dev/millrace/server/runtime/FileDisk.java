@@ -14,7 +14,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileAttribute;
-import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashSet;
@@ -28,7 +27,6 @@ import java.util.stream.Stream;
 public final class FileDisk implements Disk, AutoCloseable {
     private static final String LOCK_FILE = ".lock";
     private static final long LARGE_FILE_BYTES = 8 << 20;
-    private static final long TIMES_OF_A_WRITE_WITHIN_MS = 10;
 
     /** Under the usual umask, every user of the machine could read the records, with no token. */
     private static final FileAttribute<Set<PosixFilePermission>> OWNER_ONLY =
@@ -91,16 +89,23 @@ public final class FileDisk implements Disk, AutoCloseable {
         return namesIn(folder, true);
     }
 
-    /** A write sets both of a file's times at once. Tools for backups put back the time of the write, and cannot put back the other. */
     @Override
     public boolean isCopy(String path) {
         Path file = root.resolve(path);
         try {
-            return file.getFileSystem().supportedFileAttributeViews().contains("unix")
-                    && ((FileTime) Files.getAttribute(file, "unix:ctime")).toMillis()
-                            > Files.getLastModifiedTime(file).toMillis() + TIMES_OF_A_WRITE_WITHIN_MS;
+            return CopySigns.wasGivenItsOldTime(file) || CopySigns.hasNewTimes(root);
         } catch (IOException e) {
             throw IoErrors.failed("measure", file, e);
+        }
+    }
+
+    @Override
+    public void markAsOriginal() {
+        try {
+            CopySigns.renewWitness(root);
+            sync(root);
+        } catch (IOException e) {
+            throw IoErrors.failed("write to", root, e);
         }
     }
 
@@ -173,7 +178,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         try (Stream<Path> entries = Files.list(root.resolve(folder))) {
             return entries.filter(entry -> Files.isDirectory(entry) == ofFolders)
                     .map(entry -> entry.getFileName().toString())
-                    .filter(name -> !name.equals(LOCK_FILE))
+                    .filter(name -> !name.equals(LOCK_FILE) && !CopySigns.isWitness(name))
                     .sorted()
                     .toList();
         } catch (NoSuchFileException e) {

@@ -1,5 +1,7 @@
 package dev.millrace.server.runtime;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -54,6 +56,39 @@ class FileDiskTest {
 
             file.append(Bytes.of(new byte[1]));
             assertThat(disk.isCopy("log")).isFalse();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "cp -r data backup; rm -r data; cp -r backup data",
+                "cp -a data backup; rm -r data/*; cp -r backup/* data",
+                "cp -a data backup; cp -r backup/. data",
+                "cp -r data backup; rm -r data; mv backup data",
+                "cp -r data backup; rm -r data; cp -a backup data",
+                "tar cf backup data; rm -r data; tar xmf backup"
+            })
+    void aFolderThatWasCopiedWithNewTimesIsACopyUntilItIsMarkedAgain(String restore) throws Exception {
+        Path root = folder.resolve("data");
+        try (FileDisk disk = FileDisk.lock(root)) {
+            disk.open("log").close();
+            disk.markAsOriginal();
+            assertThat(disk.isCopy("log")).isFalse();
+        }
+
+        Process shell = new ProcessBuilder("sh", "-ec", restore)
+                .directory(folder.toFile())
+                .start();
+        assertThat(shell.waitFor()).isZero();
+
+        try (FileDisk disk = FileDisk.lock(root);
+                Disk.File log = disk.open("log")) {
+            log.append(Bytes.of(new byte[1]));
+            assertThat(disk.isCopy("log")).isTrue();
+            disk.markAsOriginal();
+            assertThat(disk.isCopy("log")).isFalse();
+            assertThat(disk.list("")).containsExactly("log");
         }
     }
 

@@ -74,6 +74,10 @@ final class MountedDisk implements Disk {
         return Objects.requireNonNull(disk.files().get(path), path).isCopy;
     }
 
+    /** Here each file shows by itself that it is a copy. */
+    @Override
+    public void markAsOriginal() {}
+
     @Override
     public long freeBytes() {
         return disk.freeBytes();
