@@ -1,5 +1,6 @@
 package dev.millrace.cli;
 
+import dev.millrace.cli.client.InitCommand;
 import dev.millrace.cli.client.AcceptLossCommand;
 import dev.millrace.cli.client.AlarmsCommand;
 import dev.millrace.cli.client.AuditCommand;
@@ -54,6 +55,7 @@ public final class Millrace {
     private static final List<Class<?>> COMMANDS = List.of(
             ClusterCommand.class,
             NodeCommand.class,
+            InitCommand.class,
             SqlCommand.class,
             IngestCommand.class,
             RunCommand.class,

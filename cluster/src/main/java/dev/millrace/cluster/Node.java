@@ -250,6 +250,11 @@ public final class Node implements Backend {
     }
 
     @Override
+    public CompletableFuture<Void> init() {
+        return onLoop(parts.consensus::init);
+    }
+
+    @Override
     public long backlogMs() {
         return parts.local.lastDelayMs();
     }

@@ -11,8 +11,14 @@ import org.jspecify.annotations.Nullable;
  * @param router the name of the routing rule
  * @param shardBudget the units of work a second that the large queries of an ordinary shard may cost together, past
  *     which the costliest are split off
+ * @param awaitsInit whether a new cluster is founded only on an operator's word
  */
-public record NodeOptions(List<String> join, @Nullable String rack, String router, long shardBudget) {
+public record NodeOptions(List<String> join, @Nullable String rack, String router, long shardBudget, boolean awaitsInit) {
     /** About 50 ms of a core. */
     public static final long DEFAULT_SHARD_BUDGET = 300_000;
+
+    /** For a node that founds a cluster unasked. */
+    public NodeOptions(List<String> join, @Nullable String rack, String router, long shardBudget) {
+        this(join, rack, router, shardBudget, false);
+    }
 }

@@ -33,7 +33,9 @@ public enum ErrorCode {
     /** A binary body was encoded for other columns than the stream now has. */
     COLUMNS_CHANGED(409, false),
     /** A bug. Nothing was applied. */
-    INTERNAL(500, false);
+    INTERNAL(500, false),
+    /** A node was told to found a cluster, and already belongs to one. */
+    CLUSTER_EXISTS(409, false);
 
     private final int httpStatus;
     private final boolean retryable;

@@ -1,5 +1,6 @@
 package dev.millrace.server;
 
+import java.net.InetAddress;
 import dev.millrace.cluster.NodeOptions;
 import dev.millrace.server.runtime.Address;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param join as in {@link NodeOptions}; empty for a node that runs alone
  * @param security the folder of its certificate, or null to run without tokens and TLS
  * @param insecure whether it may then listen beyond loopback
+ * @param awaitsInit whether a new cluster is founded only by {@code millrace init}
  */
 public record NodeConfig(
         Path dataDir,
@@ -23,7 +25,14 @@ public record NodeConfig(
         @Nullable String rack,
         String router,
         @Nullable Path security,
-        boolean insecure) {
+        boolean insecure,
+        boolean awaitsInit) {
+
+    /** Nodes that join others await {@code millrace init}, unless all are on loopback. A name that does not resolve is not. */
+    public NodeConfig(Path dataDir, Address address, List<Address> join, @Nullable String rack, String router, @Nullable Path security, boolean insecure) {
+        this(dataDir, address, join, rack, router, security, insecure,
+                !join.isEmpty() && !(isLoopback(address) && join.stream().allMatch(NodeConfig::isLoopback)));
+    }
 
     /** The arguments of a launched node: each component in order, with an absent one empty. */
     public List<String> toArguments() {
@@ -34,7 +43,7 @@ public record NodeConfig(
                 Objects.requireNonNullElse(rack, ""),
                 router,
                 Objects.toString(security, ""),
-                Boolean.toString(insecure));
+                Boolean.toString(insecure), Boolean.toString(awaitsInit));
     }
 
     public static NodeConfig fromArguments(List<String> arguments) {
@@ -50,11 +59,16 @@ public record NodeConfig(
                 rack.isEmpty() ? null : rack,
                 arguments.get(4),
                 security.isEmpty() ? null : Path.of(security),
-                Boolean.parseBoolean(arguments.get(6)));
+                Boolean.parseBoolean(arguments.get(6)), Boolean.parseBoolean(arguments.get(7)));
     }
 
     NodeOptions toOptions(long shardBudget) {
 
-        return new NodeOptions(join.stream().map(Address::toString).toList(), rack, router, shardBudget);
+        return new NodeOptions(join.stream().map(Address::toString).toList(), rack, router, shardBudget, awaitsInit);
+    }
+
+    private static boolean isLoopback(Address address) {
+        InetAddress host = address.httpSocket().getAddress();
+        return host != null && host.isLoopbackAddress();
     }
 }

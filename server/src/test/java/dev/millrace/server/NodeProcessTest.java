@@ -65,6 +65,22 @@ class NodeProcessTest {
         });
     }
 
+    /** Nothing is opened here either. */
+    @Test
+    void nodesThatJoinOthersAwaitInitUnlessAllAreOnLoopback() {
+        Address near = new Address("127.0.0.1", 7400);
+        Address far = new Address("192.0.2.1", 7400);
+        assertThat(awaitsInit(near, near, new Address("localhost", 7402))).isFalse();
+        assertThat(awaitsInit(far)).isFalse();
+        assertThat(awaitsInit(near, near, far)).isTrue();
+        assertThat(awaitsInit(far, near)).isTrue();
+    }
+
+    private boolean awaitsInit(Address own, Address... join) {
+        NodeConfig config = new NodeConfig(dataDir(), own, List.of(join), null, Routers.DEFAULT, null, true);
+        return NodeConfig.fromArguments(config.toArguments()).toOptions(1).awaitsInit();
+    }
+
     @Test
     void aRunningNodeHaltsWhenAWriteFails() throws Exception {
         // A folder stands where the node must write once it has founded its cluster.

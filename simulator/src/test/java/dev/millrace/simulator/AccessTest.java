@@ -71,6 +71,7 @@ class AccessTest {
                 definer.setStanding(scene.machine(0).address(), Member.Standing.LOST),
                 definer.sql("DROP STREAM t", null),
                 writer.sql("SHOW CREATE ALL", null),
+                definer.init(),
                 definer.tokens(),
                 definer.revokeToken("reader"),
                 definer.createToken(token("mine", "definer", Role.ADMIN)),

@@ -1,5 +1,6 @@
 package dev.millrace.simulator;
 
+import dev.millrace.records.MillraceException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,7 +13,6 @@ import dev.millrace.cluster.view.Member;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.world.Machine;
 import dev.millrace.simulator.world.World;
-import dev.millrace.testkit.KnownBug;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -55,14 +55,67 @@ class SecondFoundingTest {
     @ParameterizedTest
     @ValueSource(ints = {4, 6, 9})
     void emptyFoundersWaitForEveryNodeThatTheyWereToldOf(int nodes) {
-        assertEmptiedFoundersWaitForTheRest(nodes, nodes);
+        assertEmptiedFoundersWaitForTheRest(nodes, nodes, false);
     }
 
-    /** Their command lines, disks and messages are then those of a new cluster's first start. */
-    @KnownBug("K35")
+    /** Their command lines, disks and messages are then those of a new cluster's first start. Only the order is missing. */
     @Test
     void andForThoseThatTheyWereNotToldOf() {
-        assertEmptiedFoundersWaitForTheRest(7, 5);
+        assertEmptiedFoundersWaitForTheRest(7, 5, true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 3})
+    void nodesThatAwaitInitSaySoAndAreFoundedOnceThroughAnyOfThem(int through) {
+        NodeOptions options = awaitingInit(joining("n0:1", "n1:1", "n2:1", "n3:1"));
+        List<AtomicReference<Node>> nodes = options.join().stream()
+                .map(address -> start(world.machine(address), options))
+                .toList();
+        world.runFor(10_000);
+        nodes.forEach(node -> assertThatThrownBy(() -> statusOf(node)).hasMessageContaining("millrace init"));
+
+        init(nodes.get(through));
+        world.runFor(10_000);
+
+        assertThat(statusOf(nodes.get(0)).nodes()).hasSize(4);
+        nodes.forEach(node -> assertThatThrownBy(() -> init(node)).hasMessageContaining("already belongs"));
+    }
+
+    @Test
+    void anInitThatCameTooEarlyNamesWhoIsMissingAndFoundsNothingLater() {
+        NodeOptions options = awaitingInit(joining("n0:1", "n1:1", "n2:1"));
+        AtomicReference<Node> node = start(second, options);
+        world.runFor(2_000);
+        assertThatThrownBy(() -> init(node)).hasMessageContaining("n0:1, the first node in --join, does not answer");
+        start(founder, options);
+        world.runFor(2_000);
+        assertThatThrownBy(() -> init(node)).hasMessageContaining("yet to hear from [n2:1]");
+
+        start(third, options);
+        world.runFor(10_000);
+
+        assertThat(founder.disk().paths()).noneMatch(path -> path.startsWith("raft/"));
+    }
+
+    @Test
+    void anEmptiedNodeRejoinsWithNoInitAndRefusesOne() {
+        NodeOptions options = awaitingInit(joining("n0:1", "n1:1", "n2:1"));
+        start(second, options);
+        start(third, options);
+        AtomicReference<Node> first = start(founder, options);
+        world.runFor(2_000);
+        init(first);
+        world.runFor(5_000);
+        founder.kill();
+        founder.disk().wipe();
+
+        AtomicReference<Node> emptied = start(founder, options);
+        world.runFor(1);
+        assertThatThrownBy(() -> init(emptied)).hasCauseInstanceOf(MillraceException.class);
+        world.runFor(10_000);
+
+        assertThat(statusOf(emptied).ready()).isTrue();
+        assertThatThrownBy(() -> init(emptied)).hasMessageContaining("already belongs");
     }
 
     @Test
@@ -148,14 +201,19 @@ class SecondFoundingTest {
         assertThatThrownBy(() -> world.runFor(3_000)).hasStackTraceContaining("another cluster than n1:1");
     }
 
-    private void assertEmptiedFoundersWaitForTheRest(int nodes, int named) {
+    private void assertEmptiedFoundersWaitForTheRest(int nodes, int named, boolean awaitsInit) {
         List<Machine> all = IntStream.range(0, nodes)
                 .mapToObj(n -> world.machine("n" + n + ":1"))
                 .toList();
-        NodeOptions options =
+        NodeOptions unasked =
                 joining(all.stream().limit(named).map(Machine::address).toArray(String[]::new));
+        NodeOptions options = awaitsInit ? awaitingInit(unasked) : unasked;
         List<Machine> founders = all.subList(0, nodes < 5 ? 3 : 5);
-        all.forEach(machine -> start(machine, options));
+        List<AtomicReference<Node>> first = all.stream().map(machine -> start(machine, options)).toList();
+        if (awaitsInit) {
+            world.runFor(2_000);
+            init(first.get(0));
+        }
         world.runFor(10_000);
         all.forEach(Machine::kill);
         founders.forEach(machine -> machine.disk().wipe());
@@ -168,6 +226,16 @@ class SecondFoundingTest {
         all.stream().skip(founders.size()).forEach(machine -> start(machine, options));
         world.runFor(10_000);
         assertThatThrownBy(() -> statusOf(node)).hasMessageContaining("have lost their logs");
+    }
+
+    private void init(AtomicReference<Node> node) {
+        CompletableFuture<Void> reply = node.get().init();
+        assertThat(world.runUntil(reply::isDone, 3_000)).isTrue();
+        reply.join();
+    }
+
+    private static NodeOptions awaitingInit(NodeOptions options) {
+        return new NodeOptions(options.join(), options.rack(), options.router(), options.shardBudget(), true);
     }
 
     private ClusterStatus statusOf(AtomicReference<Node> node) {

@@ -1,5 +1,6 @@
 package dev.millrace.cli.local;
 
+import java.util.Objects;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.millrace.cli.CommandFailure;
 import dev.millrace.client.transport.Json;
@@ -23,8 +24,9 @@ import java.util.stream.IntStream;
  * The content of {@code cluster.json}.
  *
  * @param founders how many of the first nodes are on every node's join list. Once it is over 1, it stays the same
+ * @param founded whether the nodes have ever formed a cluster. They then form no other unasked
  */
-record ClusterFile(int founders, List<LocalNode> nodes) {
+record ClusterFile(int founders, boolean founded, List<LocalNode> nodes) {
     private static final String NAME = "cluster.json";
 
     static Optional<ClusterFile> read(Path dir) throws IOException {
@@ -35,7 +37,7 @@ record ClusterFile(int founders, List<LocalNode> nodes) {
         try {
             Map<String, Object> fields = Json.parseObject(Bytes.of(Files.readAllBytes(file)));
             int founders = Json.field(fields, "founders", Long.class).intValue();
-            return Optional.of(new ClusterFile(founders, Json.objects(fields, "nodes", ClusterFile::readNode)));
+            return Optional.of(new ClusterFile(founders, !Objects.equals(fields.get("founded"), false), Json.objects(fields, "nodes", ClusterFile::readNode)));
         } catch (MillraceException e) {
             throw new CommandFailure(file + " is damaged, or was not written by 'cluster start'");
         }
@@ -43,7 +45,16 @@ record ClusterFile(int founders, List<LocalNode> nodes) {
 
     /** A lone founder that lost its disk would found again, so its list grows with its cluster. */
     ClusterFile withFounders(int wanted) {
-        return founders > 1 ? this : new ClusterFile(wanted, nodes);
+        return founders > 1 ? this : new ClusterFile(wanted, founded, nodes);
+    }
+
+    /** Notes whether they have formed a cluster by now. */
+    ClusterFile withNodes(List<LocalNode> latest) {
+        return new ClusterFile(founders, founded || latest.stream().anyMatch(ClusterFile::hasData), latest);
+    }
+
+    boolean hasLostEveryFolder() {
+        return founded && nodes.stream().noneMatch(ClusterFile::hasData);
     }
 
     /** The ids to join. Founders that have lost their disks must not found again while another node's folder has the cluster's data. */
@@ -51,8 +62,7 @@ record ClusterFile(int founders, List<LocalNode> nodes) {
         return IntStream.concat(
                 IntStream.range(0, founders),
                 nodes.stream()
-                        .filter(node -> node.id() >= founders
-                                && Files.exists(node.dataDir().resolve(RaftConsensus.CLUSTER_FILE)))
+                        .filter(node -> node.id() >= founders && hasData(node))
                         .mapToInt(LocalNode::id));
     }
 
@@ -62,6 +72,7 @@ record ClusterFile(int founders, List<LocalNode> nodes) {
         try (JsonGenerator out = JsonValues.newGenerator(Files.newOutputStream(draft))) {
             out.useDefaultPrettyPrinter().writeStartObject();
             out.writeNumberField("founders", founders);
+            out.writeBooleanField("founded", founded);
             writeNodes(nodes, out);
             out.writeEndObject();
             out.writeRaw('\n');
@@ -83,6 +94,10 @@ record ClusterFile(int founders, List<LocalNode> nodes) {
             out.writeEndObject();
         }
         out.writeEndArray();
+    }
+
+    private static boolean hasData(LocalNode node) {
+        return Files.exists(node.dataDir().resolve(RaftConsensus.CLUSTER_FILE));
     }
 
     private static LocalNode readNode(Map<?, ?> fields) {

@@ -107,12 +107,18 @@ public final class LocalCluster {
             Path home = Files.createDirectories(dir).toRealPath();
             NodeProcesses processes = new NodeProcesses(home);
             Readiness readiness = new Readiness(processes, new Probe(credentials()));
-            try (FileChannel turn = FileChannel.open(
-                    home.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-                turn.lock();
-                startMissing(home, processes, readiness);
+            ClusterFile file = inTurn(home, () -> startMissing(home, processes, readiness));
+            List<LocalNode> wanted = file.nodes().subList(0, size);
+            if (file.hasLostEveryFolder()) {
+                readiness.awaitListening(wanted.get(0));
+                throw new CommandFailure("a cluster was founded in " + dir + ", but every data folder is now empty."
+                        + " Its nodes run, and wait. Stop them and restore the folders, or begin again with no data:"
+                        + " millrace init --url " + wanted.get(0).url());
             }
-            readiness.awaitReady(nodes().subList(0, size));
+            readiness.awaitReady(wanted);
+            if (!file.founded()) {
+                inTurn(home, () -> noteFounding(home));
+            }
         } catch (IOException e) {
             throw CommandFailure.ofFolder(dir, e);
         }
@@ -159,9 +165,29 @@ public final class LocalCluster {
         }
     }
 
-    private void startMissing(Path home, NodeProcesses processes, Readiness readiness) throws IOException {
+    private interface Turn {
+        ClusterFile take() throws IOException;
+    }
+
+    /** Other commands may be starting nodes in the same folder. */
+    private static ClusterFile inTurn(Path home, Turn turn) throws IOException {
+        try (FileChannel lock =
+                FileChannel.open(home.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            lock.lock();
+            return turn.take();
+        }
+    }
+
+    private static ClusterFile noteFounding(Path home) throws IOException {
+        ClusterFile before = ClusterFile.read(home).orElseThrow();
+        ClusterFile after = before.withNodes(before.nodes());
+        after.write(home);
+        return after;
+    }
+
+    private ClusterFile startMissing(Path home, NodeProcesses processes, Readiness readiness) throws IOException {
         ClusterFile before = ClusterFile.read(home)
-                .orElse(new ClusterFile(1, List.of()))
+                .orElse(new ClusterFile(1, false, List.of()))
                 .withFounders(Math.min(size, MOST_FOUNDERS));
         Map<Integer, ProcessHandle> running = processes.running();
         List<Integer> missing = IntStream.range(0, size)
@@ -181,12 +207,13 @@ public final class LocalCluster {
         int startingAtOnce = Math.max(MOST_FOUNDERS, cores);
         ArrayDeque<LocalNode> starting = new ArrayDeque<>();
         List<Address> join = before.joinList().mapToObj(this::addressOf).toList();
+        ClusterFile after;
         try {
             for (int id : missing) {
                 if (starting.size() == startingAtOnce) {
                     readiness.awaitListening(starting.remove());
                 }
-                NodeConfig config = configOf(home, id, join);
+                NodeConfig config = configOf(home, id, join, before.founded());
                 Process process = processes.start(id, config, profile, cpusOf(id));
                 readiness.watch(id, process);
                 LocalNode node = describe(home, id, process.pid());
@@ -194,8 +221,10 @@ public final class LocalCluster {
                 starting.add(node);
             }
         } finally {
-            new ClusterFile(before.founders(), List.copyOf(nodes.values())).write(home);
+            after = before.withNodes(List.copyOf(nodes.values()));
+            after.write(home);
         }
+        return after;
     }
 
     private void check(ClusterFile before, List<Integer> missing, JvmProfile profile) throws IOException {
@@ -223,10 +252,10 @@ public final class LocalCluster {
                 : cpus;
     }
 
-    private NodeConfig configOf(Path home, int id, List<Address> join) {
+    private NodeConfig configOf(Path home, int id, List<Address> join, boolean awaitsInit) {
         String rack = racks == 0 ? null : "rack-" + id % racks;
         Path security = keyring().exists() ? keyring().folderOf(HOST) : null;
-        return new NodeConfig(dataDirOf(home, id), addressOf(id), join, rack, flags.router(), security, false);
+        return new NodeConfig(dataDirOf(home, id), addressOf(id), join, rack, flags.router(), security, false, awaitsInit);
     }
 
     private LocalNode describe(Path home, int id, long pid) {

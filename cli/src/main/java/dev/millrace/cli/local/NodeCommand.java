@@ -41,7 +41,7 @@ public final class NodeCommand implements Callable<Integer> {
             converter = AddressConverter.class,
             description =
                     "Some nodes of the cluster, spelt as in their --address. Give all nodes of a new cluster the"
-                            + " same list, and start all that it names. Unless it names another node, this one runs alone and none can join it.")
+                            + " same list, start all that it names, and run 'millrace init' unless all are on loopback. Unless it names another node, this one runs alone and none can join it.")
     private List<Address> join = new ArrayList<>();
 
     @Option(names = "--rack", paramLabel = "NAME", description = "Its failure domain. Default: one of its own.")

@@ -16,6 +16,7 @@ class ClusterFileTest {
     void theFoundersAreToldOfEveryOtherNodeThatHasData(@TempDir Path home) throws IOException {
         ClusterFile file = new ClusterFile(
                 3,
+                true,
                 IntStream.range(0, 6)
                         .mapToObj(id -> new LocalNode(id, URI.create("http://localhost"), 1, home.resolve("n" + id)))
                         .toList());

@@ -195,6 +195,11 @@ final class CheckedSession implements Session {
     }
 
     @Override
+    public CompletableFuture<Void> init() {
+        return recover(node::init);
+    }
+
+    @Override
     public CompletableFuture<List<Token>> tokens() {
         return administer(Administration::tokens);
     }

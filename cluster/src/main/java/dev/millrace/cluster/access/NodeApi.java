@@ -94,6 +94,9 @@ public interface NodeApi {
     /** Has the cluster go on from what is left, after more was lost than it can mend. */
     CompletableFuture<Void> acceptLoss();
 
+    /** Founds a new cluster of this node and the others in its join list. It is refused if there is one. */
+    CompletableFuture<Void> init();
+
     /** How long new work would wait here. */
     long backlogMs();
 

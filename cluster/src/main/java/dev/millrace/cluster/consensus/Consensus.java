@@ -1,5 +1,6 @@
 package dev.millrace.cluster.consensus;
 
+import java.util.concurrent.CompletableFuture;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
 import java.util.function.Predicate;
@@ -52,6 +53,9 @@ public interface Consensus {
 
     /** An operator's word to elect a leader, though so many voters have lost their logs that commits may be gone. */
     void acceptLoss();
+
+    /** An operator's word to found a new cluster. The reply fails if this node knows of one, or the founders are not ready. */
+    void init(CompletableFuture<Void> reply);
 
     /** Why there is no leader, if that takes an operator to mend. */
     @Nullable

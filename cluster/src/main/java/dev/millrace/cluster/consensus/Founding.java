@@ -1,5 +1,6 @@
 package dev.millrace.cluster.consensus;
 
+import dev.millrace.cluster.runtime.Urgent;
 import static java.util.function.Predicate.not;
 
 import java.util.HashSet;
@@ -13,20 +14,33 @@ import org.slf4j.LoggerFactory;
  * Decides whether a node that knows of no cluster should found one. Only the first founder does, once every node that it
  * was told of has an empty disk, has listened for an existing cluster and has heard of none. The founders must also give the same list.
  * A silent node is waited for, since the founders may have lost their disks, and it may hold all that is left.
+ *
+ * <p>Founders that have all lost their disks look just like new ones. So unless it may found unasked, the first also needs an operator's
+ * {@link Order}. That is carried out or refused at once, and so cannot wait for a later loss.
  */
 final class Founding {
     private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
+    private static final String ADVICE = "To found a new one, run 'millrace init --url URL' once, with any node's URL."
+            + " If there was one, mount or restore the data folders, or start its other nodes";
+
+    record Order() implements Urgent {}
+
+    /** With no obstacle, the sender founds the cluster. */
+    record Answer(@Nullable String obstacle) implements Urgent {}
 
     private final String self;
+    private final boolean awaitsOrder;
     private final Peers peers;
     private final List<String> founders;
     private final List<String> contacts;
     private final Set<String> agreeing = new HashSet<>();
     private final Set<String> heard = new HashSet<>();
     private boolean warned;
+    private boolean hasAskedForOrder;
 
     /** A node whose disk shows traces of a cluster takes part in no founding. {@code contacts} are those of the list that it greets. */
-    Founding(String self, Peers peers, List<String> join, List<String> contacts, boolean hasBlankDisk) {
+    Founding(String self, Peers peers, List<String> join, List<String> contacts, boolean hasBlankDisk, boolean awaitsOrder) {
+        this.awaitsOrder = awaitsOrder;
         this.contacts = contacts;
         this.self = self;
         this.peers = peers;
@@ -55,17 +69,45 @@ final class Founding {
     }
 
     boolean isDue() {
-        return founders.indexOf(self) == 0 && peers.hasListened() && agreeing.containsAll(contacts);
+        return !awaitsOrder && isPossible();
     }
 
-    /** For whom a founder waits, if some have been silent since it started. */
+    /** Why an order cannot be carried out now, or null. */
+    @Nullable
+    String obstacle() {
+        if (isPossible()) {
+            return null;
+        } else if (founders.indexOf(self) != 0) {
+            return self + " cannot found a cluster. Give every node an empty folder and the same --join list";
+        }
+        List<String> awaited = contacts.stream().filter(not(agreeing::contains)).toList();
+        return awaited.isEmpty()
+                ? self + " has only just started"
+                : self + " has yet to hear from " + awaited + " that they run with an empty folder and the same --join list";
+    }
+
+    /** Says once in the log what this node waits for, when a cluster that counted on it would have greeted it. */
+    void askForOrder() {
+        if (awaitsOrder && !hasAskedForOrder && !founders.isEmpty() && peers.hasListened()) {
+            hasAskedForOrder = true;
+            LOG.warn("This node has an empty folder, and knows of no cluster. {}", ADVICE);
+        }
+    }
+
+    /** What a node waits for: an order, or those that have been silent since it started. */
     @Nullable
     String problem() {
         List<String> awaited = contacts.stream().filter(not(heard::contains)).toList();
-        return isFounder() && peers.hasListened() && !awaited.isEmpty()
-                ? "this node has an empty folder, and waits to hear from " + awaited + " whether a cluster exists."
-                        + " A new one is founded once every node in --join runs with an empty folder and the same list"
-                : null;
+        if (isFounder() && peers.hasListened() && !awaited.isEmpty()) {
+            return "this node has an empty folder, and waits to hear from " + awaited + " whether a cluster exists."
+                    + " A new one can be founded once every node in --join runs with an empty folder and the same list"
+                    + (awaitsOrder ? ". " + ADVICE : "");
+        }
+        return awaitsOrder && !founders.isEmpty() ? "this node has an empty folder, and knows of no cluster. " + ADVICE : null;
+    }
+
+    private boolean isPossible() {
+        return founders.indexOf(self) == 0 && peers.hasListened() && agreeing.containsAll(contacts);
     }
 
     /** A node whose disk shows traces of a cluster names no founders. */

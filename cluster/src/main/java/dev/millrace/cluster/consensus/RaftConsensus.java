@@ -1,5 +1,9 @@
 package dev.millrace.cluster.consensus;
 
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.ErrorCode;
+import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
 import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
@@ -31,6 +35,7 @@ public final class RaftConsensus implements Consensus {
     private static final int MAX_JOIN_CONTACTS = 16;
     private static final long FOUNDER_GAP_MS = 50;
     private static final long JOINER_GAP_MS = 500;
+    private static final long ORDER_ANSWERED_WITHIN_MS = 1000;
 
     private final Environment environment;
     private final List<String> joinContacts;
@@ -46,13 +51,13 @@ public final class RaftConsensus implements Consensus {
     private @Nullable Voter voter;
     private boolean changingSeat;
 
-    /** The first few of {@code join} found the cluster if it is new. With an empty list, this node runs alone. */
-    public RaftConsensus(Environment environment, Messenger messenger, List<String> join, ReplicatedState state) {
-        this(environment, messenger, join, state, Tuning.forNodeAt(environment.address()));
+    /** The first few of {@code join} found the cluster if it is new, at once or on {@link #init}. With an empty list, this node runs alone. */
+    public RaftConsensus(Environment environment, Messenger messenger, List<String> join, boolean awaitsInit, ReplicatedState state) {
+        this(environment, messenger, join, awaitsInit, state, Tuning.forNodeAt(environment.address()));
     }
 
     RaftConsensus(
-            Environment environment, Messenger messenger, List<String> join, ReplicatedState state, Tuning tuning) {
+            Environment environment, Messenger messenger, List<String> join, boolean awaitsInit, ReplicatedState state, Tuning tuning) {
         this.environment = environment;
         joinContacts = join.stream()
                 .filter(address -> !address.equals(environment.address()))
@@ -81,7 +86,8 @@ public final class RaftConsensus implements Consensus {
         boolean blank = stored instanceof SealedFile.Content.Missing
                 && !RaftFiles.exist(environment.disk())
                 && clusterStamp.stampedAtStart().isEmpty();
-        founding = new Founding(environment.address(), peers, join, joinContacts, blank);
+        founding = new Founding(environment.address(), peers, join, joinContacts, blank, awaitsInit);
+        messenger.answer(Founding.Order.class, Founding.Answer.class, (from, order, reply) -> onOrder(reply));
         if (stored instanceof SealedFile.Content.Intact intact) {
             RaftIdentity found = RaftIdentity.CODEC.decode(intact.bytes());
             clusterStamp.checkAddress(found, join);
@@ -200,6 +206,24 @@ public final class RaftConsensus implements Consensus {
     }
 
     @Override
+    public void init(CompletableFuture<Void> reply) {
+        if (knowsOfACluster()) {
+            reply.completeExceptionally(clusterExists());
+            return;
+        }
+        String first = founding.founders().get(0);
+        Consumer<String> refuse = obstacle -> reply.completeExceptionally(
+                identity != null ? clusterExists() : new MillraceException(ErrorCode.UNAVAILABLE, obstacle));
+        host.messenger().ask(
+                first,
+                new Founding.Order(),
+                Founding.Answer.class,
+                ORDER_ANSWERED_WITHIN_MS,
+                answer -> Optional.ofNullable(answer.obstacle()).ifPresentOrElse(refuse, () -> reply.complete(null)),
+                () -> refuse.accept(first + ", the first node in --join, does not answer"));
+    }
+
+    @Override
     public @Nullable String problem() {
         return identity == null ? founding.problem() : blockedElection.problem();
     }
@@ -216,19 +240,41 @@ public final class RaftConsensus implements Consensus {
             return;
         }
         if (founding.isDue()) {
-            ClusterKnowledge cluster =
-                    ClusterKnowledge.founding(environment.random().nextLong(), founding.founders());
-            LOG.info("Founding a cluster with the voters {}", cluster.founders());
-            changeIdentity(new RaftIdentity(
-                    cluster, cluster.latest().seatOf(environment.address()).orElseThrow(), true));
+            found();
             return;
         }
+        founding.askForOrder();
         if (founding.isFounder()) {
             joinContacts.forEach(address -> greet(address, true));
         } else if (!joinContacts.isEmpty()) {
             greet(joinContacts.get(environment.random().nextInt(joinContacts.size())), true);
         }
         environment.loop().schedule(founding.isFounder() ? FOUNDER_GAP_MS : JOINER_GAP_MS, this::seekCluster);
+    }
+
+    /** The answer goes first, since a node outside the new cluster would not hear it afterwards. */
+    private void onOrder(Consumer<Founding.Answer> reply) {
+        String obstacle = identity != null ? environment.address() + " is in a cluster" : founding.obstacle();
+        reply.accept(new Founding.Answer(obstacle));
+        if (obstacle == null) {
+            found();
+        }
+    }
+
+    private void found() {
+        ClusterKnowledge cluster = ClusterKnowledge.founding(environment.random().nextLong(), founding.founders());
+        LOG.info("Founding a cluster with the voters {}", cluster.founders());
+        changeIdentity(new RaftIdentity(cluster, cluster.latest().seatOf(environment.address()).orElseThrow(), true));
+    }
+
+    /** A folder that has only traces of one names no founders. */
+    private boolean knowsOfACluster() {
+        return identity != null || founding.founders().isEmpty();
+    }
+
+    private MillraceException clusterExists() {
+        return new MillraceException(
+                ErrorCode.CLUSTER_EXISTS, environment.address() + " already belongs to a cluster, so nothing was done");
     }
 
     private void onEnvelope(String from, RaftEnvelope envelope) {

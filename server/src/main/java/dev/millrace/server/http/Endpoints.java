@@ -38,6 +38,7 @@ final class Endpoints {
             post("/v1/nodes/{address}/drain", NodeEndpoints::drain, ADMIN),
             post("/v1/nodes/{address}/lost", NodeEndpoints::declareLost, ADMIN),
             post("/v1/nodes/{address}/activate", NodeEndpoints::activate, ADMIN),
+            post("/v1/init", NodeEndpoints::init, ADMIN),
             post("/v1/accept-loss", NodeEndpoints::acceptLoss, ADMIN),
             get("/v1/tokens", AccessEndpoints::listTokens, ADMIN),
             post("/v1/tokens", AccessEndpoints::createToken, ADMIN),

@@ -5,7 +5,7 @@ import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import java.util.Locale;
 
-/** Watching the cluster, and retiring its nodes. */
+/** Founding and watching the cluster, and retiring its nodes. */
 final class NodeEndpoints {
     record HealthReply(boolean alive) {}
 
@@ -14,6 +14,8 @@ final class NodeEndpoints {
     record StandingReply(String address, String standing) {}
 
     record LossReply(boolean accepted) {}
+
+    record InitReply(boolean founded) {}
 
     private NodeEndpoints() {}
 
@@ -47,6 +49,10 @@ final class NodeEndpoints {
 
     static Call activate(Request request) {
         return setStanding(request, Member.Standing.ACTIVE);
+    }
+
+    static Call init(Request request) {
+        return Call.withoutBody(() -> request.reply(request.node().init(), done -> new InitReply(true)));
     }
 
     static Call acceptLoss(Request request) {

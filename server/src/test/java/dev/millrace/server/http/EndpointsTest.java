@@ -146,6 +146,12 @@ class EndpointsTest extends HttpFixture {
     }
 
     @Test
+    void foundsACluster() throws IOException {
+        assertThat(client.sendHead("POST /v1/init").read().status()).isEqualTo(200);
+        assertThat(node.calls).containsExactly("init");
+    }
+
+    @Test
     void acceptsALoss() throws IOException {
         assertThat(client.sendHead("POST /v1/accept-loss").read().status()).isEqualTo(200);
         assertThat(node.calls).containsExactly("accept loss");

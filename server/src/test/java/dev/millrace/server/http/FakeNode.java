@@ -237,6 +237,12 @@ final class FakeNode implements Session, Gate {
     }
 
     @Override
+    public CompletableFuture<Void> init() {
+        calls.add("init");
+        return completedFuture(null);
+    }
+
+    @Override
     public CompletableFuture<Void> acceptLoss() {
         calls.add("accept loss");
         return completedFuture(null);

@@ -60,7 +60,7 @@ final class Group {
     void start(String address) {
         Environment environment = world.machine(address).start();
         History.Replica replica = history.newReplica();
-        RaftConsensus node = new RaftConsensus(environment, new Messenger(environment), join, replica, tuning);
+        RaftConsensus node = new RaftConsensus(environment, new Messenger(environment), join, false, replica, tuning);
         nodes.put(address, node);
         replicas.put(address, replica);
         environment.loop().every(20, () -> {
