@@ -353,6 +353,16 @@ paths:
         "200": {$ref: "#/components/responses/Standing"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/init:
+    post:
+      operationId: init
+      summary: Found a new cluster of nodes that wait with empty folders
+      description: A cluster that exists answers 409 `cluster_exists`. Until every node in `--join` runs, the answer is a retryable 503.
+      x-roles: [admin]
+      responses:
+        "200": {description: '{"founded": true}', content: {application/json: {}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/accept-loss:
     post:
       operationId: acceptLoss

@@ -15,23 +15,30 @@ The first founder waited only for the other founders. Any other node might hold 
   One that has data tells it of the cluster, and the founders then wait for `accept-loss` as any emptied voters do.
 - `cluster start` adds to the list every local node whose folder has been in a cluster. Before, it named only the founders.
 
-## What cannot be fixed
+## Nodes that the list does not name
 
-If the list names none of the nodes that still have data, and none of those reaches a founder, then the founders' command lines, disks and messages are exactly those of a first start.
-Any rule that waits there also never founds a cluster. `SecondFoundingTest.andForThoseThatTheyWereNotToldOf` has it as a known bug.
+If the list names none of the nodes that still have data, then the founders' command lines, disks and messages are exactly those of a first start. So it is when every volume fails to mount.
+Only an operator knows which it is. Unless all are on loopback, nodes with `--join` now found nothing until `millrace init`.
+
+- The node that gets the request asks the first founder, which founds at once or says what it lacks. The command does the retrying. No node keeps the order, so one that came too early cannot act after a later loss.
+- The first founder answers before it founds, since a node outside a cluster drops the replies of one inside it.
+- `cluster.json` records that its nodes have been founded. Until then `cluster start` lets them found unasked, which needs no request and survives a failed first start. Afterwards they wait for `init`.
 
 | Idea | Why not |
 |---|---|
-| A flag or a command that says "this is a new cluster" | A flag stays in the unit file, and is there again when the disks are not. A command breaks every deployment that starts by itself, and a script would run it again just the same |
+| A flag that says "this is a new cluster" | It stays in the unit file, and is there again when the disks are not |
 | Listen for longer | The others may be down for any time |
+| `init` on loopback too | Every example and test would need it, and no deployment is there |
+
+A script that runs `init` at every boot undoes the protection, and the manual says so.
 
 ## The tests
 
-`SecondFoundingTest.emptyFoundersWait...` with 4, 6 and 9 nodes, `aWaitingFounderSaysForWhom`, and `ClusterFileTest`. `aNodeWhoseVotersHaveFoundedAgainStops` now uses a node that the founders were not told of,
+`SecondFoundingTest.emptyFoundersWait...` with 4, 6 and 9 nodes, `aWaitingFounderSaysForWhom`, and `ClusterFileTest`. `andForThoseThatTheyWereNotToldOf` and `InitTest` fail if nodes found unasked. `aNodeWhoseVotersHaveFoundedAgainStops` now uses a node that the founders were not told of,
 since they no longer found again otherwise.
 
 At first the 503 named every node that had yet to agree, so each ordinary first start reported a problem for a moment. `RaftConsensusTest` caught that.
 
 ## The cost
 
-A new cluster whose list names four nodes, or more than five, forms only once all of them run.
+A new cluster whose list names four nodes, or more than five, forms only once all of them run. A deployment on many hosts has one more step.

@@ -18,7 +18,7 @@ _GUARDED = [
     *(("GET", path) for path in ("/v1/status", "/metrics", "/v1/alarms", "/v1/tokens", "/v1/audit")),
     *(("GET", path) for path in ("/v1/streams/s", "/v1/streams/s/records", "/v1/streams/s/holds", "/v1/tables/t/rows")),
     *(("POST", path) for path in ("/v1/sql", "/v1/subscribe", "/v1/streams/s/records", "/write", "/api/v2/write")),
-    *(("POST", path) for path in ("/v1/tokens", "/v1/accept-loss", "/v1/nodes/a:1/drain")),
+    *(("POST", path) for path in ("/v1/tokens", "/v1/init", "/v1/accept-loss", "/v1/nodes/a:1/drain")),
 ]
 
 

@@ -1,11 +1,11 @@
 package dev.millrace.cli;
 
-import dev.millrace.cli.client.InitCommand;
 import dev.millrace.cli.client.AcceptLossCommand;
 import dev.millrace.cli.client.AlarmsCommand;
 import dev.millrace.cli.client.AuditCommand;
 import dev.millrace.cli.client.ExportCommand;
 import dev.millrace.cli.client.IngestCommand;
+import dev.millrace.cli.client.InitCommand;
 import dev.millrace.cli.client.KafkaCommand;
 import dev.millrace.cli.client.SqlCommand;
 import dev.millrace.cli.client.StandingCommand;

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *     which the costliest are split off
  * @param awaitsInit whether a new cluster is founded only on an operator's word
  */
-public record NodeOptions(List<String> join, @Nullable String rack, String router, long shardBudget, boolean awaitsInit) {
+public record NodeOptions(
+        List<String> join, @Nullable String rack, String router, long shardBudget, boolean awaitsInit) {
     /** About 50 ms of a core. */
     public static final long DEFAULT_SHARD_BUDGET = 300_000;
 

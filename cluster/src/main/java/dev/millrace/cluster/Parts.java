@@ -122,7 +122,9 @@ final class Parts {
                 .forEach(ticks::addListener);
 
         consensus = sequencer.start(
-                ticks, replicated -> new RaftConsensus(environment, messenger, options.join(), options.awaitsInit(), replicated));
+                ticks,
+                replicated ->
+                        new RaftConsensus(environment, messenger, options.join(), options.awaitsInit(), replicated));
         status = new StatusService(environment.loop(), messenger, ticks, sequencer, control, consensus::problem);
         overview = new OverviewService(
                 messenger, environment.clock(), ticks, sequencer, control.reports(), status, shards::takeTallies);

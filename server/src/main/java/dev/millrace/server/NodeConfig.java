@@ -1,8 +1,8 @@
 package dev.millrace.server;
 
-import java.net.InetAddress;
 import dev.millrace.cluster.NodeOptions;
 import dev.millrace.server.runtime.Address;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -29,8 +29,22 @@ public record NodeConfig(
         boolean awaitsInit) {
 
     /** Nodes that join others await {@code millrace init}, unless all are on loopback. A name that does not resolve is not. */
-    public NodeConfig(Path dataDir, Address address, List<Address> join, @Nullable String rack, String router, @Nullable Path security, boolean insecure) {
-        this(dataDir, address, join, rack, router, security, insecure,
+    public NodeConfig(
+            Path dataDir,
+            Address address,
+            List<Address> join,
+            @Nullable String rack,
+            String router,
+            @Nullable Path security,
+            boolean insecure) {
+        this(
+                dataDir,
+                address,
+                join,
+                rack,
+                router,
+                security,
+                insecure,
                 !join.isEmpty() && !(isLoopback(address) && join.stream().allMatch(NodeConfig::isLoopback)));
     }
 
@@ -43,7 +57,8 @@ public record NodeConfig(
                 Objects.requireNonNullElse(rack, ""),
                 router,
                 Objects.toString(security, ""),
-                Boolean.toString(insecure), Boolean.toString(awaitsInit));
+                Boolean.toString(insecure),
+                Boolean.toString(awaitsInit));
     }
 
     public static NodeConfig fromArguments(List<String> arguments) {
@@ -59,7 +74,8 @@ public record NodeConfig(
                 rack.isEmpty() ? null : rack,
                 arguments.get(4),
                 security.isEmpty() ? null : Path.of(security),
-                Boolean.parseBoolean(arguments.get(6)), Boolean.parseBoolean(arguments.get(7)));
+                Boolean.parseBoolean(arguments.get(6)),
+                Boolean.parseBoolean(arguments.get(7)));
     }
 
     NodeOptions toOptions(long shardBudget) {

@@ -1,6 +1,5 @@
 package dev.millrace.simulator;
 
-import dev.millrace.records.MillraceException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import dev.millrace.cluster.routing.Routers;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.view.Member;
+import dev.millrace.records.MillraceException;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.world.Machine;
 import dev.millrace.simulator.world.World;
@@ -209,7 +209,8 @@ class SecondFoundingTest {
                 joining(all.stream().limit(named).map(Machine::address).toArray(String[]::new));
         NodeOptions options = awaitsInit ? awaitingInit(unasked) : unasked;
         List<Machine> founders = all.subList(0, nodes < 5 ? 3 : 5);
-        List<AtomicReference<Node>> first = all.stream().map(machine -> start(machine, options)).toList();
+        List<AtomicReference<Node>> first =
+                all.stream().map(machine -> start(machine, options)).toList();
         if (awaitsInit) {
             world.runFor(2_000);
             init(first.get(0));

@@ -1,6 +1,5 @@
 package dev.millrace.cli.local;
 
-import java.util.Objects;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.millrace.cli.CommandFailure;
 import dev.millrace.client.transport.Json;
@@ -17,6 +16,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -37,7 +37,10 @@ record ClusterFile(int founders, boolean founded, List<LocalNode> nodes) {
         try {
             Map<String, Object> fields = Json.parseObject(Bytes.of(Files.readAllBytes(file)));
             int founders = Json.field(fields, "founders", Long.class).intValue();
-            return Optional.of(new ClusterFile(founders, !Objects.equals(fields.get("founded"), false), Json.objects(fields, "nodes", ClusterFile::readNode)));
+            return Optional.of(new ClusterFile(
+                    founders,
+                    !Objects.equals(fields.get("founded"), false),
+                    Json.objects(fields, "nodes", ClusterFile::readNode)));
         } catch (MillraceException e) {
             throw new CommandFailure(file + " is damaged, or was not written by 'cluster start'");
         }

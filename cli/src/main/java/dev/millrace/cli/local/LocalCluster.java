@@ -255,7 +255,8 @@ public final class LocalCluster {
     private NodeConfig configOf(Path home, int id, List<Address> join, boolean awaitsInit) {
         String rack = racks == 0 ? null : "rack-" + id % racks;
         Path security = keyring().exists() ? keyring().folderOf(HOST) : null;
-        return new NodeConfig(dataDirOf(home, id), addressOf(id), join, rack, flags.router(), security, false, awaitsInit);
+        return new NodeConfig(
+                dataDirOf(home, id), addressOf(id), join, rack, flags.router(), security, false, awaitsInit);
     }
 
     private LocalNode describe(Path home, int id, long pid) {

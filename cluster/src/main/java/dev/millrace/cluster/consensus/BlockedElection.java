@@ -108,7 +108,7 @@ final class BlockedElection {
     /** Whether no voter has one start here and another there. Two elections need not have the same voters. */
     private static boolean areOfOneTime(List<Peers.Start> these, List<Peers.Start> those) {
         return these.stream()
-                .noneMatch(one ->
-                        those.stream().anyMatch(other -> other.address().equals(one.address()) && other.id() != one.id()));
+                .noneMatch(one -> those.stream()
+                        .anyMatch(other -> other.address().equals(one.address()) && other.id() != one.id()));
     }
 }

@@ -1,8 +1,8 @@
 package dev.millrace.cluster.consensus;
 
-import java.util.concurrent.CompletableFuture;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package dev.millrace.cluster.consensus;
 
-import dev.millrace.cluster.runtime.Urgent;
 import static java.util.function.Predicate.not;
 
+import dev.millrace.cluster.runtime.Urgent;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -39,7 +39,13 @@ final class Founding {
     private boolean hasAskedForOrder;
 
     /** A node whose disk shows traces of a cluster takes part in no founding. {@code contacts} are those of the list that it greets. */
-    Founding(String self, Peers peers, List<String> join, List<String> contacts, boolean hasBlankDisk, boolean awaitsOrder) {
+    Founding(
+            String self,
+            Peers peers,
+            List<String> join,
+            List<String> contacts,
+            boolean hasBlankDisk,
+            boolean awaitsOrder) {
         this.awaitsOrder = awaitsOrder;
         this.contacts = contacts;
         this.self = self;
@@ -83,7 +89,8 @@ final class Founding {
         List<String> awaited = contacts.stream().filter(not(agreeing::contains)).toList();
         return awaited.isEmpty()
                 ? self + " has only just started"
-                : self + " has yet to hear from " + awaited + " that they run with an empty folder and the same --join list";
+                : self + " has yet to hear from " + awaited
+                        + " that they run with an empty folder and the same --join list";
     }
 
     /** Says once in the log what this node waits for, when a cluster that counted on it would have greeted it. */
@@ -103,7 +110,9 @@ final class Founding {
                     + " A new one can be founded once every node in --join runs with an empty folder and the same list"
                     + (awaitsOrder ? ". " + ADVICE : "");
         }
-        return awaitsOrder && !founders.isEmpty() ? "this node has an empty folder, and knows of no cluster. " + ADVICE : null;
+        return awaitsOrder && !founders.isEmpty()
+                ? "this node has an empty folder, and knows of no cluster. " + ADVICE
+                : null;
     }
 
     private boolean isPossible() {

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.consensus;
 
-import java.util.concurrent.CompletableFuture;
 import dev.millrace.cluster.runtime.Loop;
 import io.microraft.RaftNodeStatus;
 import io.microraft.executor.RaftNodeExecutor;
@@ -9,6 +8,7 @@ import io.microraft.impl.task.RaftNodeStatusAwareTask;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 

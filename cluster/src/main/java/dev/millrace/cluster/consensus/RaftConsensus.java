@@ -1,21 +1,21 @@
 package dev.millrace.cluster.consensus;
 
-import dev.millrace.records.MillraceException;
-import dev.millrace.records.ErrorCode;
-import java.util.concurrent.CompletableFuture;
-import java.util.Optional;
 import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.storage.FileFetch;
 import dev.millrace.cluster.storage.SealedFile;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.Bytes;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -52,12 +52,22 @@ public final class RaftConsensus implements Consensus {
     private boolean changingSeat;
 
     /** The first few of {@code join} found the cluster if it is new, at once or on {@link #init}. With an empty list, this node runs alone. */
-    public RaftConsensus(Environment environment, Messenger messenger, List<String> join, boolean awaitsInit, ReplicatedState state) {
+    public RaftConsensus(
+            Environment environment,
+            Messenger messenger,
+            List<String> join,
+            boolean awaitsInit,
+            ReplicatedState state) {
         this(environment, messenger, join, awaitsInit, state, Tuning.forNodeAt(environment.address()));
     }
 
     RaftConsensus(
-            Environment environment, Messenger messenger, List<String> join, boolean awaitsInit, ReplicatedState state, Tuning tuning) {
+            Environment environment,
+            Messenger messenger,
+            List<String> join,
+            boolean awaitsInit,
+            ReplicatedState state,
+            Tuning tuning) {
         this.environment = environment;
         joinContacts = join.stream()
                 .filter(address -> !address.equals(environment.address()))
@@ -214,13 +224,15 @@ public final class RaftConsensus implements Consensus {
         String first = founding.founders().get(0);
         Consumer<String> refuse = obstacle -> reply.completeExceptionally(
                 identity != null ? clusterExists() : new MillraceException(ErrorCode.UNAVAILABLE, obstacle));
-        host.messenger().ask(
-                first,
-                new Founding.Order(),
-                Founding.Answer.class,
-                ORDER_ANSWERED_WITHIN_MS,
-                answer -> Optional.ofNullable(answer.obstacle()).ifPresentOrElse(refuse, () -> reply.complete(null)),
-                () -> refuse.accept(first + ", the first node in --join, does not answer"));
+        host.messenger()
+                .ask(
+                        first,
+                        new Founding.Order(),
+                        Founding.Answer.class,
+                        ORDER_ANSWERED_WITHIN_MS,
+                        answer -> Optional.ofNullable(answer.obstacle())
+                                .ifPresentOrElse(refuse, () -> reply.complete(null)),
+                        () -> refuse.accept(first + ", the first node in --join, does not answer"));
     }
 
     @Override
@@ -262,9 +274,11 @@ public final class RaftConsensus implements Consensus {
     }
 
     private void found() {
-        ClusterKnowledge cluster = ClusterKnowledge.founding(environment.random().nextLong(), founding.founders());
+        ClusterKnowledge cluster =
+                ClusterKnowledge.founding(environment.random().nextLong(), founding.founders());
         LOG.info("Founding a cluster with the voters {}", cluster.founders());
-        changeIdentity(new RaftIdentity(cluster, cluster.latest().seatOf(environment.address()).orElseThrow(), true));
+        changeIdentity(new RaftIdentity(
+                cluster, cluster.latest().seatOf(environment.address()).orElseThrow(), true));
     }
 
     /** A folder that has only traces of one names no founders. */

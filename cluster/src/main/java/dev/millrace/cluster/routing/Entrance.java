@@ -1,6 +1,5 @@
 package dev.millrace.cluster.routing;
 
-import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.admission.Admission;
 import dev.millrace.cluster.admission.RequestMemory;
 import dev.millrace.cluster.log.HoldUps;
@@ -9,6 +8,7 @@ import dev.millrace.cluster.routing.Forwarding.Leg;
 import dev.millrace.cluster.routing.Forwarding.Reason;
 import dev.millrace.cluster.routing.Producers.Producer;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.cluster.ticks.TickLink;

@@ -1,10 +1,10 @@
 package dev.millrace.cluster.routing;
 
-import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.log.Log;
 import dev.millrace.cluster.runtime.Bulk;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.Pulse;
 import dev.millrace.cluster.ticks.TickLink;
@@ -164,12 +164,14 @@ final class Forwarding {
         ticks.hurry();
         CompletableFuture<Ack> outcome = new CompletableFuture<>();
         Supplier<Advice> advice = receiver.receive(forwarded.request(), forwarded.leg(), outcome);
-        loop.whenDone(outcome, (ack, failure) -> reply.accept(new ForwardReply(
-                ack,
-                failure instanceof MillraceException error
-                        ? new Declined(error.code(), error.getMessage(), error.retryAfterMs())
-                        : null,
-                advice.get())));
+        loop.whenDone(
+                outcome,
+                (ack, failure) -> reply.accept(new ForwardReply(
+                        ack,
+                        failure instanceof MillraceException error
+                                ? new Declined(error.code(), error.getMessage(), error.retryAfterMs())
+                                : null,
+                        advice.get())));
     }
 
     private boolean isNew(String from, ForwardedIngest forwarded) {

@@ -1,8 +1,8 @@
 package dev.millrace.cluster.routing;
 
-import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.admission.Admission;
 import dev.millrace.cluster.log.Log;
+import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.tables.TableHost;
 import dev.millrace.records.Ack;
 import dev.millrace.records.MillraceException;

@@ -1,10 +1,10 @@
 package dev.millrace.cluster.runtime;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.BiConsumer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The node's one thread of control. {@link #execute} may be called from any thread, and keeps each one's order. */
 public interface Loop extends Executor {

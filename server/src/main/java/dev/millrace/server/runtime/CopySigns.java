@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 final class CopySigns {
     /** Not hidden, since a shell's {@code *} would leave it out of a copy. */
     private static final String WITNESS = "written-at-";
+
     private static final String DRAFT = "witness.draft";
     private static final long TIMES_OF_A_WRITE_WITHIN_MS = 10;
 

@@ -1,0 +1,57 @@
+package dev.millrace.cli;
+
+import static dev.millrace.cli.CommandsTest.assertFails;
+import static dev.millrace.cli.CommandsTest.run;
+import static dev.millrace.cli.CommandsTest.succeed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cli.security.Keyring;
+import dev.millrace.server.runtime.FreePorts;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Three real nodes with tokens and TLS, whose folders all go missing. */
+@Timeout(300)
+class InitTest {
+    @TempDir
+    Path dir;
+
+    @AfterEach
+    void stopNodes() {
+        run("cluster", "stop", "--dir=" + dir);
+    }
+
+    @Test
+    void theyFoundNoSecondClusterUntilAnAdministratorSaysSo() throws IOException {
+        int port = FreePorts.inARow(6);
+        Keyring keys = new Keyring(dir.resolve("security"));
+        String[] start = {"cluster", "start", "--dir=" + dir, "--port=" + port, "--secure"};
+        String url = "--url=https://127.0.0.1:" + (port + 2);
+        String ca = "--ca=" + keys.authority();
+        String token = "--token-file=" + keys.adminToken();
+        succeed(start);
+        succeed("sql", "CREATE STREAM s (k INT)", url, ca, token);
+        assertFails(run("init", url, ca, token), 1, "already belongs to a cluster");
+        stopNodes();
+        for (int node = 0; node < 3; node++) {
+            Files.move(dir.resolve("node-" + node), dir.resolve("unmounted-" + node));
+        }
+
+        assertFails(run(start), 1, "millrace init --url https://127.0.0.1:" + port);
+        while (!Files.readString(dir.resolve("node-1.log")).contains("millrace init")) {
+            run("status", url, ca, token, "--timeout=1");
+        }
+        assertFails(run("status", url, ca, token, "--timeout=2"), 3, "millrace init");
+        assertFails(run("init", url, ca), 1, "needs a token");
+
+        succeed("init", url, ca, token, "--timeout=120");
+        succeed(start);
+        assertThat(succeed("sql", "SHOW STREAMS", "--json", url, ca, token)).doesNotContain("\"s\"");
+        assertFails(run("init", url, ca, token), 1, "already belongs to a cluster");
+    }
+}
