@@ -67,7 +67,7 @@ def as_csv(rows):
 
 
 def as_points(stream, rows):
-    """Line protocol, with `seen` as each point's time in milliseconds."""
+    """Line protocol, with `seen` as each point's time in milliseconds. Two tags make each row a series of its own."""
 
     def value(column, content):
         if isinstance(content, str):
@@ -75,8 +75,9 @@ def as_points(stream, rows):
         return json.dumps(content) + ("i" if COLUMNS[column].endswith("INT") else "")
 
     def point(row):
-        fields = (f"{name}={value(name, row[name])}" for name in row if name != "seen" and row[name] is not None)
-        return f"{stream} {','.join(fields)} {row['seen']}\n"
+        given = (name for name in row if name not in ("request", "row_no", "seen") and row[name] is not None)
+        fields = ",".join(f"{name}={value(name, row[name])}" for name in given)
+        return f"{stream},request={row['request']},row_no={row['row_no']} {fields} {row['seen']}\n"
 
     return "".join(map(point, rows)).encode()
 

@@ -10,7 +10,10 @@ class _Points(Request):
     """Has no number. At times it has a point that cannot be read."""
 
     def __init__(self, run, random):
-        super().__init__(run, random, run.stream, "points", alter=lambda row: row.update(seen=row["seen"] or 0))
+        def give_a_stamp_and_a_field(row):
+            row.update(seen=row["seen"] or 0, flag=bool(row["flag"]))
+
+        super().__init__(run, random, run.stream, "points", alter=give_a_stamp_and_a_field)
         self.path = "/api/v2/write?precision=ms"
 
     def encode(self, random):

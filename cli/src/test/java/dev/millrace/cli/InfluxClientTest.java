@@ -120,9 +120,48 @@ class InfluxClientTest {
             }
         }
         assertThat(Logs.column(client, "a", "k")).hasSize(2000).containsOnly(1L);
-        assertThat(Logs.column(client, "b", "k")).hasSize(2003).endsWith(2L, 3L, 3L, 3L);
+        assertThat(Logs.column(client, "b", "k")).hasSize(2001).endsWith(2L, 3L);
+        assertThat(Logs.column(client, "b_rejected", "content")).containsExactly("b k=3i", "b k=3i");
         assertThat(Logs.column(client, "a_rejected", "content")).containsExactly("a k=oops 5");
         assertThat(Logs.column(client, "unknown_rejected", "reason")).containsExactly("there is no stream named 'c'");
+    }
+
+    @Test
+    void aSplitPointIsOneRowAndItsCorrectionIsRejectedOnceOnAnyNode() throws Exception {
+        client.sql("CREATE STREAM split (meter INT, kw DOUBLE, voltage DOUBLE)");
+        write(0, token, "split,meter=1 kw=3 10\nsplit,meter=2 kw=4 10\nsplit,meter=1 voltage=190 10");
+        for (int node = 0; node < 3; node++) {
+            write(node, token, "split,meter=1 voltage=190 10\nsplit,meter=1 kw=3.5 10\nsplit,meter=1 kw=5 20");
+        }
+        assertThat(Logs.column(client, "split", "kw")).containsExactly(3.0, 4.0, 5.0);
+        assertThat(Logs.column(client, "split", "voltage")).containsExactly(190.0, null, null);
+        assertThat(Logs.column(client, "split_rejected", "content")).containsExactly("split,meter=1 kw=3.5 10");
+    }
+
+    @Test
+    void aRetryDoesNotOverwriteANewerRowOfATable() throws Exception {
+        client.sql("CREATE TABLE wiring (meter INT PRIMARY KEY, feeder INT)");
+        write(0, token, "wiring,meter=1 feeder=18i 20");
+        write(1, token, "wiring,meter=1 feeder=17i 10");
+        assertThat(Logs.column(client, "wiring", "feeder")).containsExactly(18L);
+        assertThat(Logs.column(client, "wiring_rejected", "content")).containsExactly("wiring,meter=1 feeder=17i 10");
+    }
+
+    @Test
+    void aWriterSaysWhetherAnUnstampedLineIsNew() throws Exception {
+        client.sql("CREATE STREAM plain (k INT)");
+        List<String> rejected = new ArrayList<>();
+        for (String said : List.of("", "", "new", "1", "1", "2")) {
+            Request.Builder request = post(said.equals("new") ? "unstamped=new" : "", "plain k=1");
+            if (said.length() == 1) {
+                request.header("Producer-Id", "gateway").header("Producer-Seq", said);
+            }
+            try (Response response = send(request)) {
+                rejected.add(response.header("Rejected-Rows", "0"));
+            }
+        }
+        assertThat(rejected).containsExactly("0", "1", "0", "0", "0", "0");
+        assertThat(Logs.column(client, "plain", "k")).hasSize(4);
     }
 
     @Test
@@ -139,7 +178,7 @@ class InfluxClientTest {
     @Test
     void theReplyCountsTheLateRowsThatItsBodyAdded() throws Exception {
         client.sql("CREATE STREAM timed (k INT, ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '1' MINUTE)");
-        for (String body : List.of("timed k=1 400000", "timed k=1 400000\ntimed k=2 400000")) {
+        for (String body : List.of("timed k=1 400000", "timed k=1 400000\ntimed k=2 400001")) {
             try (Response response = postInHours(body)) {
                 assertThat(response.header("Late-Rows")).isEqualTo("1");
             }
@@ -169,12 +208,18 @@ class InfluxClientTest {
     }
 
     private static Response postInHours(String body) throws Exception {
-        Request request = new Request.Builder()
-                .url(cluster.nodes().get(1).url() + "/write?db=grid&rp=autogen&precision=h")
+        return send(post("precision=h", body));
+    }
+
+    private static Request.Builder post(String parameter, String body) {
+        return new Request.Builder()
+                .url(cluster.nodes().get(1).url() + "/write?db=grid&rp=autogen&" + parameter)
                 .header("Authorization", okhttp3.Credentials.basic("anyone", token))
-                .post(RequestBody.create(body.getBytes(StandardCharsets.UTF_8)))
-                .build();
-        return trustingTheCluster().build().newCall(request).execute();
+                .post(RequestBody.create(body.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    private static Response send(Request.Builder request) throws Exception {
+        return trustingTheCluster().build().newCall(request.build()).execute();
     }
 
     private static String newToken(String role) {

@@ -2,6 +2,8 @@ package dev.millrace.records;
 
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +16,8 @@ public sealed interface Condition
                 Condition.Derived,
                 Condition.RespeltPoints,
                 Condition.AskNext,
-                Condition.Stated {
+                Condition.Stated,
+                Condition.SeriesPoints {
     /**
      * The rows are left out if the stream has lately taken a request with this 128-bit fingerprint. The sequence number
      * is ignored. The logs of release 0.1.0 hold these, and it is what remains of {@link Points} once they are old.
@@ -50,6 +53,14 @@ public sealed interface Condition
     record Points(Bytes fingerprints) implements Condition {
         public static final int BYTES_EACH = 2 * Long.BYTES;
 
+        public int count() {
+            return fingerprints.length() / BYTES_EACH;
+        }
+
+        public ByteBuffer asBuffer() {
+            return fingerprints.asBuffer().slice().order(ByteOrder.LITTLE_ENDIAN);
+        }
+
         /** Stands for all these points together, in any order. */
         public Unseen summed() {
             long high = 0;
@@ -62,8 +73,45 @@ public sealed interface Condition
         }
     }
 
-    /** As {@link Points}. Release 0.2.0 knew each point as it was written, so a row that it took by that name is left out too. */
+    /** As {@link Points}, in the logs of release 0.3.0. Release 0.2.0 knew each point as it was written, so a row that it took by that name is left out too. */
     record RespeltPoints(Points points, Points asWritten) implements Condition {}
+
+    /**
+     * Lines of line protocol, of which the stream takes one row for each series and stamp. Of a row that is left out, each line that is
+     * no known repeat is named in the acknowledgment. The sequence number is ignored.
+     *
+     * @param asWritten the lines as release 0.2.0 knew them, if that differs
+     * @param places for each line a long, and then a signed number: its stamp in nanoseconds less that of the line before. The long is
+     *     a hash of its series, or of the whole line if the stamp is {@link #UNSTAMPED}
+     * @param joined the lines that continue the row of the line before, in order
+     * @param checksUnstamped whether a line with no stamp may be a retry of the same line in another request
+     */
+    record SeriesPoints(Points lines, @Nullable Points asWritten, Bytes places, int[] joined, boolean checksUnstamped)
+            implements Condition {
+        public static final long UNSTAMPED = Long.MIN_VALUE;
+
+        /** A hash of both. Voters store it. */
+        public static long pointOf(long series, long stamp) {
+            return series + scattered(stamp);
+        }
+
+        public static long seriesOf(long point, long stamp) {
+            return point - scattered(stamp);
+        }
+
+        private static long scattered(long stamp) {
+            long product = stamp * 0x9E3779B97F4A7C15L;
+            return product ^ (product >>> Integer.SIZE);
+        }
+
+        public int rowCount() {
+            return lines.count() - joined.length;
+        }
+
+        public int bytes() {
+            return lines.fingerprints().length() * (asWritten == null ? 1 : 2) + places.length();
+        }
+    }
 
     /**
      * The only way into a derived stream. As with a {@link Move}, the rows are taken only if the stream is at {@code from}.

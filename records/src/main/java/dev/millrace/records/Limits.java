@@ -83,6 +83,14 @@ public final class Limits {
     /** After that, a body's points for one stream are known only all together, for this many of the newest. */
     public static final int REMEMBERED_BODIES = 250_000;
 
+    /** Of older points, each series keeps the stretches of time that they lay in. Past this many series, those of a stream share theirs. */
+    public static final int REMEMBERED_SERIES = 500_000;
+
+    /** A line with no timestamp is known for this long. While so many are, any other is rejected. */
+    public static final long UNSTAMPED_POINTS_MS = 600_000;
+
+    public static final int UNSTAMPED_POINTS = 250_000;
+
     public static final int LINE_MEASUREMENTS = 1000;
     public static final int LINE_PAIRS = 1024;
     public static final int LINE_EXPANDED_BYTES = 32 << 20;

@@ -21,16 +21,19 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rival connectors copy one source into a stream, and senders repeat points, while nodes lose power. */
 class ConditionsTest {
     private static final int ROWS = 5000;
     private static final int POINTS = 5000;
+    private static final long SERIES = 17;
 
     private final Scene scene = new Scene(3, "SELECT id FROM s");
     private final List<Long> log = new ArrayList<>();
     private Random random;
+    private boolean bySeries;
     private int finished;
     private int acknowledged;
     private long requests;
@@ -45,8 +48,9 @@ class ConditionsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void aPointCountsOnceHoweverBodiesAreCut(int seed) {
+    @CsvSource({"1,false", "2,false", "1,true", "2,true"})
+    void aPointCountsOnceHoweverBodiesAreCut(int seed, boolean bySeries) {
+        this.bySeries = bySeries;
         random = new Random(seed);
         IntStream.range(0, 3).forEach(sender -> sendPoints(0));
         runWithPowerCutsUntil(() -> finished == 3);
@@ -77,15 +81,21 @@ class ConditionsTest {
         int from = Math.max(0, next - random.nextInt(3));
         int to = Math.min(POINTS, next + 1 + random.nextInt(9));
         ByteWriter fingerprints = new ByteWriter();
+        ByteWriter places = new ByteWriter();
         for (int id = from; id < to; id++) {
+            places.putLong(SERIES).putSigned(id == from ? id : 1);
             Random ofPoint = new Random(id);
             fingerprints.putLong(ofPoint.nextLong()).putLong(ofPoint.nextLong());
         }
         Consumer<Ack> goOn = ack -> {
+            assertThat(ack.refused()).isNull();
             acknowledged += ack.accepted();
             sendPoints(to);
         };
-        send(from, to, new Condition.Points(fingerprints.view()), goOn, () -> sendPoints(next));
+        Condition.Points lines = new Condition.Points(fingerprints.view());
+        Condition condition =
+                bySeries ? new Condition.SeriesPoints(lines, null, places.view(), new int[0], true) : lines;
+        send(from, to, condition, goOn, () -> sendPoints(next));
     }
 
     private void send(int from, int to, Condition condition, Consumer<Ack> then, Runnable otherwise) {

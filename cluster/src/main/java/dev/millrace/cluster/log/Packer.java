@@ -180,13 +180,11 @@ final class Packer {
 
     private static void answer(List<Submission.Request> requests, List<ParsedRequest.Answer> answers, Outcome outcome) {
         if (outcome instanceof Outcome.Logged logged) {
-            answerLogged(requests, answers, logged, NO_REPEATS);
+            answerLogged(requests, answers, logged, NO_REPEATS, List.of());
         } else if (outcome instanceof Outcome.Sifted sifted) {
-            BitSet repeats = new BitSet();
-            for (int pair = 0; pair < sifted.repeats().length; pair += 2) {
-                repeats.set(sifted.repeats()[pair], sifted.repeats()[pair + 1]);
-            }
-            answerLogged(requests, answers, sifted.logged(), repeats);
+            answerSifted(requests, answers, sifted, List.of());
+        } else if (outcome instanceof Outcome.Screened screened) {
+            answerSifted(requests, answers, screened.sifted(), screened.refused());
         } else if (outcome instanceof Outcome.Refused refused) {
             answers.forEach(answer -> answer.fail(refused.toException()));
         } else {
@@ -197,11 +195,25 @@ final class Packer {
         }
     }
 
+    private static void answerSifted(
+            List<Submission.Request> requests,
+            List<ParsedRequest.Answer> answers,
+            Outcome.Sifted sifted,
+            List<Outcome.RefusedIn> refused) {
+        BitSet repeats = new BitSet();
+        for (int pair = 0; pair < sifted.repeats().length; pair += 2) {
+            repeats.set(sifted.repeats()[pair], sifted.repeats()[pair + 1]);
+        }
+        answerLogged(requests, answers, sifted.logged(), repeats, refused);
+    }
+
     private static void answerLogged(
             List<Submission.Request> requests,
             List<ParsedRequest.Answer> answers,
             Outcome.Logged logged,
-            BitSet repeats) {
+            BitSet repeats,
+            List<Outcome.RefusedIn> refused) {
+        int nextRefused = 0;
         Deque<Outcome.LeftOut> exceptions = new ArrayDeque<>(logged.exceptions());
         long offset = logged.firstOffset();
         int row = 0;
@@ -212,7 +224,11 @@ final class Packer {
             } else {
                 BitSet own = repeats.isEmpty() ? NO_REPEATS : repeats.get(row, row + rowCount);
                 int taken = rowCount - own.cardinality();
-                answers.get(i).acknowledge(new Ack(taken, logged.acceptedAt(), offset, false), logged.watermark(), own);
+                Ack ack = new Ack(taken, logged.acceptedAt(), offset, false);
+                if (nextRefused < refused.size() && refused.get(nextRefused).request() == i) {
+                    ack = ack.withRefused(refused.get(nextRefused++).lines());
+                }
+                answers.get(i).acknowledge(ack, logged.watermark(), own);
                 offset += taken;
             }
             row += rowCount;
@@ -220,7 +236,7 @@ final class Packer {
     }
 
     private static void answerLeftOut(ParsedRequest.Answer answer, Outcome.LeftOut leftOut) {
-        Ack first = leftOut.firstReply();
+        Outcome.FirstReply first = leftOut.firstReply();
         if (first != null) {
             answer.acknowledge(
                     new Ack(first.accepted(), first.acceptedAt(), first.firstOffset(), true)

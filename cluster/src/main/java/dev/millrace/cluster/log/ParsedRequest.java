@@ -12,8 +12,8 @@ record ParsedRequest(Bytes rows, Submission.Request request, Answer answer) {
     /** What it takes on its way, in the batch and in the submission. */
     int bytes() {
         Condition condition = request.number() == null ? null : request.number().condition();
-        if (condition instanceof Condition.RespeltPoints respelt) {
-            return rows.length() + 2 * respelt.points().fingerprints().length();
+        if (condition instanceof Condition.SeriesPoints lines) {
+            return rows.length() + lines.bytes();
         }
         return rows.length()
                 + (condition instanceof Condition.Points points
@@ -27,7 +27,7 @@ record ParsedRequest(Bytes rows, Submission.Request request, Answer answer) {
          * The request is in the log, now or from before.
          *
          * @param watermark the one that judged the rows
-         * @param repeats the request's rows that were left out as points already taken
+         * @param repeats the request's rows that were left out as points that are repeats or were refused
          */
         void acknowledge(Ack ack, long watermark, BitSet repeats);
 

@@ -56,6 +56,9 @@ final class BatchJudge {
         List<Outcome.LeftOut> exceptions = new ArrayList<>();
         IntArrayList skipped = new IntArrayList();
         IntArrayList repeats = new IntArrayList();
+        List<Outcome.RefusedIn> refused = new ArrayList<>();
+        SeriesRule.Target target = SeriesRule.Target.of(view.catalog().stream(batch.streamId()), view);
+        SeriesRule.Moment now = SeriesRule.Moment.at(time, view);
         int row = 0;
         int counted = 0;
         boolean isDerived = view.derived().get(batch.streamId()) != null;
@@ -63,10 +66,14 @@ final class BatchJudge {
         for (int i = 0; i < batch.requests().size(); i++) {
             Submission.Request request = batch.requests().get(i);
             int taken = request.rowCount();
-            IntList known = (isDerived || request.number() == null)
+            Sifting sifting = (isDerived || request.number() == null)
                     ? null
-                    : conditions.sift(request.number().condition(), batch.streamId(), view.tickIndex());
-            if (known != null) {
+                    : conditions.sift(request.number().condition(), target, now);
+            if (sifting != null) {
+                if (!sifting.refused().isEmpty()) {
+                    refused.add(new Outcome.RefusedIn(i, sifting.refused()));
+                }
+                IntList known = sifting.rows();
                 for (int pair = 0; pair < known.size(); pair += 2) {
                     IntList range = IntList.of(row + known.getInt(pair), row + known.getInt(pair + 1));
                     taken -= range.getInt(1) - range.getInt(0);
@@ -101,7 +108,15 @@ final class BatchJudge {
                         skipped.toIntArray(),
                         laneMask,
                         watermark),
-                repeats.isEmpty() ? logged : new Outcome.Sifted(logged, repeats.toIntArray()));
+                outcomeOf(logged, repeats, refused));
+    }
+
+    private static Outcome outcomeOf(Outcome.Logged logged, IntList leftOut, List<Outcome.RefusedIn> refused) {
+        if (leftOut.isEmpty()) {
+            return logged;
+        }
+        Outcome.Sifted sifted = new Outcome.Sifted(logged, leftOut.toIntArray());
+        return refused.isEmpty() ? sifted : new Outcome.Screened(sifted, refused);
     }
 
     /** As a batch that has only this request, if that was applied before. Otherwise it never will be. */
@@ -126,7 +141,7 @@ final class BatchJudge {
     }
 
     private static Outcome.LeftOut leftOut(int index, ProducerTable.Lookup.Repeat repeat) {
-        return new Outcome.LeftOut(index, repeat.records(), repeat.watermark(), null);
+        return new Outcome.LeftOut(index, Outcome.FirstReply.of(repeat.records()), repeat.watermark(), null);
     }
 
     private Outcome.@Nullable LeftOut check(

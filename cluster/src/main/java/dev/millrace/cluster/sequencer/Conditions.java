@@ -7,8 +7,6 @@ import dev.millrace.records.Condition;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.wire.ByteReader;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,6 +25,7 @@ final class Conditions {
     record Saved(long[] highs, long[] lows, List<Position> positions) {}
 
     private final RecentPoints points;
+    private final SeriesRule series;
 
     /** Of whole requests, which outlast those of their points. From the high half to the low one, oldest first. */
     private final Long2LongLinkedOpenHashMap fingerprints = new Long2LongLinkedOpenHashMap();
@@ -36,36 +35,57 @@ final class Conditions {
 
     Conditions(RecentPoints points) {
         this.points = points;
+        series = new SeriesRule(points);
     }
 
-    /** Gives the rows that are repeats, as pairs of a first row and an end. The rest must be taken, since this has noted them. Null if the condition is not about points. */
+    SeriesRule series() {
+        return series;
+    }
+
+    /** Null if the condition is not about points. */
     @Nullable
-    IntList sift(@Nullable Condition condition, int streamId, long tickIndex) {
-        if (condition instanceof Condition.RespeltPoints respelt) {
-            return sift(respelt.points(), respelt.asWritten(), streamId, tickIndex);
+    Sifting sift(@Nullable Condition condition, SeriesRule.Target target, SeriesRule.Moment now) {
+        if (condition instanceof Condition.SeriesPoints lines) {
+            return sift(lines, target, now);
+        } else if (condition instanceof Condition.RespeltPoints respelt) {
+            return sift(respelt.points(), respelt.asWritten(), target.streamId(), now.tickIndex());
         }
-        return condition instanceof Condition.Points plain ? sift(plain, null, streamId, tickIndex) : null;
+        return condition instanceof Condition.Points plain
+                ? sift(plain, null, target.streamId(), now.tickIndex())
+                : null;
     }
 
-    private IntList sift(Condition.Points request, Condition.@Nullable Points asWritten, int streamId, long tickIndex) {
-        int rowCount = request.fingerprints().length() / Condition.Points.BYTES_EACH;
-        boolean wasSeenAsWritten = asWritten != null && isSeen(asWritten.summed(), streamId);
-        if (!noteIfUnseen(request.summed(), streamId) || wasSeenAsWritten) {
-            return IntList.of(0, rowCount);
+    /** A request that had lines refused is not noted whole, so that its retry names them again. */
+    private Sifting sift(Condition.SeriesPoints request, SeriesRule.Target target, SeriesRule.Moment now) {
+        Condition.Unseen whole = request.lines().summed();
+        boolean isRepeat = isSeen(whole, target.streamId()) || wasSeen(request.asWritten(), target.streamId());
+        Sifting sifting = isRepeat ? Sifting.ofAll(request.rowCount()) : series.sift(request, target, now);
+        if (sifting.refused().isEmpty()) {
+            noteIfUnseen(whole, target.streamId());
         }
-        IntList repeats = new IntArrayList();
+        return sifting;
+    }
+
+    private Sifting sift(Condition.Points request, Condition.@Nullable Points asWritten, int streamId, long tickIndex) {
+        boolean wasSeenAsWritten = wasSeen(asWritten, streamId);
+        if (!noteIfUnseen(request.summed(), streamId) || wasSeenAsWritten) {
+            return Sifting.ofAll(request.count());
+        }
+        Sifting repeats = new Sifting();
         ByteReader in = new ByteReader(request.fingerprints());
         ByteReader written = asWritten == null ? null : new ByteReader(asWritten.fingerprints());
-        for (int row = 0; row < rowCount; row++) {
+        for (int row = 0; row < request.count(); row++) {
             boolean wasTakenAsWritten = written != null && points.has(written.getLong() + streamId, written.getLong());
             if (!points.add(in.getLong() + streamId, in.getLong(), tickIndex) || wasTakenAsWritten) {
-                if (repeats.isEmpty() || repeats.getInt(repeats.size() - 1) < row) {
-                    repeats.addAll(IntList.of(row, row));
-                }
-                repeats.set(repeats.size() - 1, row + 1);
+                repeats.leaveOut(row);
             }
         }
         return repeats;
+    }
+
+    void forgetOld(SeriesRule.Moment now) {
+        points.forgetOld(now.tickIndex());
+        series.forgetOld(now);
     }
 
     /** Not for {@link Condition.Points}. If the answer is {@link Lookup.New}, the request's rows must be taken, since this has noted that they were. */
@@ -82,6 +102,7 @@ final class Conditions {
     }
 
     void forget(int streamId) {
+        series.forget(streamId);
         Map<String, String> positions = positionsByStream.remove(streamId);
         positionCount -= positions == null ? 0 : positions.size();
     }
@@ -151,6 +172,10 @@ final class Conditions {
 
     private static Lookup refusal(ErrorCode code, String message) {
         return new Lookup.Refusal(new Outcome.Refused(code, message));
+    }
+
+    private boolean wasSeen(Condition.@Nullable Points request, int streamId) {
+        return request != null && isSeen(request.summed(), streamId);
     }
 
     private boolean isSeen(Condition.Unseen request, int streamId) {

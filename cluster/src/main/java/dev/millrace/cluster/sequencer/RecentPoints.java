@@ -6,9 +6,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The fingerprints of the newest points, as a set that forgets its oldest block by block.
+ * The fingerprints of the newest points, as a set that forgets its oldest block by block. Each may have a note beside it.
  *
  * <p>Points are numbered as they come. Each bucket names its newest point, and each point the one before it in its bucket.
  * A chain ends where it leaves the points that are kept, so to forget a block is only to drop it. A full block never
@@ -18,7 +20,8 @@ import java.util.List;
  */
 final class RecentPoints {
     private static final int BLOCK_POINTS = 1 << 12;
-    private static final int BLOCK_BYTES = BLOCK_POINTS * Condition.Points.BYTES_EACH;
+    private static final byte[] NO_NOTE = {};
+    private static final int ABSENT = -1;
 
     /** One more than the limit needs, since the newest may be almost empty. */
     private static final int MOST_BLOCKS = (Limits.REMEMBERED_POINTS + BLOCK_POINTS - 1) / BLOCK_POINTS + 1;
@@ -30,11 +33,14 @@ final class RecentPoints {
 
     record SavedBlock(long lastTick, byte[] fingerprints) {}
 
-    private static final class Block {
-        final ByteBuffer fingerprints = ByteBuffer.allocate(BLOCK_BYTES);
+    private final class Block {
+        final ByteBuffer fingerprints = ByteBuffer.allocate(BLOCK_POINTS * pointBytes);
         final int[] previous = new int[BLOCK_POINTS];
         long lastTick;
     }
+
+    private final int pointBytes;
+    private final Consumer<ByteBuffer> onForgotten;
 
     /** The oldest comes first. */
     private final List<Block> blocks = new ArrayList<>();
@@ -47,8 +53,25 @@ final class RecentPoints {
 
     private int count;
 
-    /** Returns false, and changes nothing, if the point is known. */
+    RecentPoints() {
+        this(0, forgotten -> {});
+    }
+
+    /** @param onForgotten gets each block that is dropped: for each point its high half, its low half and its note */
+    RecentPoints(int noteBytes, Consumer<ByteBuffer> onForgotten) {
+        pointBytes = Condition.Points.BYTES_EACH + noteBytes;
+        this.onForgotten = onForgotten;
+    }
+
     boolean add(long high, long low, long tickIndex) {
+        return add(high, low, NO_NOTE, tickIndex);
+    }
+
+    /** Returns false, and changes nothing, if the point is known. */
+    boolean add(long high, long low, byte[] note, long tickIndex) {
+        if (has(high, low)) {
+            return false;
+        }
         if (count == 0) {
             buckets = new long[BUCKETS];
             first = 1;
@@ -58,10 +81,6 @@ final class RecentPoints {
         // A chain that has been forgotten whole starts a clean filter. The mask spares a branch that cannot be
         // predicted.
         int filter = (int) (buckets[bucket] >>> Integer.SIZE) & ~((newest - first) >> 31);
-        int bits = 1 << (int) (low >>> 59) | 1 << (int) (low >>> 54 & 31);
-        if ((filter & bits) == bits && isInChain(newest, high, low)) {
-            return false;
-        }
         if (count % BLOCK_POINTS == 0) {
             if (blocks.size() == MOST_BLOCKS) {
                 forgetOldestBlock();
@@ -69,15 +88,26 @@ final class RecentPoints {
             blocks.add(new Block());
         }
         Block block = blocks.get(blocks.size() - 1);
-        block.fingerprints.putLong(high).putLong(low);
+        block.fingerprints.putLong(high).putLong(low).put(note);
         block.previous[count % BLOCK_POINTS] = newest;
         block.lastTick = tickIndex;
-        buckets[bucket] = (long) (filter | bits) << Integer.SIZE | Integer.toUnsignedLong(first + count++);
+        buckets[bucket] = (long) (filter | bitsOf(low)) << Integer.SIZE | Integer.toUnsignedLong(first + count++);
         return true;
     }
 
     boolean has(long high, long low) {
-        return count > 0 && isInChain((int) buckets[(int) low & (BUCKETS - 1)], high, low);
+        return placeOf(high, low) != ABSENT;
+    }
+
+    /** Null if the point is not known. */
+    @Nullable
+    ByteBuffer noteOf(long high, long low) {
+        int place = placeOf(high, low);
+        if (place == ABSENT) {
+            return null;
+        }
+        int noteAt = place % BLOCK_POINTS * pointBytes + Condition.Points.BYTES_EACH;
+        return blocks.get(place / BLOCK_POINTS).fingerprints.slice(noteAt, pointBytes - Condition.Points.BYTES_EACH);
     }
 
     void forgetOld(long tickIndex) {
@@ -97,35 +127,48 @@ final class RecentPoints {
     }
 
     void restore(List<SavedBlock> saved) {
-        while (count > 0) {
-            forgetOldestBlock();
-        }
+        blocks.clear();
+        buckets = new long[0];
+        count = 0;
+        byte[] note = new byte[pointBytes - Condition.Points.BYTES_EACH];
         for (SavedBlock block : saved) {
             ByteBuffer fingerprints = ByteBuffer.wrap(block.fingerprints());
             while (fingerprints.hasRemaining()) {
-                add(fingerprints.getLong(), fingerprints.getLong(), block.lastTick());
+                long high = fingerprints.getLong();
+                long low = fingerprints.getLong();
+                fingerprints.get(note);
+                add(high, low, note, block.lastTick());
             }
         }
     }
 
+    private static int bitsOf(long low) {
+        return 1 << (int) (low >>> 59) | 1 << (int) (low >>> 54 & 31);
+    }
+
     /** A number that has wrapped around may lead into another chain. That is harmless, since places must fall. */
-    private boolean isInChain(int newest, long high, long low) {
-        int place = newest - first;
+    private int placeOf(long high, long low) {
+        long bucket = count == 0 ? 0 : buckets[(int) low & (BUCKETS - 1)];
+        int bits = bitsOf(low);
+        if (((int) (bucket >>> Integer.SIZE) & bits) != bits) {
+            return ABSENT;
+        }
+        int place = (int) bucket - first;
         for (int above = count; place >= 0 && place < above; ) {
             Block block = blocks.get(place / BLOCK_POINTS);
-            int at = place % BLOCK_POINTS * Condition.Points.BYTES_EACH;
+            int at = place % BLOCK_POINTS * pointBytes;
             if (block.fingerprints.getLong(at) == high && block.fingerprints.getLong(at + Long.BYTES) == low) {
-                return true;
+                return place;
             }
             above = place;
             place = block.previous[place % BLOCK_POINTS] - first;
         }
-        return false;
+        return ABSENT;
     }
 
     private void forgetOldestBlock() {
         int points = Math.min(count, BLOCK_POINTS);
-        blocks.remove(0);
+        onForgotten.accept(blocks.remove(0).fingerprints.flip());
         first += points;
         count -= points;
         if (count == 0) {

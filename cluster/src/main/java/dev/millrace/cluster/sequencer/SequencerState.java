@@ -55,7 +55,8 @@ public final class SequencerState {
             @Appended List<LongReplies.Saved> replies,
             @Appended boolean hasLostEnd,
             @Appended List<Sharing> sharing,
-            @Appended List<StatedSources.Saved> sources) {
+            @Appended List<StatedSources.Saved> sources,
+            @Appended SeriesRule.@Nullable Saved series) {
         static final Codec<Saved> CODEC = Codec.of(Saved.class);
     }
 
@@ -201,7 +202,7 @@ public final class SequencerState {
         registry.finishMoves(lastTime, this::make);
         derived.dropUnread(changes);
         producers.forgetIdle(time, view.running());
-        points.forgetOld(view.tickIndex());
+        conditions.forgetOld(SeriesRule.Moment.at(time, view));
         Tick tick = new Tick(view.tickIndex(), time, batches, changes, receipts);
         view.apply(new Change.Chained(Chain.next(view.checksum(), tick)));
         keeper.add(tick);
@@ -244,7 +245,8 @@ public final class SequencerState {
                 producers.longReplies().snapshot(),
                 hasLostEnd,
                 registry.watermarks().sharing(),
-                registry.watermarks().sources().snapshot());
+                registry.watermarks().sources().snapshot(),
+                conditions.series().snapshot());
     }
 
     void restore(Saved saved) {
@@ -258,6 +260,7 @@ public final class SequencerState {
         keeper.restore(saved.ticks());
         audit.restore(saved.audit());
         points.restore(saved.points());
+        conditions.series().restore(saved.series());
         instalments.restore(saved.instalments());
         hasLostEnd = saved.hasLostEnd();
         registry.watermarks().restoreSharing(saved.sharing());

@@ -3,6 +3,7 @@ package dev.millrace.cluster.view;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.RefusedLines;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,8 @@ public sealed interface Outcome
                 Outcome.Unknown,
                 Outcome.Defined,
                 Outcome.Sifted,
-                Outcome.Filed {
+                Outcome.Filed,
+                Outcome.Screened {
     record Done() implements Outcome {}
 
     /** No receipt came in time, so it may or may not be applied. Never part of a tick. */
@@ -40,15 +42,34 @@ public sealed interface Outcome
      */
     record Sifted(Logged logged, int[] repeats) implements Outcome {}
 
+    /** Some of the rows that were left out had lines that were no known repeats. */
+    record Screened(Sifted sifted, List<RefusedIn> refused) implements Outcome {}
+
+    record RefusedIn(int request, List<RefusedLines> lines) {}
+
     record Defined(List<StatementResult> results) implements Outcome {}
 
     /** Only in the sequencer's state, where it stands for a long reply. */
     record Filed(String key) implements Outcome {}
 
+    /** What ticks store of an {@link Ack}. */
+    record FirstReply(
+            int accepted,
+            long acceptedAt,
+            long firstOffset,
+            boolean duplicate,
+            @Nullable Integer late,
+            @Nullable String position) {
+        public static FirstReply of(Ack ack) {
+            return new FirstReply(
+                    ack.accepted(), ack.acceptedAt(), ack.firstOffset(), ack.duplicate(), ack.late(), ack.position());
+        }
+    }
+
     /** Why a request of a batch took no offsets: it repeats one that was acknowledged, or else was refused. The watermark is that of the first reply. */
     record LeftOut(
             int request,
-            @Nullable Ack firstReply,
+            @Nullable FirstReply firstReply,
             long watermark,
             @Nullable Refused refusal) {}
 }

@@ -72,7 +72,9 @@ class ConditionsTest {
     }
 
     private List<Integer> repeats(int stream, long... numbers) {
-        return conditions.sift(pointsOf(numbers), stream, 0);
+        return conditions
+                .sift(pointsOf(numbers), new SeriesRule.Target(stream, false, true), new SeriesRule.Moment(0, 0, 0))
+                .rows();
     }
 
     static Condition.Points pointsOf(long... numbers) {

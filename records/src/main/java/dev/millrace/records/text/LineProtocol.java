@@ -6,96 +6,102 @@ import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
+import dev.millrace.records.RefusedLines;
 import dev.millrace.records.Schema;
 import dev.millrace.records.encoding.Utf8;
-import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
-import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one body of InfluxDB line protocol, whose measurements name streams. A point that cannot be read is set aside,
- * and the rest go on. The whole body is refused only when it is past a limit.
+ * Reads one body of InfluxDB line protocol, whose measurements name streams. Lines with one series and stamp become one row. A point
+ * that cannot be read is set aside, and the rest go on. The whole body is refused only when it is past a limit.
  */
 public final class LineProtocol {
     /** Stands for the stream of a point whose measurement names none. */
     public static final Name UNKNOWN = Name.unquoted("unknown");
 
-    private static final Pattern WHOLE_NUMBER = Pattern.compile("-?[0-9]+");
+    /** Refused lines are sent on in pieces of about this size, since their reasons may take far more room than their body did. */
+    private static final int REFUSED_PIECE_BYTES = 8 << 20;
 
     public record Target(Name stream, Schema schema) {}
+
+    /** What a line with no stamp is if the same line came before. */
+    public enum Unstamped {
+        /** A retry or a new reading: nothing tells which. */
+        IN_DOUBT,
+        /** A new reading, by its writer's word. */
+        NEW,
+        /** A retry if it is of the same delivery, which its writer has numbered. */
+        NUMBERED
+    }
+
+    /**
+     * One arrival of a body.
+     *
+     * @param source what the rejected rows say they came from
+     * @param id the same for two arrivals only if they are {@link Unstamped#NUMBERED} alike
+     */
+    public record Delivery(Bytes body, Precision precision, String source, UUID id, Unstamped unstamped) {}
 
     /**
      * A body, sorted by stream. No entry is empty.
      *
-     * @param rejected rows of {@link RejectedRows}, by the stream that they were meant for
-     * @param stamped whether every row of {@code rows} is from a point with its own time, so that a resend adds nothing
+     * @param rejected by the stream that they were meant for
+     * @param stamped whether every row of {@code rows} is from a point with its own time
      */
-    public record Sorted(Map<Name, Part> rows, Map<Name, Part> rejected, boolean stamped) {}
+    public record Sorted(Map<Name, Taken> rows, Map<Name, Rejected> rejected, boolean stamped) {}
 
-    /** One stream's rows. {@code points} is null if none of them has a stamp, and so none can be a repeat. */
-    public record Part(EncodedRows rows, Condition.@Nullable Points points, Condition.@Nullable Points asWritten) {
-        public @Nullable Condition condition() {
-            return (points == null || asWritten == null) ? points : new Condition.RespeltPoints(points, asWritten);
-        }
-    }
+    /** One stream's rows. {@code spans} has the start and the end of each of the condition's lines, in the body's array. */
+    public record Taken(EncodedRows rows, Condition.SeriesPoints condition, int[] spans) {}
 
-    /** The rows for one stream, and their fingerprints. */
-    private static final class Pile<W> {
-        final W writer;
-        final ByteWriter fingerprints = new ByteWriter();
-        boolean someStamped;
-
-        /** The fingerprints as written, through the last point that was respelt. */
-        final ByteWriter asWritten = new ByteWriter();
-
-        Pile(W writer) {
-            this.writer = writer;
-        }
-
-        /** Those that were not respelt are the same in both. */
-        void copyThrough(int length) {
-            asWritten.putRaw(fingerprints.view().slice(asWritten.size(), length - asWritten.size()));
-        }
-
-        Part with(EncodedRows rows) {
-            if (asWritten.size() > 0) {
-                copyThrough(fingerprints.size());
-            }
-            return new Part(
-                    rows,
-                    someStamped ? new Condition.Points(fingerprints.view()) : null,
-                    asWritten.size() > 0 ? new Condition.Points(asWritten.view()) : null);
-        }
-    }
+    /** Rows of {@link RejectedRows}. {@code points} is null if none can be a repeat. */
+    public record Rejected(EncodedRows rows, Condition.@Nullable Points points) {}
 
     private record Destination(
-            byte[] spelling, Name stream, @Nullable Pile<PointWriter> pile) {}
+            byte[] spelling, Name stream, @Nullable PointPile pile, SplitPoints splits) {}
 
+    private final Delivery delivery;
     private final LineScanner line;
     private final PointFingerprints fingerprints;
     private final boolean allUtf8;
     private final Map<String, Target> targets;
-    private final Map<Name, Pile<PointWriter>> taken = new LinkedHashMap<>();
-    private final Map<Name, Pile<RejectedRows>> rejected = new LinkedHashMap<>();
+    private final long nowMs;
+    private final Map<Name, PointPile> taken = new LinkedHashMap<>();
+    private final Map<Name, RejectedPile> rejected = new LinkedHashMap<>();
     private final BrokenStrings known;
     private final BrokenStrings found = new BrokenStrings();
+
+    /** A reading that merges goes by these, and any other fills them in. */
+    private final Map<Name, SplitPoints> splits;
+
+    private final boolean merges;
     private @Nullable Destination last;
     private long grownBytes;
     private boolean someUnstamped;
 
     private LineProtocol(
-            Bytes text, Map<String, Target> targets, Precision precision, UUID delivery, BrokenStrings known) {
+            Delivery delivery,
+            Map<String, Target> targets,
+            long nowMs,
+            BrokenStrings known,
+            Map<Name, SplitPoints> splits) {
+        this.delivery = delivery;
         this.targets = targets;
+        this.nowMs = nowMs;
         this.known = known;
+        this.splits = new HashMap<>(splits);
+        merges = !splits.isEmpty();
+        Bytes text = TextBody.withoutMark(delivery.body());
         line = new LineScanner(text);
-        fingerprints = new PointFingerprints(line, precision, delivery);
+        fingerprints = new PointFingerprints(line, delivery);
         allUtf8 = Utf8.validLength(text) == text.length();
     }
 
@@ -120,56 +126,79 @@ public final class LineProtocol {
     }
 
     /**
-     * Reads every point.
+     * Reads every point. A body with broken strings or split points is read again once they are known.
      *
      * @param targets by measurement, for those that name a stream
      * @param nowMs the time of a point that has none
-     * @param source what the rejected rows say they came from
-     * @param delivery unique to this arrival of the body, which makes its unstamped points unlike all others
      */
-    public static Sorted sort(
-            Bytes body, Map<String, Target> targets, Precision precision, long nowMs, String source, UUID delivery) {
-        Bytes text = TextBody.withoutMark(body);
-        LineProtocol reader = new LineProtocol(text, targets, precision, delivery, new BrokenStrings());
-        reader.readAll(precision, nowMs, source);
+    public static Sorted sort(Delivery delivery, Map<String, Target> targets, long nowMs) {
+        LineProtocol reader = new LineProtocol(delivery, targets, nowMs, new BrokenStrings(), Map.of()).readAll();
         if (!reader.found.isEmpty()) {
-            reader = new LineProtocol(text, targets, precision, delivery, reader.found);
-            reader.readAll(precision, nowMs, source);
+            reader = new LineProtocol(delivery, targets, nowMs, reader.found, Map.of()).readAll();
+        }
+        if (!reader.splits.values().stream().allMatch(SplitPoints::isEmpty)) {
+            reader = new LineProtocol(delivery, targets, nowMs, reader.known, reader.splits).readAll();
         }
         return reader.finish();
     }
 
-    private void readAll(Precision precision, long nowMs, String source) {
+    /** The rejected rows for those of a stream's lines that the log refused. */
+    public static List<Rejected> rejectionsOf(Delivery delivery, Taken part, List<RefusedLines> refused) {
+        PointFingerprints fingerprints = new PointFingerprints(new LineScanner(delivery.body()), delivery);
+        List<RejectedPile> pieces = new ArrayList<>();
+        long bytes = REFUSED_PIECE_BYTES;
+        for (RefusedLines lines : refused) {
+            for (int index = lines.from(); index < lines.to(); index++) {
+                if (bytes >= REFUSED_PIECE_BYTES) {
+                    pieces.add(newRejectedPile(delivery, fingerprints));
+                    bytes = 0;
+                }
+                int start = part.spans()[2 * index];
+                Bytes point = new Bytes(delivery.body().array(), start, part.spans()[2 * index + 1] - start);
+                bytes += pieces.get(pieces.size() - 1).add(point, lines.cause().reason());
+            }
+        }
+        return pieces.stream().map(RejectedPile::finish).toList();
+    }
+
+    private static RejectedPile newRejectedPile(Delivery delivery, PointFingerprints fingerprints) {
+        return new RejectedPile(delivery.source(), fingerprints, delivery.unstamped() == Unstamped.NUMBERED);
+    }
+
+    private LineProtocol readAll() {
         while (line.nextPoint()) {
             Destination destination = destination();
-            String fault = readPoint(destination.pile(), precision, nowMs);
+            String fault = readPoint(destination);
             if (fault == null) {
                 found.noteTaken(line);
             } else {
                 found.noteRejected(line);
-                reject(destination.stream(), source, fault);
+                reject(destination.stream(), fault);
             }
             checkSize(grownBytes);
         }
+        return this;
     }
 
     private Destination destination() {
         if (last == null || !line.matches(line.measurement, last.spelling())) {
-            byte[] spelling = line.copy(line.measurement);
             Target target = targets.get(line.name(line.measurement));
-            last = target == null
-                    ? new Destination(spelling, UNKNOWN, null)
-                    : new Destination(
-                            spelling,
-                            target.stream(),
-                            taken.computeIfAbsent(
-                                    target.stream(), name -> new Pile<>(new PointWriter(target.schema(), line))));
+            Name stream = target == null ? UNKNOWN : target.stream();
+            PointPile pile = target == null
+                    ? null
+                    : taken.computeIfAbsent(
+                            stream, name -> new PointPile(target.schema(), line, fingerprints, delivery.precision()));
+            last = new Destination(
+                    line.copy(line.measurement),
+                    stream,
+                    pile,
+                    splits.computeIfAbsent(stream, name -> new SplitPoints()));
         }
         return last;
     }
 
     /** Returns why the point was not taken, or null. */
-    private @Nullable String readPoint(@Nullable Pile<PointWriter> pile, Precision precision, long nowMs) {
+    private @Nullable String readPoint(Destination destination) {
         String fault = line.readRest();
         if (fault != null) {
             return fault;
@@ -180,53 +209,60 @@ public final class LineProtocol {
         if (!allUtf8 && Utf8.validLength(line.point()) < line.point().length()) {
             return "the text is not UTF-8";
         }
+        PointPile pile = destination.pile();
         if (pile == null) {
             return "there is no stream named " + TextBody.quote(line.name(line.measurement));
         }
+        if (merges && destination.splits().isLater(line.measurement.start)) {
+            return null;
+        }
         try {
-            int before = pile.writer.encodedBytes();
-            pile.writer.add(precision, nowMs);
-            grownBytes += pile.writer.encodedBytes() - before;
+            pile.writer.begin(delivery.precision(), nowMs);
         } catch (MillraceException badValue) {
             return badValue.getMessage();
         }
-        if (line.stamp.isEmpty()) {
-            someUnstamped = true;
-            fingerprints.addUnstamped(pile.fingerprints);
+        someUnstamped |= line.stamp.isEmpty();
+        pile.noteLine(false);
+        if (merges) {
+            joinLaterLines(destination, pile);
         } else {
-            pile.someStamped = true;
-            if (fingerprints.addStamped(pile.fingerprints)) {
-                pile.copyThrough(pile.fingerprints.size() - Condition.Points.BYTES_EACH);
-                fingerprints.addAsWritten(pile.asWritten);
-            }
+            pile.noteIn(destination.splits());
         }
+        grownBytes += pile.writer.end();
         return null;
     }
 
-    private void reject(Name stream, String source, String fault) {
-        Pile<RejectedRows> pile = rejected.computeIfAbsent(stream, name -> new Pile<>(new RejectedRows()));
-        grownBytes += pile.writer.add(source, fault, line.point());
-        if (seemsStamped(line.point())) {
-            pile.someStamped = true;
-            fingerprints.addRejected(pile.fingerprints);
-        } else {
-            fingerprints.addUnstamped(pile.fingerprints);
+    /** Each of them was a sound point by itself when the body was last read. */
+    private void joinLaterLines(Destination destination, PointPile pile) {
+        int first = line.measurement.start;
+        SplitPoints parts = destination.splits();
+        for (int next = parts.after(first); next != SplitPoints.NONE; next = parts.after(next)) {
+            line.readAgain(next);
+            String conflict = pile.writer.join();
+            if (conflict == null) {
+                pile.noteLine(true);
+            } else {
+                reject(destination.stream(), conflict);
+            }
+        }
+        if (line.measurement.start != first) {
+            line.readAgain(first);
         }
     }
 
-    /** Whether its last word is a whole number. The syntax before that may be too bad to say more. */
-    private static boolean seemsStamped(Bytes point) {
-        String text = new String(point.array(), point.offset(), point.length(), StandardCharsets.ISO_8859_1).strip();
-        return WHOLE_NUMBER.matcher(text.substring(text.lastIndexOf(' ') + 1)).matches();
+    private void reject(Name stream, String fault) {
+        grownBytes += rejected.computeIfAbsent(stream, name -> newRejectedPile(delivery, fingerprints))
+                .add(line.point(), fault);
+        checkSize(grownBytes);
     }
 
     private Sorted finish() {
-        Map<Name, Part> good = new LinkedHashMap<>();
-        taken.forEach((stream, pile) -> good.put(stream, pile.with(pile.writer.finish())));
+        Map<Name, Taken> good = new LinkedHashMap<>();
+        taken.forEach((stream, pile) -> good.put(stream, pile.finish(delivery.unstamped() == Unstamped.IN_DOUBT)));
         good.values().removeIf(part -> part.rows().rowCount() == 0);
         good.values().forEach(part -> checkSize(part.rows().bytes().length()));
-        Map<Name, Part> bad = new LinkedHashMap<>();
-        rejected.forEach((stream, pile) -> bad.put(stream, pile.with(pile.writer.finish())));
+        Map<Name, Rejected> bad = new LinkedHashMap<>();
+        rejected.forEach((stream, pile) -> bad.put(stream, pile.finish()));
         return new Sorted(good, bad, !someUnstamped);
     }
 

@@ -126,9 +126,20 @@ final class LineScanner {
         return furthest;
     }
 
+    /** Goes to a well-formed point that starts here, and reads it. */
+    void readAgain(int start) {
+        at = start;
+        nextPoint();
+        readRest();
+    }
+
     /** All of the point that was last read. */
     Bytes point() {
-        return new Bytes(bytes, pointStart, at - pointStart - (bytes[at - 1] == '\r' ? 1 : 0));
+        return new Bytes(bytes, pointStart, pointEnd() - pointStart);
+    }
+
+    int pointEnd() {
+        return at - (bytes[at - 1] == '\r' ? 1 : 0);
     }
 
     boolean isWellFormed() {

@@ -41,6 +41,7 @@ final class PointFingerprints {
 
     private final LineScanner line;
     private final UUID delivery;
+    private final int bodyStart;
     private final int scale;
     private final int secondsInUnit;
 
@@ -51,12 +52,13 @@ final class PointFingerprints {
     private final ByteBuffer summed = ByteBuffer.allocate(3 * Long.BYTES);
     private long high;
     private long low;
-    private long unstampedCount;
+    private long tagsHash;
 
-    /** @param delivery unique to this arrival of the body */
-    PointFingerprints(LineScanner line, Precision precision, UUID delivery) {
+    PointFingerprints(LineScanner line, LineProtocol.Delivery delivery) {
         this.line = line;
-        this.delivery = delivery;
+        this.delivery = delivery.id();
+        bodyStart = delivery.body().offset();
+        Precision precision = delivery.precision();
         // The power of ten of a unit in nanoseconds, once minutes and hours are counted in seconds.
         scale = switch (precision) {
             case NANOSECONDS -> 0;
@@ -81,10 +83,7 @@ final class PointFingerprints {
     }
 
     private void addStamped(boolean respells, ByteWriter out) {
-        sum(MEASUREMENT, line.measurement.start, line.measurement.end);
-        for (int index = 0; index < line.pairCount(); index++) {
-            sum(line.pair(index), respells);
-        }
+        sumParts(respells);
         if (secondsInUnit == 1 || !respells) {
             int digitsEnd = beforeZeros(line.stamp);
             sum(STAMP, line.stamp.start, digitsEnd);
@@ -99,17 +98,44 @@ final class PointFingerprints {
     }
 
     /** A rejected point is known by its whole text, and so is never taken for the row that it may become later. */
-    void addRejected(ByteWriter out) {
-        Bytes text = line.point();
+    void addRejected(Bytes text, boolean isStamped, ByteWriter out) {
         sum(REJECTED, text.offset(), text.offset() + text.length());
-        finish(writtenScale, out);
+        if (isStamped) {
+            finish(writtenScale, out);
+        } else {
+            finishInDelivery(text.offset(), out);
+        }
     }
 
-    /** It matches no other point, but the cluster can still pass this delivery on twice and count it once. */
-    void addUnstamped(ByteWriter out) {
-        high = delivery.getMostSignificantBits();
-        low = delivery.getLeastSignificantBits();
-        finish(unstampedCount++, out);
+    /** Of the point that was last read, which has no stamp and became a row. Returns a hash that the same line has in any delivery. */
+    long addUnstamped(ByteWriter out) {
+        sumParts(true);
+        long content = low;
+        finishInDelivery(line.measurement.start, out);
+        return content;
+    }
+
+    /** Of the point that was last added as a row. */
+    long tagsHash() {
+        return tagsHash;
+    }
+
+    /** It matches no other line, but the same delivery can be passed on twice and count once. */
+    private void finishInDelivery(int lineStart, ByteWriter out) {
+        high += delivery.getMostSignificantBits();
+        low += delivery.getLeastSignificantBits();
+        finish(lineStart - bodyStart, out);
+    }
+
+    private void sumParts(boolean respells) {
+        for (int index = 0; index < line.pairCount(); index++) {
+            Pair pair = line.pair(index);
+            if (pair.kind != Kind.TAG && (index == 0 || line.pair(index - 1).kind == Kind.TAG)) {
+                tagsHash = low;
+            }
+            sum(pair, respells);
+        }
+        sum(MEASUREMENT, line.measurement.start, line.measurement.end);
     }
 
     private void sum(Pair pair, boolean respells) {
@@ -121,8 +147,11 @@ final class PointFingerprints {
             sum(TRUE_FIELD, pair.key.start, pair.key.end);
         } else if (spells(value, "false")) {
             sum(FALSE_FIELD, pair.key.start, pair.key.end);
-        } else if (!respells || isPlain(value)) {
+        } else if (!respells || isPlain(value.start, value.end)) {
             sum(FIELD, pair.key.start, significantEnd(value));
+        } else if (isPlainInteger(value)) {
+            hasRespelt = true;
+            sum(FIELD, pair.key.start, value.end - 1);
         } else {
             String key =
                     new String(line.bytes, pair.key.start, value.start - pair.key.start, StandardCharsets.ISO_8859_1);
@@ -132,21 +161,32 @@ final class PointFingerprints {
     }
 
     /** Whether it is a few digits with at most a point, and no needless sign or zero before them. */
-    private boolean isPlain(Span number) {
-        int first = number.start + (line.bytes[number.start] == '-' ? 1 : 0);
+    private boolean isPlain(int start, int end) {
+        int first = start + (line.bytes[start] == '-' ? 1 : 0);
         boolean isZero = true;
-        for (int at = first; at < number.end; at++) {
+        for (int at = first; at < end; at++) {
             byte next = line.bytes[at];
             if (next != '.' && (next < '0' || next > '9')) {
                 return false;
             }
             isZero &= next == '.' || next == '0';
         }
-        return first < number.end
-                && number.end - first <= EXACT_DIGITS.getPrecision()
-                && !(isZero && first > number.start)
+        return first < end
+                && end - first <= EXACT_DIGITS.getPrecision()
+                && !(isZero && first > start)
                 && line.bytes[first] != '.'
-                && (line.bytes[first] != '0' || first + 1 == number.end || line.bytes[first + 1] == '.');
+                && (line.bytes[first] != '0' || first + 1 == end || line.bytes[first + 1] == '.');
+    }
+
+    /** Such as 17i, which collectors write in most points, and which {@link #plainly} is slow to make 17 of. */
+    private boolean isPlainInteger(Span number) {
+        int suffix = number.end - 1;
+        for (int at = number.start; at < suffix; at++) {
+            if (line.bytes[at] == '.') {
+                return false;
+            }
+        }
+        return (line.bytes[suffix] == 'i' || line.bytes[suffix] == 'u') && isPlain(number.start, suffix);
     }
 
     /** One spelling for each number. A fraction is the double that it is read as, and a long's digits are all kept. */

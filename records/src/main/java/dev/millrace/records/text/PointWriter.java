@@ -1,5 +1,7 @@
 package dev.millrace.records.text;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.EpochMillis;
@@ -13,13 +15,15 @@ import dev.millrace.records.text.LineScanner.Kind;
 import dev.millrace.records.text.LineScanner.Pair;
 import dev.millrace.records.text.LineScanner.Span;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the points of one body of line protocol into rows of one stream. */
 final class PointWriter {
-    private static final Set<String> TRUE = Set.of("t", "T", "true", "True", "TRUE");
-    private static final Set<String> FALSE = Set.of("f", "F", "false", "False", "FALSE");
+    private static final Set<String> TRUE = Set.of("t", "T", "true", "True", "TRUE", "1", "1i", "1u", "1.0");
+    private static final Set<String> FALSE = Set.of("f", "F", "false", "False", "FALSE", "0", "0i", "0u", "0.0");
 
     /** A key as the body spells it, and the column that it means. */
     private record KnownKey(byte[] spelling, int column) {}
@@ -34,6 +38,12 @@ final class PointWriter {
     /** By place in the last point. Most points repeat the keys of the one before. */
     private final List<KnownKey> knownKeys = new ArrayList<>();
 
+    /** The unfinished row's values, by column: a text, or else a number, with a DOUBLE as its bits. */
+    private final String[] texts;
+
+    private final long[] numbers;
+    private final HashStream64 key = Hashing.xxh3_64().hashStream();
+    private long stamp;
     private char[] digits = new char[32];
 
     PointWriter(Schema schema, LineScanner line) {
@@ -43,6 +53,8 @@ final class PointWriter {
         finder = new ColumnFinder(schema, Dialect.PLAIN);
         rows = new RowsWriter(schema.types());
         timeColumn = timeColumnOf(schema);
+        texts = new String[types.length];
+        numbers = new long[types.length];
     }
 
     /** The watermark's column, or else a TIMESTAMP named {@code time}, or else the first TIMESTAMP, if any. */
@@ -55,8 +67,8 @@ final class PointWriter {
         return named >= 0 && types.get(named) == ColumnType.TIMESTAMP ? named : types.indexOf(ColumnType.TIMESTAMP);
     }
 
-    /** Adds the point that the scanner has just read, or throws {@link MillraceException} and adds none of it. */
-    void add(Precision precision, long nowMs) {
+    /** Begins a row with the line that the scanner has just read, or throws {@link MillraceException} and adds none of it. */
+    void begin(Precision precision, long nowMs) {
         try {
             for (int index = 0; index < line.pairCount(); index++) {
                 put(index, line.pair(index));
@@ -64,6 +76,7 @@ final class PointWriter {
             boolean keepsTime = timeColumn >= 0 && !rows.has(timeColumn);
             long time = line.stamp.isEmpty() ? nowMs : stampMs(precision, keepsTime);
             if (keepsTime) {
+                numbers[timeColumn] = time;
                 rows.putLong(timeColumn, time);
             }
             KeyChecker.check(schema, rows);
@@ -71,11 +84,65 @@ final class PointWriter {
             rows.discardRow();
             throw fault;
         }
-        rows.endRow();
     }
 
-    int encodedBytes() {
-        return rows.encodedBytes();
+    /** Adds another line of the same point, which is sound by itself. If it contradicts the row, this adds none of it and says why. */
+    @Nullable
+    String join() {
+        for (int index = 0; index < line.pairCount(); index++) {
+            Pair pair = line.pair(index);
+            int column = columnOf(index, pair.key);
+            if (column != ColumnFinder.NONE && rows.has(column) && !agrees(column, pair)) {
+                return "an earlier line of its series with this timestamp gives " + TextBody.quote(line.name(pair.key))
+                        + " another value. Tell different points apart by a tag";
+            }
+        }
+        for (int index = 0; index < line.pairCount(); index++) {
+            Pair pair = line.pair(index);
+            int column = columnOf(index, pair.key);
+            if (column != ColumnFinder.NONE && !rows.has(column)) {
+                putValue(column, pair);
+            }
+        }
+        return null;
+    }
+
+    /** Ends the row. Returns how much the encoded rows grew. */
+    int end() {
+        int before = rows.encodedBytes();
+        rows.endRow();
+        return rows.encodedBytes() - before;
+    }
+
+    /** Of the unfinished row, if it has one, in the body's precision. */
+    long stamp() {
+        return stamp;
+    }
+
+    /** Of the unfinished row of a table. Voters store it. */
+    long keyHash() {
+        key.reset();
+        for (int column : schema.key()) {
+            if (types[column] == ColumnType.VARCHAR) {
+                key.putString(texts[column]);
+            } else {
+                key.putLong(numbers[column]);
+            }
+        }
+        return key.getAsLong();
+    }
+
+    /** The columns for which the line has fields, apart from a table's key. */
+    BitSet fieldColumns() {
+        BitSet columns = new BitSet();
+        for (int index = 0; index < line.pairCount(); index++) {
+            int column = columnOf(index, line.pair(index).key);
+            if (column != ColumnFinder.NONE && line.pair(index).kind != Kind.TAG) {
+                columns.set(column);
+            }
+        }
+        schema.key().forEach(columns::clear);
+        return columns;
     }
 
     EncodedRows finish() {
@@ -84,7 +151,7 @@ final class PointWriter {
 
     private long stampMs(Precision precision, boolean isKept) {
         try {
-            long stamp = parseLong(line.stamp, 0);
+            stamp = parseLong(line.stamp, 0);
             return isKept ? precision.toCheckedMillis(stamp) : precision.toMillis(stamp);
         } catch (MillraceException fault) {
             throw new MillraceException(ErrorCode.BAD_RECORD, "the timestamp " + fault.getMessage());
@@ -129,21 +196,47 @@ final class PointWriter {
             String found = (pair.kind == Kind.STRING ? "the string " : "") + TextBody.quote(line.string(value));
             throw new MillraceException(ErrorCode.BAD_RECORD, "expected " + type + ", and found " + found);
         }
-        switch (type) {
-            case VARCHAR -> rows.putText(column, pair.kind == Kind.TAG ? line.name(value) : line.string(value));
-            case BOOLEAN -> rows.putLong(column, parseBoolean(pair) ? 1 : 0);
-            case DOUBLE -> rows.putDouble(column, parseDouble(pair));
-            case INT, BIGINT -> rows.putLong(column, parseWhole(pair));
-            case TIMESTAMP -> rows.putLong(column, EpochMillis.checked(parseTime(pair)));
+        if (type == ColumnType.VARCHAR) {
+            texts[column] = parseText(pair);
+            rows.putText(column, texts[column]);
+            return;
         }
+        numbers[column] = parseNumber(type, pair);
+        if (type == ColumnType.DOUBLE) {
+            rows.putDouble(column, Double.longBitsToDouble(numbers[column]));
+        } else {
+            rows.putLong(column, numbers[column]);
+        }
+    }
+
+    private boolean agrees(int column, Pair pair) {
+        return types[column] == ColumnType.VARCHAR
+                ? parseText(pair).equals(texts[column])
+                : parseNumber(types[column], pair) == numbers[column];
+    }
+
+    private String parseText(Pair pair) {
+        return pair.kind == Kind.TAG ? line.name(pair.value) : line.string(pair.value);
+    }
+
+    private long parseNumber(ColumnType type, Pair pair) {
+        return switch (type) {
+            case BOOLEAN -> parseBoolean(pair) ? 1 : 0;
+            case DOUBLE -> Double.doubleToRawLongBits(parseDouble(pair) + 0.0); // The addition turns -0.0 into 0.0.
+            case TIMESTAMP -> EpochMillis.checked(parseTime(pair));
+            default -> parseWhole(pair);
+        };
     }
 
     private boolean parseBoolean(Pair pair) {
         String word = line.name(pair.value);
-        if (pair.kind == Kind.BARE && !TRUE.contains(word) && !FALSE.contains(word)) {
+        if (pair.kind != Kind.BARE) {
+            return TextValues.parseBoolean(word);
+        }
+        if (!TRUE.contains(word) && !FALSE.contains(word)) {
             throw TextValues.refuse(word, "is not true or false");
         }
-        return TextValues.parseBoolean(word);
+        return TRUE.contains(word);
     }
 
     private double parseDouble(Pair pair) {

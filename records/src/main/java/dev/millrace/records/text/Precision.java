@@ -57,6 +57,11 @@ public enum Precision {
         return EpochMillis.checked(ms);
     }
 
+    /** Past the year 2262 it wraps around, which still tells stamps apart. */
+    long toNanos(long stamp) {
+        return stamp * factor * (1_000_000 / divisor);
+    }
+
     long toMillis(long stamp) {
         try {
             return Math.multiplyExact(Math.floorDiv(stamp, divisor), factor);

@@ -77,13 +77,14 @@ class EpochUnitsTest {
         "s, 1801384200, ts=1801384200i, wrong unit"
     })
     void lineProtocolRejectsOnlyThePoint(String precision, String goodStamp, String bad, String reason) {
-        LineProtocol.Sorted sorted = LineProtocol.sort(
+        LineProtocol.Delivery delivery = new LineProtocol.Delivery(
                 text("s " + bad + "\ns v=1 " + goodStamp),
-                Map.of("s", new LineProtocol.Target(STREAM, SCHEMA)),
                 Precision.named(precision),
-                0,
                 "test",
-                new UUID(0, 0));
+                new UUID(0, 0),
+                LineProtocol.Unstamped.IN_DOUBT);
+        LineProtocol.Sorted sorted =
+                LineProtocol.sort(delivery, Map.of("s", new LineProtocol.Target(STREAM, SCHEMA)), 0);
         assertThat(times(sorted.rows().get(STREAM).rows())).containsExactly(1801384200000L);
         assertThat(new String(sorted.rejected().get(STREAM).rows().bytes().toArray(), StandardCharsets.UTF_8))
                 .contains(reason);

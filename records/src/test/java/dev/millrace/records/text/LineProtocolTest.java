@@ -16,7 +16,6 @@ import dev.millrace.records.Schema;
 import dev.millrace.records.encoding.RowsReader;
 import dev.millrace.records.text.LineProtocol.Sorted;
 import dev.millrace.records.wire.Bytes;
-import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -41,6 +40,7 @@ class LineProtocolTest {
                     column("ts", ColumnType.TIMESTAMP)),
             false);
 
+    private static final Schema TABLE_SCHEMA = Schema.ofTable(SCHEMA.columns(), false, List.of(0));
     private static final Name M = Name.unquoted("m");
     private static final Name TABLE = Name.unquoted("a table");
     private static final long NOW = 99;
@@ -92,7 +92,7 @@ class LineProtocolTest {
                 "m note=\"closed%slater\",other=\"never"
             })
     void theLinesInsideAStringWithUnescapedQuotesAreNoPoints(String point) {
-        Sorted sorted = sort("m id=6 1\n" + point.replace("%s", "\nm id=7 1\n") + "\nm id=8 1");
+        Sorted sorted = sort("m id=6 2\n" + point.replace("%s", "\nm id=7 1\n") + "\nm id=8 3");
         assertThat(show(SCHEMA, sorted.rows().get(M).rows()))
                 .containsExactly("6|null|null|null|0", "8|null|null|null|0");
         assertThat(show(RejectedRows.SCHEMA, sorted.rejected().get(M).rows()))
@@ -113,12 +113,56 @@ class LineProtocolTest {
         assertThat(show(SCHEMA, sorted.rows().get(M).rows())).containsExactly("7|null|null|null|0");
     }
 
-    /** A writer of separate points, the first with a stray quote, sends the same bytes. */
+    /** Each of its later lines is a sound point, as a writer of separate points sends them after one with a stray quote. */
     @Test
-    @KnownBug("E8")
-    void norAreThoseOfOneWhoseLastLineIsAPoint() {
-        Sorted sorted = sort("m id=6 1\nm note=\"a 5\" nail\nm id=7 1\nm id=8,note=\"x\" 1");
-        assertThat(show(SCHEMA, sorted.rows().get(M).rows())).containsExactly("6|null|null|null|0");
+    void aStrayQuoteThatNothingClosesCostsOnlyItsOwnLine() {
+        Sorted sorted = sort("m id=6 1\nm note=\"a 5\" nail\nm id=7 2\nm id=8,note=\"x\" 3");
+        assertThat(show(SCHEMA, sorted.rows().get(M).rows()))
+                .containsExactly("6|null|null|null|0", "7|null|null|null|0", "8|null|x|null|0");
+        assertThat(show(RejectedRows.SCHEMA, sorted.rejected().get(M).rows()))
+                .singleElement()
+                .satisfies(row -> assertThat(row).endsWith("|m note=\"a 5\" nail"));
+    }
+
+    @Test
+    void theLinesOfOneSeriesAndStampAreOneRowAndOneThatContradictsItIsRejected() {
+        Sorted sorted = sort("""
+                m,id=1 kw=2 5000000
+                m,id=2 kw=3 5000000
+                m,id=1 kw=2.5,note="corrected" 5000000
+                m,id=1 ok="bad" 5000000
+                m,id=1 ok=t 5000001
+                M,id=1 note="a",kw=2i 5000000
+                m,id=1 ok=f 5000000
+                """);
+        assertThat(show(SCHEMA, sorted.rows().get(M).rows()))
+                .containsExactly("1|2.0|a|0|5", "2|3.0|null|null|5", "1|null|null|1|5");
+        assertThat(sorted.rows().get(M).condition().joined()).containsExactly(1, 2);
+        assertThat(show(RejectedRows.SCHEMA, sorted.rejected().get(M).rows()))
+                .satisfiesExactly(
+                        row -> assertThat(row).contains("gives 'kw' another value", "corrected"),
+                        row -> assertThat(row).contains("expected BOOLEAN"));
+    }
+
+    @Test
+    void withoutAStampALineJoinsItsSeriesLastRowUnlessItGivesAFieldAgain() {
+        Sorted sorted = sort("m,id=1 kw=2\nm,id=2 ok=t\nm,id=1 ok=f\nm,id=1 kw=2\nm,id=1 note=\"a\"");
+        assertThat(show(SCHEMA, sorted.rows().get(M).rows()))
+                .containsExactly("1|2.0|null|0|99", "2|null|null|1|99", "1|2.0|a|null|99");
+    }
+
+    @Test
+    void aTablesSeriesIsItsKey() {
+        Sorted sorted = sort("a\\ table id=1,kw=2 7\na\\ table id=2,kw=3 7\na\\ table,id=1,note=a ok=t 7");
+        assertThat(show(TABLE_SCHEMA, sorted.rows().get(TABLE).rows()))
+                .containsExactly("1|2.0|a|1|0|null", "2|3.0|null|null|0|null");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1i,1", "1u,1", "1,1", "1.0,1", "0i,0", "0u,0", "0,0", "0.0,0"})
+    void oneAndZeroAreBooleans(String written, int value) {
+        assertThat(show(SCHEMA, sort("m ok=" + written + " 0").rows().get(M).rows()))
+                .containsExactly("null|null|null|" + value + "|0");
     }
 
     @Test
@@ -143,12 +187,12 @@ class LineProtocolTest {
             m note=1                 | expected VARCHAR
             m id=1.5                 | not a whole number
             m id=3000000000i         | does not fit the type INT
-            m ok=1                   | not true or false
+            m ok=2i                  | not true or false
             m,id=1 id=2              | given twice
             m,host=a kw=1            | tag 'host': the stream has no such column
             """)
     void aBadPointIsSetAsideAndItsNeighboursGoIn(String bad, String reason) {
-        Sorted sorted = sort("m id=1 0\n" + bad + "\nm id=2,note=\"z\" 0\n");
+        Sorted sorted = sort("m id=1 0\n" + bad + "\nm id=2,note=\"z\" 1\n");
 
         assertThat(show(SCHEMA, sorted.rows().get(M).rows())).containsExactly("1|null|null|null|0", "2|null|z|null|0");
         assertThat(show(RejectedRows.SCHEMA, sorted.rejected().get(M).rows()))
@@ -188,11 +232,14 @@ class LineProtocolTest {
             if (name.equalsIgnoreCase(M.written())) {
                 targets.put(name, new LineProtocol.Target(M, SCHEMA));
             } else if (name.equals(TABLE.written())) {
-                targets.put(name, new LineProtocol.Target(TABLE, Schema.ofTable(SCHEMA.columns(), false, List.of(0))));
+                targets.put(name, new LineProtocol.Target(TABLE, TABLE_SCHEMA));
             }
         }
+        UUID id = new UUID(0, DELIVERIES.incrementAndGet());
         return LineProtocol.sort(
-                Bytes.of(body), targets, precision, NOW, "test", new UUID(0, DELIVERIES.incrementAndGet()));
+                new LineProtocol.Delivery(Bytes.of(body), precision, "test", id, LineProtocol.Unstamped.IN_DOUBT),
+                targets,
+                NOW);
     }
 
     static List<String> show(Schema schema, EncodedRows rows) {

@@ -6,10 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.records.Condition;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
-import dev.millrace.records.text.LineProtocol.Part;
+import dev.millrace.records.text.LineProtocol.Rejected;
 import dev.millrace.records.text.LineProtocol.Sorted;
 import dev.millrace.records.wire.Bytes;
-import dev.millrace.testkit.KnownBug;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -29,6 +28,7 @@ class PointFingerprintsTest {
             m kw=2.50,x=3.0 @   | m kw=2.5,x=3   @
             m kw=0.00001 @      | m kw=1e-05 @
             m kw=12500000 @     | m kw=1.25E7 @
+            m kw=100,x=-7,y=0 @ | m kw=100i,x=-7i,y=-0i @
             m kw=17,x=3u @      | m kw=17i,x=003 @
             m kw=0.1,x=-0.0 @   | m kw=0.10000000000000001,x=0 @
             m ok=t,x=FALSE @    | m ok=True,x=f @
@@ -78,15 +78,23 @@ class PointFingerprintsTest {
         Condition.Points again = taken(body, "s");
         assertThat(of(first, 0)).isEqualTo(of(again, 0));
         assertThat(of(first, 1)).isNotIn(of(first, 2), of(again, 1), of(again, 2));
-        assertThat(sort("m id=2", "s", LENIENT).rows().get(M).points()).isNull();
     }
 
-    /** A meter whose next reading is the same sends the same bytes, and that must count. */
+    /** A meter whose next reading is the same sends the same bytes, so the log is told which line it is, and rejects it if in doubt. */
     @Test
-    @KnownBug("E8")
-    void anUnstampedPointThatIsSentAgainCountsOnce() {
-        String body = "m id=1 @\nm id=2";
-        assertThat(of(taken(body, "s"), 1)).isEqualTo(of(taken(body, "s"), 1));
+    void anUnstampedPointThatIsSentAgainIsKnownByItsPlace() {
+        assertThat(placesOf("m id=2")).isEqualTo(placesOf("m id=2i")).isNotEqualTo(placesOf("m id=3"));
+    }
+
+    @Test
+    void aPointsPlaceIsItsTagsAndItsStamp() {
+        assertThat(placesOf("m,a=1,b=2 id=1 @"))
+                .isEqualTo(placesOf("M,b=2,a=1 id=2,kw=3 @"))
+                .isNotIn(placesOf("m,a=2,b=1 id=1 @"), placesOf("m,a=1 id=1 @"), placesOf("m,a=1,b=2 id=1 1801384201"));
+    }
+
+    private Bytes placesOf(String body) {
+        return sort(body, "s", LENIENT).rows().get(M).condition().places();
     }
 
     @Test
@@ -108,21 +116,21 @@ class PointFingerprintsTest {
     }
 
     private Condition.Points taken(String body, String precision) {
-        return sort(body, precision, LENIENT).rows().get(M).points();
+        return sort(body, precision, LENIENT).rows().get(M).condition().lines();
     }
 
-    private Part rejected(String body) {
+    private Rejected rejected(String body) {
         return sort(body, "s", LineProtocolTest.SCHEMA).rejected().get(M);
     }
 
     private Sorted sort(String body, String precision, Schema schema) {
         LineProtocol.Target target = new LineProtocol.Target(M, schema);
-        return LineProtocol.sort(
+        LineProtocol.Delivery delivery = new LineProtocol.Delivery(
                 Bytes.of(body.replace("@", "1801384200").getBytes(UTF_8)),
-                Map.of("m", target, "M", target),
                 Precision.named(precision),
-                0,
                 "test",
-                new UUID(0, deliveries++));
+                new UUID(0, deliveries++),
+                LineProtocol.Unstamped.IN_DOUBT);
+        return LineProtocol.sort(delivery, Map.of("m", target, "M", target), 0);
     }
 }

@@ -1,6 +1,7 @@
 package dev.millrace.server.http;
 
 import dev.millrace.cluster.access.Session;
+import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Futures;
 import dev.millrace.records.MillraceException;
 import dev.millrace.server.runtime.HeapFailures;
@@ -111,7 +112,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
-            stopReceiving("the connection closed before the body was whole");
+            stopReceiving(unfinished("the connection closed before the body was whole"));
             proceed();
         } else if (event.equals(Connections.REVOCATION)) {
             onRevocation();
@@ -201,8 +202,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private void receive(Exchange exchange, HttpObject part) {
         if (part.decoderResult().isFailure()) {
-            stopReceiving("the request is not valid HTTP: "
-                    + part.decoderResult().cause().getMessage());
+            stopReceiving(Requests.bad("the request is not valid HTTP: "
+                    + part.decoderResult().cause().getMessage()));
             return;
         }
         try {
@@ -268,15 +269,20 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     /** Takes nothing more from the client. A request that was half sent is refused for this reason. */
-    private void stopReceiving(String reason) {
+    private void stopReceiving(MillraceException reason) {
         takesRequests = false;
         if (receiving != null) {
             receiving.closeAfterwards();
             if (receiving.reply() == null) {
-                receiving.answer(Reply.error(Requests.bad(reason)));
+                receiving.answer(Reply.error(reason));
             }
             receiving = null;
         }
+    }
+
+    /** The fault is the network's and not the request's. Many clients drop their records on any status below 429, even on 408. */
+    private static MillraceException unfinished(String reason) {
+        return new MillraceException(ErrorCode.UNAVAILABLE, reason + "; nothing was applied");
     }
 
     private void onSent() {
@@ -346,7 +352,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             if (receiving == null) {
                 channel.close();
             } else {
-                stopReceiving("the body came too slowly");
+                stopReceiving(unfinished("the body came too slowly"));
                 proceed();
             }
         }

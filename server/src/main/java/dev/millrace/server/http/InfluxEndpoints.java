@@ -1,6 +1,9 @@
 package dev.millrace.server.http;
 
 import dev.millrace.records.Limits;
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.text.LineProtocol.Delivery;
+import dev.millrace.records.text.LineProtocol.Unstamped;
 import dev.millrace.records.text.Precision;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -8,6 +11,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.AsciiString;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /** What InfluxDB's clients need in order to write. Both versions of its API differ only in parameters that mean nothing here. */
@@ -27,12 +31,30 @@ final class InfluxEndpoints {
 
     static Call write(Request request) {
         Precision precision = Precision.named(Requests.value(request.url(), "precision"));
+        ProducerNumber number = Requests.producerNumber(request.headers());
+        Unstamped asked = unstampedIn(request);
+        Unstamped unstamped = number == null ? asked : Unstamped.NUMBERED;
+        UUID id = number == null
+                ? UUID.randomUUID()
+                : UUID.nameUUIDFromBytes(
+                        (number.sequence() + " " + number.producerId()).getBytes(StandardCharsets.UTF_8));
         return new Call(
                 Limits.INGEST_BODY_BYTES,
-                body -> new LineWrite(request.node(), body, precision, request.thread())
+                body -> new LineWrite(
+                                request.node(),
+                                new Delivery(body, precision, LineWrite.SOURCE, id, unstamped),
+                                request.thread())
                         .run()
                         .thenApply(InfluxEndpoints::reply),
                 refusal -> request.node().watch(null, CompletableFuture.failedFuture(refusal)));
+    }
+
+    private static Unstamped unstampedIn(Request request) {
+        return switch (Requests.value(request.url(), "unstamped")) {
+            case "" -> Unstamped.IN_DOUBT;
+            case "new" -> Unstamped.NEW;
+            default -> throw Requests.bad("unstamped must be new, or be left out");
+        };
     }
 
     private static Reply reply(LineWrite.Written written) {

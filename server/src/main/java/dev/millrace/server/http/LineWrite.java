@@ -2,43 +2,49 @@ package dev.millrace.server.http;
 
 import dev.millrace.cluster.access.Session;
 import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.records.Ack;
 import dev.millrace.records.ColumnType;
+import dev.millrace.records.Condition;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.RefusedLines;
 import dev.millrace.records.encoding.ColumnClaim;
 import dev.millrace.records.text.LineProtocol;
-import dev.millrace.records.text.LineProtocol.Part;
+import dev.millrace.records.text.LineProtocol.Delivery;
+import dev.millrace.records.text.LineProtocol.Rejected;
 import dev.millrace.records.text.LineProtocol.Sorted;
+import dev.millrace.records.text.LineProtocol.Taken;
 import dev.millrace.records.text.LineProtocol.Target;
-import dev.millrace.records.text.Precision;
+import dev.millrace.records.text.LineProtocol.Unstamped;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.server.runtime.Pools;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One body of line protocol on its way to the log. It becomes one request for each stream that it names, and each carries
- * its points' fingerprints, so a resend adds only the points that are missing.
+ * its points' fingerprints, so a resend adds only the points that are missing. Lines that the log refuses follow the others that were rejected.
  */
 final class LineWrite {
     /** The late rows are among those that this body added. */
     record Written(int rejectedRows, int lateRows) {}
 
-    private static final String SOURCE = "line protocol";
+    static final String SOURCE = "line protocol";
 
     /** A clock that is this near to the log's is not worth reading a body again for. */
     private static final long CLOCK_TOLERANCE_MS = 250;
@@ -51,27 +57,25 @@ final class LineWrite {
             Pools.newComputePool("lines", Runtime.getRuntime().availableProcessors(), failure -> {});
 
     private final Session node;
-    private final Bytes body;
-    private final Precision precision;
+    private final Delivery delivery;
     private final Executor thread;
     private final long arrivedAt = System.currentTimeMillis();
     private final Map<String, StreamInfo> streams = new ConcurrentHashMap<>();
-    private final UUID delivery = UUID.randomUUID();
+    private final AtomicInteger rejectedRows = new AtomicInteger();
     private final AtomicInteger lateRows = new AtomicInteger();
     private Set<String> measurements = Set.of();
     private volatile boolean partlyApplied;
     private volatile boolean perhapsApplied;
 
-    LineWrite(Session node, Bytes body, Precision precision, Executor connectionThread) {
+    LineWrite(Session node, Delivery delivery, Executor connectionThread) {
         this.node = node;
-        this.body = body;
-        this.precision = precision;
-        thread = body.length() <= BYTES_ON_CONNECTION_THREAD ? connectionThread : READERS;
+        this.delivery = delivery;
+        thread = delivery.body().length() <= BYTES_ON_CONNECTION_THREAD ? connectionThread : READERS;
     }
 
     /** Completes once every row is saved. */
     CompletableFuture<Written> run() {
-        return CompletableFuture.runAsync(() -> measurements = LineProtocol.measurementsIn(body), thread)
+        return CompletableFuture.runAsync(() -> measurements = LineProtocol.measurementsIn(delivery.body()), thread)
                 .thenCompose(found -> write());
     }
 
@@ -100,7 +104,7 @@ final class LineWrite {
     private Sorted sort(long nowMs) {
         Map<String, Target> targets = new HashMap<>();
         streams.forEach((name, stream) -> targets.put(name, new Target(stream.name(), stream.schema())));
-        return LineProtocol.sort(body, targets, precision, nowMs, SOURCE, delivery);
+        return LineProtocol.sort(delivery, targets, nowMs);
     }
 
     /**
@@ -131,25 +135,38 @@ final class LineWrite {
                         all(sorted.rows().entrySet().stream().map(part -> sendPoints(part.getKey(), part.getValue()))))
                 .handle((saved, failure) -> {
                     if (failure != null) {
-                        throw explained(refusalIn(failure), sorted.stamped());
+                        throw explained(
+                                refusalIn(failure), sorted.stamped() || delivery.unstamped() == Unstamped.NUMBERED);
                     }
-                    int rejected = sorted.rejected().values().stream()
-                            .mapToInt(part -> part.rows().rowCount())
-                            .sum();
-                    return new Written(rejected, lateRows.get());
+                    return new Written(rejectedRows.get(), lateRows.get());
                 });
     }
 
-    private CompletableFuture<Void> sendRejected(Name stream, Part part) {
+    private CompletableFuture<Void> sendRejected(Name stream, Rejected part) {
         long retentionMs = lookedUp(stream).map(StreamInfo::retentionMs).orElse(Limits.DEFAULT_RETENTION_MS);
         return node.rejectedOf(stream, retentionMs)
-                .thenCompose(companion -> sendPart(companion.name(), part.rows().bytes(), part));
+                .thenCompose(companion -> sendPart(companion.name(), part.rows().bytes(), part.points()))
+                .thenRun(() -> rejectedRows.addAndGet(part.rows().rowCount()));
     }
 
     /** The name may have become another stream's since it was looked up. */
-    private CompletableFuture<Void> sendPoints(Name stream, Part part) {
+    private CompletableFuture<Void> sendPoints(Name stream, Taken part) {
         ColumnClaim claim = ColumnClaim.ofText(lookedUp(stream).orElseThrow().schema());
-        return sendPart(stream, claim.on(part.rows().bytes()), part);
+        return sendPart(stream, claim.on(part.rows().bytes()), part.condition())
+                .thenCompose(ack -> ack.refused() == null
+                        ? CompletableFuture.completedFuture(null)
+                        : sendRefused(stream, part, ack.refused()));
+    }
+
+    private CompletableFuture<Void> sendRefused(Name stream, Taken part, List<RefusedLines> refused) {
+        return CompletableFuture.supplyAsync(() -> LineProtocol.rejectionsOf(delivery, part, refused), thread)
+                .thenCompose(pieces -> {
+                    CompletableFuture<Void> sent = CompletableFuture.completedFuture(null);
+                    for (Rejected piece : pieces) {
+                        sent = sent.thenCompose(saved -> sendRejected(stream, piece));
+                    }
+                    return sent;
+                });
     }
 
     private Optional<StreamInfo> lookedUp(Name stream) {
@@ -158,8 +175,8 @@ final class LineWrite {
                 .findAny();
     }
 
-    private CompletableFuture<Void> sendPart(Name stream, Bytes rows, Part part) {
-        ProducerNumber number = part.points() == null ? null : new ProducerNumber(SOURCE, 0, part.condition());
+    private CompletableFuture<Ack> sendPart(Name stream, Bytes rows, @Nullable Condition condition) {
+        ProducerNumber number = condition == null ? null : new ProducerNumber(SOURCE, 0, condition);
         return node.ingest(stream.key(), RecordFormat.BINARY, rows, number).handle((ack, failure) -> {
             if (failure != null) {
                 MillraceException refusal = refusalIn(failure);
@@ -170,7 +187,7 @@ final class LineWrite {
             }
             partlyApplied = true;
             lateRows.addAndGet(Objects.requireNonNullElse(ack.late(), 0));
-            return null;
+            return ack;
         });
     }
 
@@ -178,14 +195,14 @@ final class LineWrite {
      * A 4xx says that nothing was applied, which is not so if another stream took its part, or may have. A 503 is retryable only if a
      * resend can repeat nothing. InfluxDB's clients drop a body on a 409, though a resend would be read for the new columns.
      */
-    private MillraceException explained(MillraceException refusal, boolean stamped) {
+    private MillraceException explained(MillraceException refusal, boolean mayBeResent) {
         boolean isUntouched = !partlyApplied && !perhapsApplied;
         if (isUntouched && refusal.code() != ErrorCode.COLUMNS_CHANGED) {
             return refusal;
         }
         String others = partlyApplied ? "some streams took their rows, and another said: " : "";
         return new MillraceException(
-                stamped || isUntouched ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN,
+                mayBeResent || isUntouched ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN,
                 others + refusal.getMessage(),
                 refusal.retryAfterMs());
     }

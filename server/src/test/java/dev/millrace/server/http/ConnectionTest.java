@@ -110,7 +110,7 @@ class ConnectionTest extends HttpFixture {
         client.sendHead(INGEST, CSV, "Content-Length: 16000000")
                 .send(new byte[1 << 20])
                 .finishSending();
-        assertError(client, 400, "bad_request");
+        assertError(client, 503, "before the body was whole");
         assertThat(node.ingests).isEmpty();
         connect().request(INGEST, new byte[9 << 20], CSV);
         assertThat(node.ingests.take().body().length()).isEqualTo(9 << 20);
@@ -140,7 +140,7 @@ class ConnectionTest extends HttpFixture {
     @Test
     void givesUpOnSlowClients() throws IOException {
         serve(new HttpLimits(withBodyBytes(1 << 20), 100, 60_000, 1000));
-        assertError(client.sendHead("POST /v1/sql", "Content-Length: 9").send("x"), 400, "too slowly");
+        assertError(client.sendHead("POST /v1/sql", "Content-Length: 9").send("x"), 503, "too slowly");
         assertThat(client.wasClosedByServer()).isTrue();
         serve(new HttpLimits(withBodyBytes(1 << 20), 100, 1000, 1000));
         assertThat(client.send("GET /v1/rea").wasClosedByServer()).isTrue();

@@ -146,7 +146,7 @@ final class FakeSequencer {
             if (first == null) {
                 counted += request.rowCount();
             } else {
-                leftOut.add(new Outcome.LeftOut(i, first, 0, null));
+                leftOut.add(new Outcome.LeftOut(i, Outcome.FirstReply.of(first), 0, null));
                 skipped.add(row).add(row + request.rowCount());
             }
             row += request.rowCount();

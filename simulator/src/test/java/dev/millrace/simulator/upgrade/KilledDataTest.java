@@ -140,10 +140,9 @@ final class KilledDataTest {
         Map<String, LineProtocol.Target> targets =
                 Map.of("points", new LineProtocol.Target(stream, new Schema(List.of(), true)));
         Bytes body = Bytes.of(point.getBytes(StandardCharsets.UTF_8));
-        return LineProtocol.sort(body, targets, Precision.MILLISECONDS, 0, "", new UUID(0, 0))
-                .rows()
-                .get(stream)
-                .condition();
+        LineProtocol.Delivery delivery = new LineProtocol.Delivery(
+                body, Precision.MILLISECONDS, "", new UUID(0, 0), LineProtocol.Unstamped.IN_DOUBT);
+        return LineProtocol.sort(delivery, targets, 0).rows().get(stream).condition();
     }
 
     private void assertTheStoppedQueryStaysStopped() {

@@ -1,0 +1,125 @@
+package dev.millrace.cluster.sequencer;
+
+import dev.millrace.records.Limits;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Where the points lay that are no longer known one by one: {@link Stretches} for each series. A stamp outside its series' stretches
+ * is certainly new. All series share one budget of stretches, so the fewer they are, the more holes each can keep open.
+ */
+final class ForgottenPoints {
+    private static final int STRETCHES = 1 << 21;
+    private static final int MOST_OF_A_SERIES = 256;
+    private static final int MOST_OF_A_STREAM = 64;
+
+    /** {@code series} has each one's hash and then its set, by rising hash. */
+    record Saved(int streamId, long[] all, long[] shared, Bytes series) {}
+
+    private static final class OfStream {
+        /** Covers every series. It spares most stamps a look at their own. */
+        long[] all = Stretches.NONE;
+
+        /** Covers the series that had to make room. */
+        long[] shared = Stretches.NONE;
+
+        Long2ObjectOpenHashMap<long[]> bySeries = new Long2ObjectOpenHashMap<>();
+    }
+
+    private final Int2ObjectMap<OfStream> streams = new Int2ObjectRBTreeMap<>();
+    private int seriesCount;
+
+    /** Nothing is kept for a stream before this, or after {@link #close}. */
+    void open(int streamId) {
+        streams.computeIfAbsent(streamId, id -> new OfStream());
+    }
+
+    void close(int streamId) {
+        OfStream stream = streams.remove(streamId);
+        seriesCount -= stream == null ? 0 : stream.bySeries.size();
+    }
+
+    /** The stream must be open. */
+    boolean mayInclude(int streamId, long series, long stamp) {
+        OfStream stream = streams.get(streamId);
+        return Stretches.cover(stream.all, stamp)
+                && (Stretches.cover(stream.shared, stamp)
+                        || Stretches.cover(stream.bySeries.getOrDefault(series, Stretches.NONE), stamp));
+    }
+
+    void add(int streamId, long series, long from, long to, long present) {
+        OfStream stream = streams.get(streamId);
+        if (stream == null) {
+            return;
+        }
+        long[] before = stream.bySeries.get(series);
+        if (before == null) {
+            makeRoom(present);
+            before = Stretches.NONE;
+        }
+        long[] after = Stretches.plus(before, from, to, limitFor(seriesCount), present);
+        if (after != before) {
+            stream.bySeries.put(series, after);
+        }
+        stream.all = Stretches.plus(stream.all, from, to, MOST_OF_A_STREAM, present);
+    }
+
+    List<Saved> snapshot() {
+        return streams.int2ObjectEntrySet().stream()
+                .map(entry -> saved(entry.getIntKey(), entry.getValue()))
+                .toList();
+    }
+
+    void restore(List<Saved> saved) {
+        streams.clear();
+        seriesCount = 0;
+        for (Saved each : saved) {
+            OfStream stream = new OfStream();
+            stream.all = each.all().clone();
+            stream.shared = each.shared().clone();
+            for (ByteReader in = new ByteReader(each.series()); in.remaining() > 0; ) {
+                stream.bySeries.put(in.getLong(), Stretches.read(in));
+            }
+            streams.put(each.streamId(), stream);
+            seriesCount += stream.bySeries.size();
+        }
+    }
+
+    private static Saved saved(int streamId, OfStream stream) {
+        long[] hashes = stream.bySeries.keySet().toLongArray();
+        Arrays.sort(hashes);
+        ByteWriter out = new ByteWriter();
+        for (long series : hashes) {
+            Stretches.write(stream.bySeries.get(series), out.putLong(series));
+        }
+        return new Saved(streamId, Stretches.copyOf(stream.all), Stretches.copyOf(stream.shared), out.view());
+    }
+
+    /** For one more series. The stream that has the most gives up telling them apart. */
+    private void makeRoom(long present) {
+        if (seriesCount == Limits.REMEMBERED_SERIES) {
+            OfStream largest = Collections.max(streams.values(), Comparator.comparingInt(each -> each.bySeries.size()));
+            seriesCount -= largest.bySeries.size();
+            largest.shared = Stretches.copyOf(largest.all);
+            largest.bySeries = new Long2ObjectOpenHashMap<>();
+        }
+        int limit = limitFor(++seriesCount);
+        if (limit < limitFor(seriesCount - 1)) {
+            streams.values()
+                    .forEach(stream ->
+                            stream.bySeries.replaceAll((series, set) -> Stretches.within(set, limit, present)));
+        }
+    }
+
+    private static int limitFor(int seriesCount) {
+        return Math.min(MOST_OF_A_SERIES, Integer.highestOneBit(STRETCHES / Math.max(1, seriesCount)));
+    }
+}

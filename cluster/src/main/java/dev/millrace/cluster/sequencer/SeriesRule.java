@@ -1,0 +1,228 @@
+package dev.millrace.cluster.sequencer;
+
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.engine.time.Edition;
+import dev.millrace.records.Condition;
+import dev.millrace.records.Condition.SeriesPoints;
+import dev.millrace.records.RefusedLines.Cause;
+import dev.millrace.records.wire.ByteReader;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a stream take one row for each series and stamp of line protocol. A row is taken only if it is certainly the first. Otherwise
+ * each of its lines is either known as a repeat or refused.
+ *
+ * <p>The newest points are known one by one, and each that leaves them goes to {@link ForgottenPoints}. So no point is ever wholly
+ * forgotten, and the limits only decide how many stamps are in doubt.
+ */
+final class SeriesRule {
+    /** Of a point's first line: half of its fingerprint, and then its stream. */
+    private static final int NOTE_BYTES = Long.BYTES + Integer.BYTES;
+
+    /** A table's point from a clock that is further ahead than this bars only so much before it, and so cannot freeze its key. */
+    private static final long FAR_AHEAD_NANOS = TimeUnit.DAYS.toNanos(1);
+
+    record Saved(
+            List<RecentPoints.SavedBlock> recent,
+            List<ForgottenPoints.Saved> forgotten,
+            UnstampedPoints.Saved unstamped) {}
+
+    /** @param checksUnstamped false for a stream from before this rule, whose writers count on every unstamped line going in */
+    record Target(int streamId, boolean isTable, boolean checksUnstamped) {
+        static Target of(StreamInfo stream, ClusterView view) {
+            return new Target(
+                    stream.id(), stream.schema().isTable(), stream.createdAt() >= view.rulesChangedAt(Edition.SEVENTH));
+        }
+    }
+
+    /** The tick that is being made, or was made last. */
+    record Moment(long tickIndex, long time, long runningMs) {
+        static Moment at(long time, ClusterView view) {
+            return new Moment(view.tickIndex(), time, view.running().at(time));
+        }
+
+        long nanos() {
+            return TimeUnit.MILLISECONDS.toNanos(time);
+        }
+    }
+
+    /** By their fingerprints: unstamped lines, the later lines of a split point, and all that earlier releases took. */
+    private final RecentPoints otherLines;
+
+    /** The high half of each is its stamp, and the low half a hash of its stream, series and stamp. */
+    private final RecentPoints recent = new RecentPoints(NOTE_BYTES, this::onForgotten);
+
+    private final ForgottenPoints forgotten = new ForgottenPoints();
+    private final UnstampedPoints unstamped = new UnstampedPoints();
+    private final ByteBuffer note = ByteBuffer.allocate(NOTE_BYTES);
+    private Moment now = new Moment(0, 0, 0);
+
+    SeriesRule(RecentPoints otherLines) {
+        this.otherLines = otherLines;
+    }
+
+    Sifting sift(SeriesPoints request, Target target, Moment moment) {
+        now = moment;
+        forgotten.open(target.streamId());
+        return new Lines(request, target).sift();
+    }
+
+    void forgetOld(Moment moment) {
+        now = moment;
+        recent.forgetOld(now.tickIndex());
+        unstamped.forgetOld(now.runningMs());
+    }
+
+    void forget(int streamId) {
+        forgotten.close(streamId);
+    }
+
+    Saved snapshot() {
+        return new Saved(recent.snapshot(), forgotten.snapshot(), unstamped.snapshot());
+    }
+
+    /** @param saved null if an earlier release took the snapshot */
+    void restore(@Nullable Saved saved) {
+        Saved state = saved == null ? new SeriesRule(otherLines).snapshot() : saved;
+        recent.restore(state.recent());
+        forgotten.restore(state.forgotten());
+        unstamped.restore(state.unstamped());
+    }
+
+    private void onForgotten(ByteBuffer points) {
+        while (points.hasRemaining()) {
+            long stamp = points.getLong();
+            long point = points.getLong();
+            int streamId = points.position(points.position() + Long.BYTES).getInt();
+            forgotten.add(streamId, SeriesPoints.seriesOf(point, stamp) - streamId, stamp, stamp, now.nanos());
+        }
+    }
+
+    /** One request's. */
+    private final class Lines {
+        private final int streamId;
+        private final boolean isTable;
+        private final boolean checksUnstamped;
+        private final int[] joined;
+        private final ByteBuffer fingerprints;
+        private final @Nullable ByteBuffer asWritten;
+        private final long[] hashes;
+        private final long[] stamps;
+        private final Sifting sifting = new Sifting();
+
+        /** They are noted last, since two equal lines of one body are no retry of each other. */
+        private final LongList newUnstamped = new LongArrayList();
+
+        Lines(SeriesPoints request, Target target) {
+            streamId = target.streamId();
+            isTable = target.isTable();
+            checksUnstamped = target.checksUnstamped() && request.checksUnstamped();
+            joined = request.joined();
+            fingerprints = request.lines().asBuffer();
+            asWritten = request.asWritten() == null ? null : request.asWritten().asBuffer();
+            hashes = new long[request.lines().count()];
+            stamps = new long[hashes.length];
+            ByteReader places = new ByteReader(request.places());
+            for (int line = 0; line < hashes.length; line++) {
+                hashes[line] = places.getLong();
+                stamps[line] = (line == 0 ? 0 : stamps[line - 1]) + places.getSigned();
+            }
+        }
+
+        Sifting sift() {
+            int nextJoined = 0;
+            for (int first = 0, row = 0; first < hashes.length; row++) {
+                int end = first + 1;
+                for (; nextJoined < joined.length && joined[nextJoined] == end; nextJoined++) {
+                    end++;
+                }
+                if (!take(first, end)) {
+                    sifting.leaveOut(row);
+                }
+                first = end;
+            }
+            newUnstamped.forEach(line -> unstamped.add(line, now.runningMs()));
+            return sifting;
+        }
+
+        private boolean take(int first, int end) {
+            boolean isStamped = stamps[first] != SeriesPoints.UNSTAMPED;
+            ByteBuffer earlier = isStamped ? recent.noteOf(stamps[first], pointOf(first)) : null;
+            boolean isTaken = earlier != null;
+            for (int line = first; line < end && !isTaken; line++) {
+                isTaken = isAmongOthers(line);
+            }
+            Cause cause = isTaken ? Cause.TAKEN : isStamped ? doubtOfStamped(first) : doubtOfUnstamped(first, end);
+            if (cause != null) {
+                for (int line = first; line < end; line++) {
+                    if (!(earlier != null && earlier.getLong(0) == lowOf(fingerprints, line)) && !isAmongOthers(line)) {
+                        sifting.refuse(line, cause);
+                    }
+                }
+                return false;
+            }
+            if (isStamped) {
+                noteStamped(first);
+            }
+            for (int line = isStamped ? first + 1 : first; line < end; line++) {
+                otherLines.add(highOf(fingerprints, line), lowOf(fingerprints, line), now.tickIndex());
+                if (!isStamped && checksUnstamped) {
+                    newUnstamped.add(hashes[line] + streamId);
+                }
+            }
+            return true;
+        }
+
+        private @Nullable Cause doubtOfStamped(int line) {
+            if (!forgotten.mayInclude(streamId, hashes[line], stamps[line])) {
+                return null;
+            }
+            return isTable ? Cause.SUPERSEDED : Cause.FORGOTTEN;
+        }
+
+        private @Nullable Cause doubtOfUnstamped(int first, int end) {
+            if (!checksUnstamped) {
+                return null;
+            }
+            for (int line = first; line < end; line++) {
+                if (unstamped.has(hashes[line] + streamId)) {
+                    return Cause.MAY_BE_RETRY;
+                }
+            }
+            return newUnstamped.size() + end - first > unstamped.room() ? Cause.TOO_MANY_UNSTAMPED : null;
+        }
+
+        private void noteStamped(int line) {
+            long stamp = stamps[line];
+            note.clear().putLong(lowOf(fingerprints, line)).putInt(streamId);
+            recent.add(stamp, pointOf(line), note.array(), now.tickIndex());
+            if (isTable) {
+                long from = stamp > now.nanos() + FAR_AHEAD_NANOS ? stamp - FAR_AHEAD_NANOS : Long.MIN_VALUE;
+                forgotten.add(streamId, hashes[line], from, stamp - 1, now.nanos());
+            }
+        }
+
+        private boolean isAmongOthers(int line) {
+            return otherLines.has(highOf(fingerprints, line), lowOf(fingerprints, line))
+                    || (asWritten != null && otherLines.has(highOf(asWritten, line), lowOf(asWritten, line)));
+        }
+
+        private long pointOf(int line) {
+            return SeriesPoints.pointOf(hashes[line] + streamId, stamps[line]);
+        }
+
+        private long highOf(ByteBuffer lines, int line) {
+            return lines.getLong(line * Condition.Points.BYTES_EACH) + streamId;
+        }
+
+        private long lowOf(ByteBuffer lines, int line) {
+            return lines.getLong(line * Condition.Points.BYTES_EACH + Long.BYTES);
+        }
+    }
+}

@@ -1,0 +1,28 @@
+package dev.millrace.records;
+
+/** The lines in {@code [from, to)} of a {@link Condition.SeriesPoints}, which the log did not take and which are no known repeats. */
+public record RefusedLines(int from, int to, Cause cause) {
+    /** Stored by position, so a new one goes last. */
+    public enum Cause {
+        TAKEN("its series already has a row with this timestamp, and a row cannot be changed."
+                + " Send all of a point's fields in one body, and tell different points apart by a tag"),
+        FORGOTTEN("it may be a repeat: its timestamp lies among older points of its series that are no longer"
+                + " remembered one by one. If it is new, send it as NDJSON or CSV"),
+        SUPERSEDED("the table has taken a point for this key with a later timestamp, or may have"),
+        MAY_BE_RETRY("it has no timestamp, and the same line came in the last " + Limits.UNSTAMPED_POINTS_MS / 60_000
+                + " minutes, so it may be a retry. Give it a timestamp, or add unstamped=new to the URL"),
+        TOO_MANY_UNSTAMPED(
+                "it has no timestamp, and " + Limits.UNSTAMPED_POINTS + " others are being remembered, so its"
+                        + " retry could not be recognised. Give it a timestamp, or add unstamped=new to the URL");
+
+        private final String reason;
+
+        Cause(String reason) {
+            this.reason = reason;
+        }
+
+        public String reason() {
+            return reason;
+        }
+    }
+}
