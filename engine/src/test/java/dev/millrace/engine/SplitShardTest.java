@@ -233,6 +233,6 @@ class SplitShardTest {
     }
 
     private static FoldIdentity foldOf(RegisteredQuery query) {
-        return new FoldIdentity(query, query.plan().filter(), FoldShape.of(query.plan()));
+        return new FoldIdentity(query, query.plan(), FoldShape.of(query.plan()));
     }
 }

@@ -3,10 +3,12 @@ package dev.millrace.cli.run;
 import dev.millrace.engine.Engine;
 import dev.millrace.engine.FollowedTable;
 import dev.millrace.engine.Lane;
+import dev.millrace.engine.LateRows;
 import dev.millrace.engine.MegaGraph;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.ResultBlock;
+import dev.millrace.engine.Twin;
 import dev.millrace.engine.WindowNote;
 import dev.millrace.engine.table.TableChange;
 import dev.millrace.records.Limits;
@@ -17,12 +19,14 @@ import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.Derivation;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.Timing;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -56,6 +60,7 @@ final class Replay {
     private final Map<Long, Set<DerivedRun>> readers = new HashMap<>();
 
     private final Map<String, RegisteredQuery> registeredByKey = new HashMap<>();
+    private final Map<Long, LateRows> leftOut = new TreeMap<>();
     private final long endsAt;
 
     /** Where the inputs of each derived stream will have come once every lane has passed {@link #notedAt}. */
@@ -194,8 +199,26 @@ final class Replay {
                     .ifPresent(why -> run.readers.forEach(
                             reader -> stopped.putIfAbsent(reader.id(), new QueryStop(reader.id(), 0, why))));
         }
+        queries.stream().filter(query -> !query.name().isInternal()).forEach(query -> noteLeftOut(query, notes));
         faults.forEach((id, count) -> notes.accept(nameOf(id) + ": NULLs from division by zero or overflow: " + count));
         stopped.forEach((id, stop) -> stops.accept(nameOf(id) + " stopped early: " + stop.message()));
+    }
+
+    /** With those that the queries under it left out. */
+    private void noteLeftOut(Statement.CreateQuery query, Consumer<String> notes) {
+        script.withInputs(List.of(query)).stream()
+                .map(each -> leftOut.get(
+                        Objects.requireNonNull(registeredByKey.get(each.name().key()))
+                                .id()))
+                .filter(Objects::nonNull)
+                .reduce(LateRows::plus)
+                .ifPresent(rows -> notes.accept(String.format(
+                        Locale.ROOT,
+                        "%s: late rows left out: %,d, stamped from %s to %s",
+                        query.name().written(),
+                        rows.count(),
+                        Instant.ofEpochMilli(rows.from()),
+                        Instant.ofEpochMilli(rows.to() - 1))));
     }
 
     private void gatherTroubles(Map<Long, QueryStop> stopped, Map<Long, Long> faults) {
@@ -314,6 +337,11 @@ final class Replay {
 
     private void give(ResultBlock block) {
         for (int window = 0; window < block.windowCount(); window++) {
+            if (Twin.isTwin(block.queryIds()[window])) {
+                leftOut.merge(
+                        Twin.queryOf(block.queryIds()[window]), LateRows.read(block.rowsOf(window)), LateRows::plus);
+                continue;
+            }
             int id = (int) block.queryIds()[window];
             ResultShape shape = shapes.get(id);
             WindowNote bounds = block.describe(window, shape.sizeMs());

@@ -140,7 +140,7 @@ final class Trial {
             if (stream.lateRows() > 0) {
                 notes.accept(String.format(
                         Locale.ROOT,
-                        "late or with no time, and so in no window on measured time: %,d; a query on %s shows them",
+                        "late or with no time: %,d; a query on %s shows them",
                         stream.lateRows(),
                         Watermark.companionOf(stream.source.name()).written()));
             }

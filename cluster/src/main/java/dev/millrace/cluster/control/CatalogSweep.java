@@ -34,7 +34,8 @@ final class CatalogSweep {
     }
 
     void review(Consumer<Decision> decide) {
-        long[] expired = view.catalog().dueToExpireBy(view.cut().time(), MOST_AT_ONCE);
+        long[] expired =
+                view.catalog().dueToExpireBy(view.cut().time(), view.twinRetentions()::keepsFromExpiry, MOST_AT_ONCE);
         if (expired.length == 0 && searchedAt != view.cut().time()) {
             expired = purged();
             searchedAt = expired.length == 0 ? view.cut().time() : 0;

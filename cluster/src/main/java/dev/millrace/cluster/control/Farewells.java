@@ -57,8 +57,8 @@ final class Farewells {
 
     private void retire(Change.ForkStaged staged, Consumer<Change> make) {
         ShardId fork = staged.shard();
-        Survey survey =
-                ofForks.computeIfAbsent(fork, same -> new Survey(view.shardMap().queriesOf(fork), fork));
+        Survey survey = ofForks.computeIfAbsent(
+                fork, same -> new Survey(QueryInfo.withTwins(view.shardMap().queriesOf(fork)), fork));
         if (survey.asking == 0) {
             make.accept(survey.findings(fork));
             make.accept(staged);

@@ -236,7 +236,10 @@ public final class PlacementController {
             return false;
         }
         long lastPlace = next == null ? query.endsAt() : next.edge();
-        return lastPlace <= Math.min(view.cut().time(), view.expiredThrough(query.retentionMs()))
+        return lastPlace
+                        <= Math.min(
+                                view.cut().time(),
+                                view.expiredThrough(view.twinRetentions().withTwin(query)))
                 && query.clock().endAt(lastPlace, view) <= view.derived().readThrough(query);
     }
 }

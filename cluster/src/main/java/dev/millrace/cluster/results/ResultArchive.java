@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -354,10 +355,10 @@ final class ResultArchive {
     }
 
     /** The queries' results are in these classes of retention. */
-    AskLastWindows.Reply answer(AskLastWindows request, Set<Long> classesMs) {
+    AskLastWindows.Reply answer(AskLastWindows request, LongPredicate classesMs) {
         long[] ends = Arrays.stream(request.queryIds()).map(deleted::of).toArray();
         for (Segment segment : List.copyOf(segments)) {
-            if (classesMs.contains(segment.retentionClassMs())
+            if (classesMs.test(segment.retentionClassMs())
                     && segment.from() < request.through()
                     && segment.to() > request.from()) {
                 try {

@@ -16,6 +16,7 @@ import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.BlockBuilder;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.ResultBlock;
+import dev.millrace.engine.Twin;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -182,7 +183,9 @@ public final class ResultStore {
     public LongFunction<Spill> spills() {
         Long2LongMap retentionsMs = new Long2LongOpenHashMap();
         if (copying.shard().isForked()) {
-            copying.queries().forEach(query -> retentionsMs.put(query.id(), query.retentionMs()));
+            QueryInfo.withTwins(copying.queries().toList())
+                    .forEach(query ->
+                            retentionsMs.put(query.id(), view.twinRetentions().of(query)));
         }
         return from -> new Spill(copying.environment(), room::newSpillFileId, retentionsMs, from);
     }
@@ -366,7 +369,9 @@ public final class ResultStore {
         Set<Long> classesMs = queries.stream()
                 .map(query -> Long.highestOneBit(query.retentionMs()))
                 .collect(Collectors.toSet());
-        useDisk(() -> archive.answer(request, classesMs), then);
+        // A twin's retention changes as its query's readers come and go.
+        boolean hasTwin = Arrays.stream(request.queryIds()).anyMatch(Twin::isTwin);
+        useDisk(() -> archive.answer(request, classMs -> hasTwin || classesMs.contains(classMs)), then);
     }
 
     public void read(ReadRows request, Consumer<ReadReply> then) {
@@ -525,7 +530,8 @@ public final class ResultStore {
                 if (!retentionsMs.containsKey(queryId)) {
                     QueryInfo query = view.catalog().query(queryId);
                     // The catalog forgets a query only when all its results have expired.
-                    retentionsMs.put(queryId, query == null ? 0 : query.retentionMs());
+                    retentionsMs.put(
+                            queryId, query == null ? 0 : view.twinRetentions().of(query));
                 }
             }
         }

@@ -95,9 +95,9 @@ final class SpanCopy {
         memory = context.environment().memory().share(MemoryUse.RESULTS).newHolding();
         from = span.from();
         to = span.to();
-        List<QueryInfo> queries = context.queries()
+        List<QueryInfo> queries = QueryInfo.withTwins(context.queries()
                 .filter(query -> query.registration().startsAt() < to && query.endsAt() > from)
-                .toList();
+                .toList());
         queryIds = queries.stream().mapToLong(QueryInfo::id).toArray();
         starts = queries.stream()
                 .mapToLong(query -> query.registration().startsAt())

@@ -4,6 +4,7 @@ import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.FoldCost;
 import dev.millrace.engine.ResultBlock;
+import dev.millrace.engine.Twin;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Comparator;
@@ -53,22 +54,26 @@ public final class QueryTally {
         }
     }
 
-    /** Takes an advance of the shard over this much of the log's time. */
+    /** Takes an advance of the shard over this much of the log's time. Twins' windows, which come last, do not count. */
     public void add(long advanceMs, ResultBlock results) {
         spanMs += advanceMs;
+        int windowCount = results.windowCount();
+        while (windowCount > 0 && Twin.isTwin(results.queryIds()[windowCount - 1])) {
+            windowCount--;
+        }
         int largest = 0;
         long earliestEnd = Long.MAX_VALUE;
-        for (int window = 0; window < results.windowCount(); window++) {
+        for (int window = 0; window < windowCount; window++) {
             rows.mergeLong(results.queryIds()[window], results.rowCounts()[window], Long::sum);
             earliestEnd = Math.min(earliestEnd, results.windowEnds()[window]);
             if (results.rowCounts()[window] > results.rowCounts()[largest]) {
                 largest = window;
             }
         }
-        if (results.windowCount() > 0) {
+        if (windowCount > 0) {
             long delayMs = Math.max(0, clock.wallMs() - earliestEnd);
             if (slowest == null || delayMs > slowest.delayMs()) {
-                slowest = new Slow(results.queryIds()[largest], delayMs, results.windowCount() - 1);
+                slowest = new Slow(results.queryIds()[largest], delayMs, windowCount - 1);
             }
         }
     }

@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -394,11 +395,11 @@ public final class Catalog {
     }
 
     /** The first few dropped queries that may expire once the log is cut at this time. */
-    public long[] dueToExpireBy(long time, int most) {
+    public long[] dueToExpireBy(long time, Predicate<QueryInfo> isNeeded, int most) {
         return droppedByExpiry.stream()
                 .takeWhile(expiry -> expiry.runningTime() <= running.at(time))
                 .map(Expiry::query)
-                .filter(query -> !hasExpired(query))
+                .filter(query -> !hasExpired(query) && !isNeeded.test(query))
                 .limit(most)
                 .mapToLong(QueryInfo::id)
                 .toArray();

@@ -85,6 +85,10 @@ public final class ClusterView {
         return definitions.catalog;
     }
 
+    public TwinRetentions twinRetentions() {
+        return definitions.twinRetentions;
+    }
+
     public DerivedStreams derived() {
         return definitions.derived;
     }

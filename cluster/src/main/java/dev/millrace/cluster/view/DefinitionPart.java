@@ -12,10 +12,12 @@ final class DefinitionPart implements ViewPart {
     Tokens tokens = new Tokens();
     Purges purges = new Purges();
     DerivedStreams derived = new DerivedStreams();
+    TwinRetentions twinRetentions;
     long alarmHandledAt;
 
     DefinitionPart(ClusterView view) {
         this.view = view;
+        twinRetentions = new TwinRetentions(view);
     }
 
     @Override
@@ -92,7 +94,7 @@ final class DefinitionPart implements ViewPart {
     void forgetBefore(Change.Cut cut) {
         catalog.forgetTablesDroppedBy(cut.time());
         if (!view.follows(Edition.SECOND)) {
-            catalog.expire(catalog.dueToExpireBy(cut.time(), Integer.MAX_VALUE));
+            catalog.expire(catalog.dueToExpireBy(cut.time(), query -> false, Integer.MAX_VALUE));
         }
     }
 
@@ -124,5 +126,6 @@ final class DefinitionPart implements ViewPart {
         tokens = new Tokens();
         purges = new Purges();
         derived = new DerivedStreams();
+        twinRetentions = new TwinRetentions(view);
     }
 }

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,10 +35,20 @@ public final class DerivedStreams {
         return byId.get(streamId);
     }
 
-    /** It may have been dropped. */
-    @Nullable
-    DerivedStream remembered(int streamId) {
-        return byId.getOrDefault(streamId, dropped.get(streamId));
+    /** The registrations whose results the query reads or, if it has been dropped, did read. */
+    List<QueryInfo> inputsOf(QueryInfo query, Catalog catalog) {
+        int streamId = query.registration().streamId();
+        DerivedStream stream = byId.getOrDefault(streamId, dropped.get(streamId));
+        return stream == null
+                ? List.of()
+                : IntStream.range(0, stream.lives().length)
+                        .boxed()
+                        .flatMap(input -> stream.registrations(input, catalog).stream())
+                        .toList();
+    }
+
+    boolean remembersAny() {
+        return !byId.isEmpty() || !dropped.isEmpty();
     }
 
     /** Of a live one. */

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.view;
 
+import dev.millrace.engine.Twin;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,7 @@ public final class LastEnds {
     /** Gives what was known of the whole life. */
     long forget(long queryId) {
         inRetiredForks.remove(queryId);
+        inRetiredForks.remove(Twin.idOf(queryId));
         Long end = ofLives.remove(queryId);
         return end == null ? UNKNOWN : end;
     }

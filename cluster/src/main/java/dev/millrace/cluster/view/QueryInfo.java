@@ -5,6 +5,7 @@ import dev.millrace.engine.Twin;
 import dev.millrace.records.Name;
 import dev.millrace.sql.plan.RowScope;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -164,6 +165,14 @@ public record QueryInfo(
     /** Its {@link Twin}, as a query on {@code accepted_at} with the same name, shard and span. Its plan is still the query's. */
     public QueryInfo twin() {
         return twinFor(this);
+    }
+
+    /** The queries, and then their twins. So if they are in order of id, so is the answer. */
+    public static List<QueryInfo> withTwins(List<QueryInfo> queries) {
+        return Stream.concat(
+                        queries.stream(),
+                        queries.stream().filter(QueryInfo::hasTwin).map(QueryInfo::twin))
+                .toList();
     }
 
     /** The same, for no longer than it concerns a query that reads this one. */

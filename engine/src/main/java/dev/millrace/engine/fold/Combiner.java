@@ -1,9 +1,12 @@
 package dev.millrace.engine.fold;
 
 import dev.millrace.engine.Lane;
+import dev.millrace.engine.LateRows;
+import dev.millrace.engine.Twin;
 import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.group.BodyMerger;
 import dev.millrace.engine.group.Groups;
+import dev.millrace.engine.sharing.LateEntry;
 import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
@@ -11,6 +14,7 @@ import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -28,13 +32,20 @@ public final class Combiner {
             return out.view();
         }
         Long2ObjectLinkedOpenHashMap<List<PartialEntry>> byQuery = new Long2ObjectLinkedOpenHashMap<>();
+        Map<LateEntry.Audience, LateRows> late = new LinkedHashMap<>();
         for (Bytes partial : partials) {
             for (ByteReader in = new ByteReader(partial); in.remaining() > 0; ) {
                 PartialEntry entry = PartialEntry.read(in);
-                byQuery.computeIfAbsent(entry.queryId(), id -> new ArrayList<>())
-                        .add(entry);
+                if (Twin.isTwin(entry.queryId())) {
+                    LateEntry leftOut = LateEntry.of(entry);
+                    late.merge(leftOut.audience(), leftOut.rows(), LateRows::plus);
+                } else {
+                    byQuery.computeIfAbsent(entry.queryId(), id -> new ArrayList<>())
+                            .add(entry);
+                }
             }
         }
+        late.forEach((audience, rows) -> new LateEntry(audience, rows).write(out));
         Combiner combiner = new Combiner();
         for (List<PartialEntry> entries : byQuery.values()) {
             (entries.size() == 1 ? entries.get(0) : combiner.merge(entries)).write(out);

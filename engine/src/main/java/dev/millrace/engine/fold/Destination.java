@@ -9,5 +9,8 @@ interface Destination {
     /** Takes each {@code rows[i]} for the fold in {@code slots[i]}, and may overwrite the slots. */
     void add(Template template, RowBlock block, int[] rows, int[] slots, int count);
 
+    /** As {@link #add}, for matches that are too late to count. */
+    default void addLate(Template template, RowBlock block, int[] rows, int[] slots, int count) {}
+
     void addFaults(Template template, int slot, long acceptedAt, long faults);
 }

@@ -31,6 +31,8 @@ abstract class FoldTable {
     /** What an entry takes, in these arrays and in a partial. */
     private static final int ENTRY_BYTES = 48;
 
+    private static final long LATE_MATCH_WORK = 8;
+
     final Template template;
 
     /** The slice that it is for, whose keys it learns from one partial to the next. */
@@ -50,6 +52,9 @@ abstract class FoldTable {
     private long[] rowFaults = LongArrays.EMPTY_ARRAY;
 
     private long[] filterFaults = LongArrays.EMPTY_ARRAY;
+
+    /** These go down a ladder too. */
+    private final LateCounts late = new LateCounts();
 
     FoldTable(Template template, KeyRange keys) {
         this.keys = keys;
@@ -77,7 +82,9 @@ abstract class FoldTable {
 
     /** What it keeps while it is empty. */
     long retainedBytes() {
-        return (long) (slots.length + 8) * ENTRY_BYTES + (long) entryOfSlot.length * Integer.BYTES;
+        return (long) (slots.length + 8) * ENTRY_BYTES
+                + (long) entryOfSlot.length * Integer.BYTES
+                + late.retainedBytes();
     }
 
     /** Notes what the entries' rows are about to take. Returns whether they may. */
@@ -120,8 +127,21 @@ abstract class FoldTable {
         }
     }
 
+    final void addLate(RowBlock block, int[] rows, int[] foldSlots, int count, FoldWorkspace work) {
+        for (int i = 0; i < count; i++) {
+            int entry = entryOf(foldSlots[i], block.acceptedAt);
+            openLate(entry, block.acceptedAt);
+            late.add(entry, block.stampOf(rows[i]));
+        }
+        work.effort.add(count * LATE_MATCH_WORK);
+        long workForEach = work.effort.takeUncharged() / count;
+        for (int i = 0; work.effort.isTraced() && i < count; i++) {
+            work.workBlame.charge(template, foldSlots[i], workForEach);
+        }
+    }
+
     final void addFaults(int slot, long acceptedAt, long count) {
-        int entry = entriesOfSlots()[slot] != NO_ENTRY ? entryOfSlot[slot] : openEntry(slot, acceptedAt);
+        int entry = entryOf(slot, acceptedAt);
         // A family's folds all have this filter.
         (template.isExact ? filterFaults : rowFaults)[entry] += count;
     }
@@ -146,6 +166,9 @@ abstract class FoldTable {
                 rowFaults[looserEntries[entry]] += rowFaults[entry];
             }
             work.effort.hold(body.length());
+            if (late.isOpen(entry)) {
+                drainLate(entry, partials);
+            }
             if (partitions[entry] != NOWHERE && work.effort.roomBytes() >= 0) {
                 new PartialEntry(queryIds[entry], rowFaults[entry] + filterFaults[entry], body)
                         .write(partials[partitions[entry]]);
@@ -156,6 +179,7 @@ abstract class FoldTable {
     /** After it has been drained, makes it as new. See {@link #clear}. */
     final long reset(long roomBytes) {
         entryCount = 0;
+        late.clear();
         bytes = 0;
         return clear(roomBytes);
     }
@@ -213,6 +237,30 @@ abstract class FoldTable {
                 entryOfSlot[slots[entry]] = NO_ENTRY;
             }
         }
+    }
+
+    private void drainLate(int entry, ByteWriter[] partials) {
+        if (looserEntries[entry] != NO_ENTRY) {
+            late.copy(entry, looserEntries[entry]);
+        }
+        if (partitions[entry] != NOWHERE) {
+            late.of(entry, queryIds[entry]).write(partials[partitions[entry]]);
+        }
+    }
+
+    /** With the looser entries that it feeds. No query of a fold ends between two rows of its entry. */
+    private void openLate(int entry, long acceptedAt) {
+        for (int rung = entry; rung != NO_ENTRY && !late.isOpen(rung); rung = looserEntries[rung]) {
+            late.open(
+                    rung,
+                    Math.max(
+                            template.lane.epochStart(acceptedAt),
+                            template.folds.get(slots[rung]).lastEndBy(acceptedAt)));
+        }
+    }
+
+    private int entryOf(int slot, long acceptedAt) {
+        return entriesOfSlots()[slot] != NO_ENTRY ? entryOfSlot[slot] : openEntry(slot, acceptedAt);
     }
 
     private int[] entriesOfSlots() {

@@ -39,6 +39,11 @@ final class FoldWorkspace {
     /** Some of the rows in hand, each with its entry, group or cell. */
     final Pairs known = new Pairs();
 
+    /** The matches in hand, as a {@link LateSieve} has parted them. */
+    final Pairs counted = new Pairs();
+
+    final Pairs leftOut = new Pairs();
+
     final int[] cells = new int[Pairs.CAPACITY];
     final int[] steps = new int[Pairs.CAPACITY];
     final int[] everyRow = IntStream.range(0, Pairs.CAPACITY).toArray();

@@ -92,12 +92,12 @@ public final class MergedPlans implements MegaGraph {
     public void add(RegisteredQuery query) {
         QueryPlan plan = query.plan();
         FoldShape shape = FoldShape.inGraph(plan);
-        FoldIdentity identity = new FoldIdentity(query, plan.filter(), shape);
+        FoldIdentity identity = new FoldIdentity(query, plan, shape);
         SharedFold fold = folds.get(identity);
         if (fold == null) {
             fold = streams.computeIfAbsent(
                             keyOf(query), key -> new StreamGraph(query.schemaVersion(), blocks, work.effort))
-                    .add(identity, plan.filter(), shape);
+                    .add(identity, plan, shape);
             folds.put(identity, fold);
         }
         SharedFold.Member member = fold.join(query);

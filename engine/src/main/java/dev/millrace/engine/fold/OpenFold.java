@@ -96,10 +96,16 @@ final class OpenFold implements MegaGraph.Fold, Destination {
         bytes += work.effort.heldBytes() - before;
     }
 
-    /** A filter's faults have no key, and go to the slice that has the least keys. */
+    @Override
+    public void addLate(Template template, RowBlock block, int[] rows, int[] slots, int count) {
+        if (hasLeastKeys()) {
+            tableOf(template, 0).addLate(block, rows, slots, count, work);
+        }
+    }
+
     @Override
     public void addFaults(Template template, int slot, long time, long faults) {
-        if (slicer == null || slices.get(0).from().length() == 0) {
+        if (hasLeastKeys()) {
             tableOf(template, 0).addFaults(slot, time, faults);
         }
     }
@@ -141,6 +147,11 @@ final class OpenFold implements MegaGraph.Fold, Destination {
         spent = true;
         tablesBySlice.clear();
         bytes = 0;
+    }
+
+    /** A filter's faults and the rows that are left out have no key, and go to the slice that has the least keys. */
+    private boolean hasLeastKeys() {
+        return slicer == null || slices.get(0).isFirst();
     }
 
     private List<Bytes> drain(Map<Template, FoldTable> tables) {

@@ -5,11 +5,14 @@ import dev.millrace.engine.Lane;
 import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.match.MatchSink;
 import dev.millrace.engine.match.Slots;
+import dev.millrace.engine.sharing.Cutoff;
 import dev.millrace.engine.sharing.FoldShape;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The folds of one shape, in one stream and lane. Their states may differ in their constants, unless it {@link #isExact}. */
 final class Template {
@@ -18,6 +21,9 @@ final class Template {
 
     final int id;
     final Object key;
+
+    /** Null unless its folds are on measured time. */
+    final @Nullable Cutoff cutoff;
 
     /** That of its first fold. */
     final FoldShape shape;
@@ -41,11 +47,13 @@ final class Template {
     private final Int2IntOpenHashMap rungs = new Int2IntOpenHashMap(0);
 
     private int ladderVersion;
+    private @Nullable LateSieve sieve;
 
     /** By the slot of a fold that takes rows. */
     private final Int2ObjectOpenHashMap<BandPlan> plans = new Int2ObjectOpenHashMap<>(0);
 
-    Template(int id, Lane lane, Object key, FoldShape shape) {
+    Template(int id, Lane lane, Object key, @Nullable Cutoff cutoff, FoldShape shape) {
+        this.cutoff = cutoff;
         this.key = key;
         isExact = key instanceof FoldShape;
         forms = new StateForms(shape);
@@ -70,6 +78,14 @@ final class Template {
                                     .mapToInt(fold -> fold.slot)
                                     .toArray());
         });
+    }
+
+    /** Most templates never meet a late row. */
+    LateSieve sieve() {
+        if (sieve == null) {
+            sieve = new LateSieve(Objects.requireNonNull(cutoff));
+        }
+        return sieve;
     }
 
     void forgetPlan(int slot) {

@@ -1,6 +1,7 @@
 package dev.millrace.engine.measured;
 
 import dev.millrace.engine.group.PaneGroups;
+import dev.millrace.engine.sharing.Cutoff;
 import dev.millrace.engine.sharing.FoldIdentity;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -25,6 +26,10 @@ final class Cohort {
     final List<Cohort> kin;
 
     final PaneGroups.Sorter sorter;
+
+    /** See {@link Cutoff#startsBetweenEndsInAZone}. */
+    final boolean startsBetweenEnds;
+
     final List<MeasuredQuery> queries = new ArrayList<>(1);
     final Long2ObjectMap<PaneGroups> panesByEnd = new Long2ObjectOpenHashMap<>(2);
     long waitingGroups;
@@ -41,7 +46,14 @@ final class Cohort {
     /** Of merging, since the costs were last restarted. */
     long work;
 
-    Cohort(int number, long startsAt, FoldIdentity identity, List<Cohort> kin, PaneGroups.Sorter sorter) {
+    Cohort(
+            int number,
+            long startsAt,
+            FoldIdentity identity,
+            List<Cohort> kin,
+            PaneGroups.Sorter sorter,
+            boolean startsBetweenEnds) {
+        this.startsBetweenEnds = startsBetweenEnds;
         this.number = number;
         this.startsAt = startsAt;
         this.identity = identity;

@@ -19,6 +19,8 @@ import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Gaps;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.RuleChange;
+import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.engine.window.FoldReader;
 import dev.millrace.engine.window.Room;
 import dev.millrace.engine.window.Shard;
 import dev.millrace.engine.window.ShardScope;
@@ -343,6 +345,17 @@ final class MeasuredStream {
         }
     }
 
+    /** As {@link Shard#readersWith}, for one of its own. */
+    List<FoldReader> readersWith(long queryId) {
+        Cohort newest = queries.get(queryId).cohort;
+        return newest.kin.stream()
+                .filter(cohort -> cohort.startsAt <= newest.startsAt)
+                .flatMap(cohort -> cohort.queries.stream())
+                .filter(query -> !query.shed)
+                .map(query -> new FoldReader(query.id, query.endsAt))
+                .toList();
+    }
+
     boolean hasWindows() {
         return placed.windowCount() > 0;
     }
@@ -462,8 +475,9 @@ final class MeasuredStream {
         for (WaitingPanes.Saved waiting : saved.panes) {
             Arrays.stream(waiting.queryIds())
                     .filter(this::has)
-                    .findFirst()
-                    .ifPresent(queryId -> panes.restore(queries.get(queryId).cohort, waiting, keys));
+                    .mapToObj(queryId -> queries.get(queryId).cohort)
+                    .distinct()
+                    .forEach(cohort -> panes.restore(cohort, waiting, keys));
         }
         inner.restore(saved.inner);
     }
@@ -475,12 +489,25 @@ final class MeasuredStream {
                     .forEach(query -> foldFaults.merge(query.id, faults, Long::sum));
         }
         if (body.length() > 0 && cohort.readerOf(1) != null) {
-            panes.add(cohort, body);
+            panes.add(cohort, body, end -> waitingEnd(cohort, end));
             cohort.work += body.length() / WindowShard.MERGED_BYTES_PER_UNIT;
             if (isCrowded(cohort)) {
                 crowded.add(cohort);
             }
         }
+    }
+
+    /**
+     * In a zone or a month, the fold's panes are shorter than the query's own. Rows that have missed theirs wait for the query's, which is
+     * also past only if it ends at a window's start.
+     */
+    private long waitingEnd(Cohort cohort, long paneEnd) {
+        if (paneEnd > watermark
+                && !(cohort.startsBetweenEnds && rules.appliesToRecord(Edition.SEVENTH, cohort.startsAt))) {
+            return paneEnd;
+        }
+        WindowGrid grid = inner.gridOf(Objects.requireNonNull(cohort.readerOf(1)).id);
+        return Math.min(grid.firstEndAfter(paneEnd - 1), grid.firstStartAfter(paneEnd - 1));
     }
 
     /** For a time that it has yet to advance past. */
@@ -570,8 +597,12 @@ final class MeasuredStream {
         tellOfMissed(newWatermark);
         while (panes.firstEnd() <= newWatermark) {
             long end = panes.firstEnd();
-            inner.merge(end, panes.takeFirst());
-            advanceInner(end, time);
+            if (end > inner.closedThrough()) {
+                inner.merge(end, panes.takeFirst());
+            } else {
+                inner.mergeBehind(end, panes.takeFirst());
+            }
+            advanceInner(Math.max(end, inner.closedThrough()), time);
         }
         watermark = Math.max(watermark, newWatermark);
         advanceInner(watermark, time);

@@ -12,12 +12,14 @@ import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.WindowShard;
 import dev.millrace.engine.group.KeyBounds;
+import dev.millrace.engine.sharing.LateEntry;
 import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.engine.time.Delays;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.RuleChange;
+import dev.millrace.engine.window.FoldReader;
 import dev.millrace.engine.window.Room;
 import dev.millrace.engine.window.Sections;
 import dev.millrace.engine.window.Shard;
@@ -60,7 +62,8 @@ public final class TwoClockShard implements WindowShard {
     private record Saved(
             List<MeasuredStream.Saved> streams,
             @Appended List<Delays.Saved> delays,
-            @Appended List<MeasuredStream.LastLoss> losses) {}
+            @Appended List<MeasuredStream.LastLoss> losses,
+            @Appended List<Twins.Window> twins) {}
 
     /** Something to do to an alarm, between the results that close by this edge and the rest. */
     private record Order(long queryId, long edge, Consumer<Shard> action) {}
@@ -79,7 +82,9 @@ public final class TwoClockShard implements WindowShard {
 
     private final List<Outgrowth> outgrown = new ArrayList<>();
     private final Queue<Order> orders = new ArrayDeque<>();
+    private final Twins twins = new Twins(this::readersWith);
     private long measuredThrough = Long.MIN_VALUE;
+    private long mergedEpochEnd;
 
     /** The last checkpoint's size over the state's, so that the next need not be grown and copied. */
     private double savedShare = 0.75;
@@ -88,6 +93,9 @@ public final class TwoClockShard implements WindowShard {
         this.lane = lane;
         scope = new ShardScope(keys, limits, room);
         onArrival = new Shard(lane, scope);
+        if (keys.isFirst()) {
+            onArrival.passLateEntriesTo(entry -> twins.merge(mergedEpochEnd, LateEntry.of(entry)));
+        }
     }
 
     @Override
@@ -120,6 +128,7 @@ public final class TwoClockShard implements WindowShard {
 
     @Override
     public void end(long queryId, long endsAt) {
+        twins.end(queryId, endsAt);
         MeasuredStream stream = streamsByQuery.get(queryId);
         if (stream == null) {
             onArrival.end(queryId, endsAt);
@@ -229,6 +238,8 @@ public final class TwoClockShard implements WindowShard {
 
     @Override
     public void merge(long epochEnd, Bytes partial) {
+        twins.closeThrough(lane.epochStart(epochEnd - 1));
+        mergedEpochEnd = epochEnd;
         carryOutOrdersThrough(lane.epochStart(epochEnd - 1));
         if (streams.isEmpty()) {
             onArrival.merge(epochEnd, partial);
@@ -261,6 +272,7 @@ public final class TwoClockShard implements WindowShard {
 
     @Override
     public ResultBlock advanceTo(long time) {
+        twins.closeThrough(time);
         carryOutOrdersThrough(time);
         onArrival.advanceTo(time);
         advanceMeasured(time);
@@ -273,12 +285,12 @@ public final class TwoClockShard implements WindowShard {
             }
         }
         streams.values().removeIf(MeasuredStream::isEmpty);
-        return block;
+        return twins.takeWindowsWith(block);
     }
 
     @Override
     public long nextWindowEnd() {
-        long due = outgrown.isEmpty() ? onArrival.nextWindowEnd() : measuredThrough;
+        long due = Math.min(twins.nextDue(), outgrown.isEmpty() ? onArrival.nextWindowEnd() : measuredThrough);
         for (MeasuredStream stream : streams.values()) {
             due = Math.min(due, stream.hasWindows() ? measuredThrough : stream.nextDue());
         }
@@ -386,7 +398,8 @@ public final class TwoClockShard implements WindowShard {
         Saved saved = new Saved(
                 streams.values().stream().map(MeasuredStream::save).toList(),
                 onArrival.delays(),
-                streams.values().stream().map(MeasuredStream::lastLoss).toList());
+                streams.values().stream().map(MeasuredStream::lastLoss).toList(),
+                twins.save());
         long expectedBytes = (long) (savedShare * retainedBytes());
         ByteWriter out = new ByteWriter((int) Math.min(expectedBytes + expectedBytes / 8, Integer.MAX_VALUE / 2));
         Sections.write(out, section -> Codec.of(Saved.class).write(saved, section));
@@ -405,6 +418,9 @@ public final class TwoClockShard implements WindowShard {
         }
         for (MeasuredStream.LastLoss loss : all.losses) {
             Optional.ofNullable(streams.get(loss.streamId())).ifPresent(stream -> stream.note(loss));
+        }
+        if (scope.keys().isFirst()) {
+            twins.restore(all.twins);
         }
         onArrival.restore(in.getRaw(in.remaining()));
     }
@@ -426,6 +442,11 @@ public final class TwoClockShard implements WindowShard {
         }
     }
 
+    private List<FoldReader> readersWith(long queryId) {
+        MeasuredStream stream = streamsByQuery.get(queryId);
+        return stream == null ? onArrival.readersWith(queryId) : stream.readersWith(queryId);
+    }
+
     private Holds holdsOf(int streamId) {
         return holdsByStream.computeIfAbsent(streamId, id -> new Holds());
     }
@@ -439,6 +460,7 @@ public final class TwoClockShard implements WindowShard {
 
     private void shed(LongSet queryIds) {
         onArrival.shed(queryIds);
+        twins.shed(queryIds);
         streams.values().forEach(stream -> stream.shed(queryIds));
     }
 

@@ -5,6 +5,7 @@ import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.group.BodySlices;
 import dev.millrace.engine.group.PaneGroups;
+import dev.millrace.engine.sharing.Cutoff;
 import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.engine.sharing.PartialEntry;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 
 /** The panes of one stream that the watermark has yet to pass, for all its cohorts. */
 final class WaitingPanes {
@@ -56,13 +58,20 @@ final class WaitingPanes {
     /** Queries come in order of their starts. */
     Cohort cohortFor(RegisteredQuery query, QueryPlan plan) {
         FoldShape shape = FoldShape.of(plan);
-        FoldIdentity identity = new FoldIdentity(query, plan.filter(), shape);
+        FoldIdentity identity = new FoldIdentity(query, plan, shape);
         List<Cohort> kin = cohortsByFold.computeIfAbsent(identity, absent -> new ArrayList<>(1));
         if (kin.isEmpty() || kin.get(kin.size() - 1).startsAt != query.startsAt()) {
             CellLayout layout = shape.newLayout();
             PaneGroups.Sorter sorter =
                     sortersByLayout.computeIfAbsent(layout.description(), absent -> new PaneGroups.Sorter(layout));
-            kin.add(new Cohort(cohortsMade++, query.startsAt(), identity, kin, sorter));
+            Cutoff cutoff = Cutoff.of(query, plan);
+            kin.add(new Cohort(
+                    cohortsMade++,
+                    query.startsAt(),
+                    identity,
+                    kin,
+                    sorter,
+                    cutoff != null && cutoff.startsBetweenEndsInAZone()));
         }
         return kin.get(kin.size() - 1);
     }
@@ -75,10 +84,11 @@ final class WaitingPanes {
         }
     }
 
-    /** Takes in the body of a partial's entry. */
-    void add(Cohort cohort, Bytes body) {
+    /** Takes in the body of a partial's entry. The rows of each of its panes wait in the one that the function gives. */
+    void add(Cohort cohort, Bytes body, LongUnaryOperator waitingEnd) {
         ByteReader in = PartialEntry.afterLayout(body, cohort.sorter.layout());
-        cohort.waitingGroups += cohort.sorter.sort(in, end -> paneOf(cohort, end), bytes -> charge(cohort, bytes));
+        cohort.waitingGroups += cohort.sorter.sort(
+                in, end -> paneOf(cohort, waitingEnd.applyAsLong(end)), bytes -> charge(cohort, bytes));
     }
 
     long firstEnd() {

@@ -1,9 +1,9 @@
 package dev.millrace.engine.sharing;
 
 import dev.millrace.engine.RegisteredQuery;
-import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,10 +13,13 @@ import org.jspecify.annotations.Nullable;
 public final class FoldIdentity {
     private final RegisteredQuery example;
     private final int hash;
+    private final boolean dependsOnStart;
 
-    public FoldIdentity(RegisteredQuery query, Expr filter, FoldShape shape) {
+    public FoldIdentity(RegisteredQuery query, QueryPlan plan, FoldShape shape) {
+        Cutoff cutoff = Cutoff.of(query, plan);
+        dependsOnStart = cutoff != null && cutoff.startsBetweenEndsInAZone();
         example = query;
-        hash = Long.hashCode(Exprs.mix(shape.hashWith(filter), query.streamId()));
+        hash = Long.hashCode(Exprs.mix(shape.hashWith(plan.filter()), query.streamId()));
     }
 
     /** The query that the fold was first made for. It may have ended since. */
@@ -34,16 +37,17 @@ public final class FoldIdentity {
         return hash;
     }
 
-    private static boolean share(RegisteredQuery one, RegisteredQuery other) {
+    private boolean share(RegisteredQuery one, RegisteredQuery other) {
         if (!one.readsSameRowsAs(other) || one.lane() != other.lane() || one.partition() != other.partition()) {
             return false;
         }
         if (Arrays.equals(one.encodedPlan(), other.encodedPlan())) {
-            return true;
+            return !dependsOnStart || one.startsAt() == other.startsAt();
         }
         QueryPlan plan = one.plan();
         QueryPlan otherPlan = other.plan();
         return plan.filter().equals(otherPlan.filter())
-                && FoldShape.inGraph(plan).equals(FoldShape.inGraph(otherPlan));
+                && FoldShape.inGraph(plan).equals(FoldShape.inGraph(otherPlan))
+                && Objects.equals(Cutoff.of(one, plan), Cutoff.of(other, otherPlan));
     }
 }

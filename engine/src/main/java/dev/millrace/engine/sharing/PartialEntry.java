@@ -17,6 +17,7 @@ import dev.millrace.records.wire.Bytes;
  * alert body     for each row: offset, length, values as in a result
  * windowed body  length and description of the cell layout; length of the keys; each group's key behind its length;
  *                the groups' cells, as the layout writes them
+ * twin's body    see {@link LateEntry}
  * </pre>
  *
  * @param queryId the newest of the fold's queries that was live when the rows were accepted. That names the fold on

@@ -1,5 +1,6 @@
 package dev.millrace.engine.window;
 
+import dev.millrace.engine.Twin;
 import dev.millrace.engine.group.SlidingGroups;
 import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.records.wire.ByteReader;
@@ -35,10 +36,16 @@ final class QueryRun {
             Long2ObjectOpenHashMap<StandingQuery> known,
             Tallies tallies,
             @Nullable QuietAlarms quietAlarms,
-            long epochStart) {
+            long epochStart,
+            Consumer<PartialEntry> lateEntries) {
         int read = 0;
-        for (; read < CAPACITY && partial.remaining() > 0; read++) {
-            entries[read] = PartialEntry.read(partial);
+        while (read < CAPACITY && partial.remaining() > 0) {
+            PartialEntry entry = PartialEntry.read(partial);
+            if (Twin.isTwin(entry.queryId())) {
+                lateEntries.accept(entry);
+            } else {
+                entries[read++] = entry;
+            }
         }
         for (int i = 0; i < read; i++) {
             foundTallies[i] = tallies.find(entries[i].queryId(), epochStart);

@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
@@ -75,6 +76,7 @@ public final class Shard {
     private @Nullable QuietAlarms quietAlarms;
 
     private LongConsumer beforeClosing = end -> {};
+    private Consumer<PartialEntry> lateEntries = entry -> {};
     private long mergedEpochEnd;
     private long preparedFor;
 
@@ -106,7 +108,7 @@ public final class Shard {
         Projection projection =
                 plan instanceof QueryPlan.Windowed windowed ? writer.projectionOf(windowed, shape) : null;
         FoldState fold = folds.computeIfAbsent(
-                new FoldIdentity(registered, plan.filter(), shape),
+                new FoldIdentity(registered, plan, shape),
                 identity -> projection == null
                         ? new AlertState(identity)
                         : new PaneState(identity, projection.foldRows(), writer, results.limits));
@@ -257,7 +259,7 @@ public final class Shard {
         mergedEpochEnd = epochEnd;
         QueryRun run = new QueryRun();
         for (ByteReader in = new ByteReader(partial); in.remaining() > 0; ) {
-            int count = run.read(in, queries, writer.tallies, quietAlarms, epochStart);
+            int count = run.read(in, queries, writer.tallies, quietAlarms, epochStart, lateEntries);
             for (int i = 0; i < count; i++) {
                 merge(
                         run.entries[i].within(keys),
@@ -266,6 +268,33 @@ public final class Shard {
                         epochStart);
             }
         }
+    }
+
+    /**
+     * Takes in a pane that has ended already. No window of its queries has ended since, and none of their later panes has come. An advance
+     * must follow.
+     */
+    public void mergeBehind(long paneEnd, Bytes partial) {
+        mergedEpochEnd = closedThrough + 1;
+        for (ByteReader in = new ByteReader(partial); in.remaining() > 0; ) {
+            PartialEntry entry = PartialEntry.read(in);
+            merge(entry, queries.get(entry.queryId()).fold, paneEnd - 1, paneEnd - 1);
+        }
+    }
+
+    public WindowGrid gridOf(long queryId) {
+        return queries.get(queryId).grid;
+    }
+
+    /** The unshed queries of this one's fold that started no later. None if it is not its own. */
+    public List<FoldReader> readersWith(long queryId) {
+        StandingQuery newest = queries.get(queryId);
+        return newest == null
+                ? List.of()
+                : newest.fold.queries.stream()
+                        .filter(query -> !query.shed && query.startsAt <= newest.startsAt)
+                        .map(query -> new FoldReader(query.id, query.endsAt))
+                        .toList();
     }
 
     public void prepare(long epochEnd) {
@@ -301,6 +330,11 @@ public final class Shard {
     /** The action hears of each end before its windows close, and may take those that wait. */
     public void beforeClosing(LongConsumer action) {
         beforeClosing = action;
+    }
+
+    /** The action takes the entries that name a twin. */
+    public void passLateEntriesTo(Consumer<PartialEntry> action) {
+        lateEntries = action;
     }
 
     /** Of those that wait for {@link #takeWindows}. */

@@ -9,8 +9,10 @@ import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
@@ -76,21 +78,22 @@ record ShardCheckpoint(
         }
     }
 
-    /** Gives each saved state with its fold, unless the shard has none of its queries left. */
+    /** Gives each saved state with the fold of the queries that the shard has left. Release 0.3.0 shared some folds that are now several. */
     void forEachFold(Long2ObjectMap<StandingQuery> queries, LossNotices losses, BiConsumer<FoldState, Bytes> action) {
         for (ByteReader in = new ByteReader(folds); in.remaining() > 0; ) {
-            FoldState fold = null;
+            Set<FoldState> sharers = new LinkedHashSet<>();
             int count = in.getCount();
             for (int left = count; left > 0; left--) {
                 StandingQuery query = queries.get(in.getUnsigned());
-                fold = query != null ? query.fold : fold;
+                if (query != null) {
+                    sharers.add(query.fold);
+                }
             }
             Bytes state = in.getBytes();
             if (count == 0) {
                 losses.read(new ByteReader(state), queries);
-            } else if (fold != null) {
-                action.accept(fold, state);
             }
+            sharers.forEach(fold -> action.accept(fold, state));
         }
     }
 
