@@ -35,5 +35,14 @@ as far as the condition has no fault. `MAX(v) / MIN(v) > 1.1` is still held back
 
 **Cost.** In a window with a gap, a key that would change took 9 µs for a plain `OR`, where it was 7, and 20 to 30 µs for a band, a ladder or `GREATEST`, where it was 2 to 9. That is with 20,000 keys, on one busy core.
 
-**Still open.** A sum of a rising and a falling term is taken to go one way, and so are a sine and a remainder. A band that it makes is raised by a gap, with a mark (`WindowAlarmTest.norOneThatARisingAndAFallingTermMake`).
-Taking such sums to turn would hold back real events of `SUM(bought) - SUM(sold) > 10`, and a marked raise is better than a missed one.
+## Terms that go opposite ways
+
+**How it showed.** A gap raised `SUM(kw) + 10000 / SUM(kw) > 210`, with a mark. Every part that was not known to turn was taken to go one way, and so were a sine and a remainder.
+
+**Fix,** from the seventh edition. A part counts as going one way only if `Trends` can prove it: its terms move together, or it is linear, or a ratio of linear parts, or a power of the factor by which sums grow.
+Any other is bounded by its operands' spans. A remainder, a sine, bits, text and a division through zero can take any value. A condition that is too large to work out is held back too.
+
+Holding back was first rejected, since a marked raise seemed better than a missed one. But a window that is held back gives a `lost` line, so nothing is missed in silence.
+The fear was for `SUM(bought) - SUM(sold) > 10`. That is linear, so it still counts, as do a mean and a variance that are written with sums.
+
+**Tests.** Nineteen more rows in the table of `WindowAlarmTest`, and `theSixthEditionTakesOpposedTermsToGoOneWay`.

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.window.WindowLimits;
-import dev.millrace.testkit.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -108,6 +107,25 @@ class WindowAlarmTest {
             20 * LOG10(MIN(v) / 10) > 1                       => false => false
             CAST(MAX(v) AS INT) < 50                          => false => false
             NULLIF(COUNT(*), 40) IS NOT NULL                  => false => false
+            SUM(v) + 10000 / SUM(v) > 210                     => false => false
+            SUM(v) * SUM(v) - 210 * SUM(v) > -10000           => false => false
+            SUM(v) * SUM(v) + 10000 > 210 * SUM(v)            => false => false
+            MAX(v) + 10000 / MAX(v) > 210                     => false => false
+            SUM(v) / 100 - LN(SUM(v)) > -3.55                 => false => false
+            ABS(1 / (SUM(v) - 100)) < 0.5                     => false => false
+            COUNT(*) % 2 = 0                                  => false => false
+            COUNT(*) - COUNT(*) / 2 * 2 = 0                   => false => false
+            COUNT(*) & 1 = 0                                  => false => false
+            SIN(SUM(v)) < 0.9999                              => false => false
+            CAST(COUNT(*) AS VARCHAR) <> '5'                  => false => false
+            SUM(v) + 10000 / SUM(v) > 50                      => true => false
+            SUM(v) - 20 * COUNT(*) > 10                       => true => false
+            SUM(v * v) / COUNT(*) - POWER(SUM(v) / COUNT(*), 2) > 99 => true => false
+            SUM(v * v) - SUM(v) * SUM(v) / COUNT(*) > 100     => true => false
+            SUM(v) / (COUNT(*) + 1) > 15                      => true => false
+            MAX(v) / AVG(v) > 1.2                             => true => true
+            MAX(v) > 1.2 * SUM(v) / COUNT(*)                  => true => false
+            MAX(v) > 30 AND k % 2 = 1                         => true => true
             """)
     void aWindowWithAGapIsJudgedUnlessTheGapCouldExplainTheVerdict(
             String condition, boolean within, boolean fromBefore) {
@@ -205,8 +223,7 @@ class WindowAlarmTest {
         assertThat(rig.changesBy(20_000)).isEmpty();
     }
 
-    /** The sum is taken to go straight from 227 to millions, where it dips to 200 on the way. */
-    @KnownBug("W31")
+    /** The sum goes from 227 to millions, and dips to 200 on the way. */
     @Test
     void norOneThatARisingAndAFallingTermMake() {
         AlarmRig rig = new AlarmRig(COLUMNS, TENS + "SUM(v) + 10000 / SUM(v) > 210")
@@ -226,6 +243,15 @@ class WindowAlarmTest {
                 .gap(11_000, 15_000)
                 .send(15_000, row(1, 60.0));
         assertThat(rig.changesBy(20_000)).hasSize(raised);
+    }
+
+    @Test
+    void theSixthEditionTakesOpposedTermsToGoOneWay() {
+        AlarmRig rig = new AlarmRig(COLUMNS, TENS + "SUM(v) + 10000 / SUM(v) > 210")
+                .begin(Edition.SEVENTH, 20_000)
+                .gap(11_000, 15_000)
+                .send(15_000, row(1, 60.0));
+        assertThat(rig.changesBy(20_000)).hasSize(1);
     }
 
     @ParameterizedTest

@@ -1,5 +1,7 @@
 package dev.millrace.engine.alarm;
 
+import static dev.millrace.engine.alarm.Trends.numberOf;
+
 import dev.millrace.engine.expression.Effort;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
@@ -51,7 +53,7 @@ final class BentValues {
     static final Expr FALSE = new Expr.LongLiteral(0, ColumnType.BOOLEAN);
     private static final Expr UNKNOWN = new Expr.NullLiteral(ColumnType.BOOLEAN);
 
-    /** Past these the rest is not looked at, since a marked change is better than one that is held back for no reason. */
+    /** Past these the rest is not looked at, and so may hold any value. */
     private static final int MOST_PASSES = 64;
 
     private static final int MOST_COMBINATIONS = 64;
@@ -59,14 +61,20 @@ final class BentValues {
 
     private final UnaryOperator<Expr> asItIs;
     private final UnaryOperator<Expr> whenBent;
+
+    /** Null before the seventh edition, which takes all that it does not know to turn, or does not look at, to go one way. */
+    private final @Nullable Trends trends;
+
     private final Effort effort;
     private final Map<Expr, Collection<Span>> ends = new HashMap<>();
     private final Map<Expr, Expr> pinned = new HashMap<>();
     private Map<Expr, Compared> compared = new LinkedHashMap<>();
     private int passes;
+    private boolean leftSomeOut;
 
     /** The operators give an expression's value at each end. */
-    BentValues(UnaryOperator<Expr> asItIs, UnaryOperator<Expr> whenBent, Effort effort) {
+    BentValues(UnaryOperator<Expr> asItIs, UnaryOperator<Expr> whenBent, @Nullable Trends trends, Effort effort) {
+        this.trends = trends;
         this.asItIs = asItIs;
         this.whenBent = whenBent;
         this.effort = effort;
@@ -74,13 +82,14 @@ final class BentValues {
 
     /** For a condition that is TRUE as it is. */
     boolean staysTrue(Expr condition) {
-        return whenBent.apply(condition).equals(TRUE) && isTrueBetween(condition);
+        return whenBent.apply(condition).equals(TRUE) && isTrueBetween(condition) && (trends == null || !leftSomeOut);
     }
 
     /** Comparisons of one thing are not independent, so that is tried at a value in each stretch between their bounds. */
     private boolean isTrueBetween(Expr condition) {
         compared = new LinkedHashMap<>();
-        if (++passes > MOST_PASSES || truthsOf(condition).equals(Set.of(TRUE))) {
+        leftSomeOut |= ++passes > MOST_PASSES;
+        if (passes > MOST_PASSES || truthsOf(condition).equals(Set.of(TRUE))) {
             return true;
         }
         for (Map.Entry<Expr, Compared> subject : compared.entrySet()) {
@@ -197,7 +206,7 @@ final class BentValues {
             }
         }
         List<Span> truths = new ArrayList<>();
-        if (bound == null && left.steady != null && right.steady != null) {
+        if (bound == null && left.steady != null && right.steady != null && (trends == null || trends.crossAtMostOnce(left.steady, right.steady))) {
             addTruths(
                     call.operator(),
                     orderOf(left.steady, right.steady, asItIs),
@@ -233,9 +242,12 @@ final class BentValues {
 
     /** Any other operator is taken to go one way while no operand passes zero, so its extremes are at the corners of their spans. */
     private Values apply(Expr.Call call, List<Values> operands) {
+        if (trends != null && hasNoBounds(call, operands)) {
+            return anyValueOf(call.type());
+        }
         if (operands.stream().allMatch(operand -> operand.steady != null)) {
             Expr.Call whole = with(call, operands.stream().map(Values::steady).toList());
-            if (!turns(whole)) {
+            if (!turns(whole) && (trends == null || trends.goesOneWay(whole))) {
                 return steady(whole);
             }
         }
@@ -250,6 +262,22 @@ final class BentValues {
             spans.addAll(hullOf(corners));
         }
         return among(spans);
+    }
+
+    private boolean hasNoBounds(Expr.Call call, List<Values> operands) {
+        return call.operator() == Operator.DIVIDE
+                ? spansOf(operands.get(1)).stream().anyMatch(BentValues::passesZero)
+                : Trends.wanders(call)
+                        && operands.stream().flatMap(operand -> spansOf(operand).stream()).anyMatch(span -> !span.isPoint());
+    }
+
+    /** No span holds every text, so a NULL stands for them, which makes no comparison TRUE. */
+    private static Values anyValueOf(ColumnType type) {
+        Span unknown = new Span(new Expr.NullLiteral(type));
+        return among(
+                isNumeric(type)
+                        ? List.of(unknown, new Span(literalOf(-Double.MAX_VALUE, type), literalOf(Double.MAX_VALUE, type)))
+                        : List.of(unknown));
     }
 
     /** For a call of steady operands. */
@@ -295,6 +323,7 @@ final class BentValues {
         List<List<T>> all = List.of(List.of());
         for (Collection<T> choice : choices) {
             effort.spend(STEP_WORK);
+            leftSomeOut |= all.size() * choice.size() > MOST_COMBINATIONS;
             all = all.stream()
                     .flatMap(begun -> choice.stream()
                             .map(each -> Stream.concat(begun.stream(), Stream.of(each))
@@ -378,12 +407,6 @@ final class BentValues {
             return Integer.signum(Long.compare(left.value(), right.value()));
         }
         return numberOf(one) < numberOf(other) ? -1 : numberOf(one) > numberOf(other) ? 1 : 0;
-    }
-
-    private static double numberOf(Expr literal) {
-        return literal instanceof Expr.LongLiteral whole
-                ? (double) whole.value()
-                : ((Expr.DoubleLiteral) literal).value();
     }
 
     private static Expr literalOf(double value, ColumnType type) {

@@ -320,7 +320,8 @@ final class WindowAlarm extends ConditionAlarm {
                     Operator.CASE,
                     List.of(raises, BentValues.FALSE, rule.clear().condition()),
                     ColumnType.BOOLEAN);
-            return shape.staysTrue(state.isRaised() ? clears : raises, readings, row, surplus, judge);
+            boolean isSeventh = log.rules().appliesToClose(Edition.SEVENTH, readings.end());
+            return shape.staysTrue(state.isRaised() ? clears : raises, readings, row, surplus, isSeventh, judge);
         }
         Predicate<Expr> meets = condition -> judge.meets(condition, readings, row);
         return state.isRaised()

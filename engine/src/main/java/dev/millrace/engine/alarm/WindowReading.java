@@ -104,7 +104,7 @@ final class WindowReading {
     }
 
     /** Whether a condition that is TRUE of this row stays so in every way that a gap could have bent it, however far. */
-    boolean staysTrue(Expr condition, Readings readings, int row, boolean surplus, Judge judge) {
+    boolean staysTrue(Expr condition, Readings readings, int row, boolean surplus, boolean isSeventh, Judge judge) {
         Map<Expr, Expr> known = new HashMap<>();
         UnaryOperator<Expr> asItIs = expr -> known.computeIfAbsent(expr, unused -> judge.valueOf(expr, readings, row));
         boolean scales = reads(condition, Part.COUNT) || reads(condition, Part.SUM);
@@ -120,9 +120,12 @@ final class WindowReading {
                 continue;
             }
             Reach reach = bend == Bend.FEWER_ROWS ? FAR : reachOf(condition, bend, readings, row, judge);
-            UnaryOperator<Expr> whenBent =
+            UnaryOperator<Expr> bending =
                     expr -> whenBent(bend, reach, readings, row, keyCount, () -> judge.valueOf(expr, readings, row));
-            if (!new BentValues(asItIs, whenBent, judge.effort).staysTrue(condition)) {
+            Map<Expr, Expr> bent = new HashMap<>();
+            UnaryOperator<Expr> whenBent = isSeventh ? expr -> bent.computeIfAbsent(expr, bending) : bending;
+            Trends trends = isSeventh ? new Trends(asItIs, whenBent, this::growsByFactor) : null;
+            if (!new BentValues(asItIs, whenBent, trends, judge.effort).staysTrue(condition)) {
                 return false;
             }
         }
@@ -163,6 +166,10 @@ final class WindowReading {
     boolean isBent(int column) {
         Part part = parts.get(column);
         return part == Part.COUNT || part == Part.SUM || part == Part.MAX || part == Part.MIN;
+    }
+
+    private boolean growsByFactor(int column) {
+        return parts.get(column) == Part.COUNT || parts.get(column) == Part.SUM;
     }
 
     private static boolean isPossible(Bend bend, boolean surplus) {
