@@ -28,7 +28,10 @@ The rule starts with the third edition. What is learnt is in the sequencer's sna
 watermark goes on for the length of the hold, and is still nearer to there than to the stamp, the hold counts from there and its change is marked. Clamping the stamp at once would
 raise early after every real hole. A watermark on the clock needs none of this, since it reaches any stamp that counts within `max_ahead`.
 
-**What is left.** A wrong stamp may still end a hold of its own key early. And one that is the last thing sent before a pause is believed. No rule can mend that while a later row
+**A hold that a wrong stamp ends** (N7) gave an early change with no mark. From the seventh edition that change is marked. Waiting for the watermark was rejected for the reason in the table. A change that
+needs no hold stays unmarked, since the reading's value causes it, whatever its stamp.
+
+**What is left.** A wrong stamp that is the last thing sent before a pause is believed. No rule can mend that while a later row
 ends a replay: until the pause is over, the two logs are the same bytes. One needs the last windows closed and unmarked, and the other needs them open. A closed window is final,
 and no line may follow `progress`, so it cannot be marked afterwards. The producer sees `"late"` in its reply, and a small `max_jump` keeps such a stamp from being believed.
 

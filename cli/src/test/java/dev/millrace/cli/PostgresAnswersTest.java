@@ -12,6 +12,7 @@ import java.sql.Connection;
 import java.sql.Date;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.sql.Timestamp;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -221,6 +222,40 @@ class PostgresAnswersTest {
                 .hasMessageContaining("same columns");
         execute(jdbc, "CLEAR ALARM odd WHERE began + 1 = DATE '2026-07-02'");
         assertThat(rows(jdbc, "SELECT n FROM raised(odd)")).isEmpty();
+    }
+
+    @Test
+    void whatIsRaisedSaysHowItWasHandled() throws IOException, SQLException {
+        String handled = "SELECT k, _acknowledged_at <= as_of, _shelved_until > as_of FROM raised(handled)";
+        execute(jdbc, "CREATE STREAM trips (k INT); CREATE ALARM handled ON trips PER k RAISE WHEN k > 0");
+        cluster.ingest("trips", "k\n1\n2\n3\n");
+        assertThat(rows(jdbc, handled)).containsExactly("1|null|null", "2|null|null", "3|null|null");
+
+        execute(jdbc, "ACKNOWLEDGE ALARM handled WHERE k = 1");
+        execute(jdbc, "SHELVE ALARM handled WHERE k = 2 FOR 1 HOUR");
+        assertThat(rows(jdbc, handled)).containsExactly("1|true|null", "2|null|true", "3|null|null");
+    }
+
+    @Test
+    void aFutureStampGivesWayOrIsTold() throws IOException, SQLException {
+        String latest = " AS SELECT DISTINCT ON (k) k, v FROM %s ORDER BY k, ts DESC;";
+        execute(
+                jdbc,
+                "CREATE STREAM timed (ts TIMESTAMP, k INT, v INT, WATERMARK FOR ts AS ts - INTERVAL '1' SECOND);"
+                        + "CREATE STREAM untimed (ts TIMESTAMP, k INT, v INT);"
+                        + ("CREATE QUERY timed_now" + latest.formatted("timed"))
+                        + ("CREATE QUERY untimed_now" + latest.formatted("untimed")));
+        for (String stream : List.of("timed", "untimed")) {
+            cluster.ingest(stream, "ts,k,v\n2200-01-01T00:00:00Z,7,230\n");
+            cluster.ingest(stream, "ts,k,v\n2020-01-01T00:00:00Z,7,0\n");
+        }
+        try (Statement statement = jdbc.createStatement()) {
+            assertThat(rows(statement.executeQuery("SELECT v FROM timed_now"))).containsExactly("0");
+            assertThat((Throwable) statement.getWarnings()).isNull();
+            assertThat(rows(statement.executeQuery("SELECT v FROM untimed_now")))
+                    .containsExactly("230");
+            assertThat((Throwable) statement.getWarnings()).hasMessageContaining("stamped in the future");
+        }
     }
 
     @Test

@@ -4,6 +4,7 @@ import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.RuleChange;
+import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.AlarmAction;
 import java.util.List;
@@ -34,12 +35,15 @@ public interface WindowShard {
     /** Queries come in order of id. */
     void add(RegisteredQuery query);
 
+    /** The query, which keeps latest rows and has just been added, is on a stream with this watermark. No checkpoint keeps it. */
+    void useWatermark(long queryId, Watermark watermark);
+
     /** The query gives the windows that end at or before {@code endsAt}, and then its state is freed. */
     void end(long queryId, long endsAt);
 
     /**
      * In each result that closes after this time, the alarm follows the plan's rule, which has the same rows. Its raised keys
-     * stay, and its holds begin again. A checkpoint keeps no rule, so before a restore the alarm is added with the one in force.
+     * stay, and so does each hold whose reading meets the new rule. A checkpoint keeps no rule, so before a restore the alarm is added with the one in force.
      */
     void changeRule(long queryId, long time, byte[] encodedPlan);
 

@@ -9,8 +9,10 @@ import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.window.WindowLimits;
 import dev.millrace.records.ColumnType;
+import dev.millrace.records.ResultValues;
 import dev.millrace.records.Schema;
 import dev.millrace.records.Watermark;
+import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.SqlCompiler;
 import dev.millrace.sql.Statement;
@@ -19,6 +21,7 @@ import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.KeyCondition;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -206,6 +209,18 @@ final class AlarmRig {
         return decoded.get(0L).get(0).rows().stream().map(AlarmRig::text).toList();
     }
 
+    /** The value of each row of a query with DISTINCT ON that selects a key and a value, and then "hides" for each that hides a later record. */
+    List<Object> latestBy(long time) {
+        RaisedNow found = advanceTo(time).shard.latest(0, new Lookup.Parts(0, Lookup.PARTS));
+        List<Object> values = new ArrayList<>();
+        for (ByteReader in = new ByteReader(found.rows()); in.remaining() > 0; ) {
+            ResultValues.read(in);
+            values.add(ResultValues.read(in));
+        }
+        values.addAll(Collections.nCopies(found.heldBack(), "hides"));
+        return values;
+    }
+
     WindowShard shard() {
         return shard;
     }
@@ -220,6 +235,9 @@ final class AlarmRig {
         spells.all().forEach(spell -> fresh.markTimers(0, spell));
         holds.all().forEach(hold -> fresh.hold(0, hold));
         fresh.add(alarm);
+        if (alarm.keepsLatestRows() && stream.schema().watermark() != null) {
+            fresh.useWatermark(0, stream.schema().watermark());
+        }
         return fresh;
     }
 

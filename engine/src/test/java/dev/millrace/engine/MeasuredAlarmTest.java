@@ -229,6 +229,37 @@ class MeasuredAlarmTest {
         assertThat(rig.moveWatermark(900_300, 20_000).changesBy(900_400)).isEmpty();
     }
 
+    /** With the second voltage, the wrong stamp also clears the key. */
+    @ParameterizedTest
+    @ValueSource(doubles = {200, 230})
+    void aHoldThatAnUnbelievedStampEndsIsMarked(double voltage) {
+        for (String columns : List.of(LIVE, REPLAYED)) {
+            for (long editionAt : new long[] {0, 5000}) {
+                AlarmRig rig = new AlarmRig(columns, SAG)
+                        .begin(Edition.SEVENTH, editionAt)
+                        .send(100, reading(100, 1, 200))
+                        .moveWatermark(101, -900)
+                        .send(200, reading(50_000, 1, voltage));
+
+                assertThat(rig.changesBy(300)).containsExactly("1 raised 3100 100 200.0");
+                assertThat(rig.marked()).isEqualTo(editionAt == 0 ? List.of(201L) : List.of());
+                assertThat(rig.shard().raised(0).gap()).isEqualTo(editionAt == 0);
+            }
+        }
+    }
+
+    @Test
+    void soIsOneThatItEndsToTheMillisecondButNotTheKeysNextChange() {
+        AlarmRig rig = new AlarmRig(LIVE, SAG)
+                .send(100, reading(100, 1, 200))
+                .send(200, reading(3100, 1, 200))
+                .send(4000, reading(4000, 1, 230))
+                .send(5000, reading(5000, 1, 230));
+
+        assertThat(rig.changesBy(9000)).containsExactly("1 raised 3100 100 200.0", "1 cleared 5000 4000 230.0");
+        assertThat(rig.marked()).containsExactly(201L);
+    }
+
     private static AlarmRig afterASagFarAhead(AlarmRig rig) {
         return rig.send(900_000, reading(11_000, 2, 230))
                 .moveWatermark(900_001, 10_000)

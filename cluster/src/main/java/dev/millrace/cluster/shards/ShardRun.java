@@ -36,6 +36,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -163,6 +164,12 @@ final class ShardRun {
         List<Gap> missed = new ArrayList<>(ticks.view().losses().missedBy(query, ticks.view()));
         missed.addAll(ticks.view().missedRows().spansOf(query));
         windows.add(registration, missed);
+        if (registration.keepsLatestRows()) {
+            Optional.ofNullable(ticks.view().catalog().stream(registration.streamId())
+                            .schema()
+                            .watermark())
+                    .ifPresent(watermark -> windows.useWatermark(query.id(), watermark));
+        }
         awaitsSeal = awaitsSeal || registration.timesArrivals();
     }
 

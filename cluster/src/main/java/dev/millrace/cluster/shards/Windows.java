@@ -24,6 +24,7 @@ import dev.millrace.engine.WindowShard;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
+import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -164,6 +165,10 @@ final class Windows {
                 shard.markMissed(query.id(), missed);
             }
         });
+    }
+
+    void useWatermark(long queryId, Watermark watermark) {
+        step(() -> shard.useWatermark(queryId, watermark));
     }
 
     void end(long queryId, long endsAt) {

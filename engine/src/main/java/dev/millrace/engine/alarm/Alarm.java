@@ -40,7 +40,10 @@ public interface Alarm {
     /** Clears a raised key in the result that ends here, which has yet to be closed. */
     default void clearByHand(Bytes key, long end) {}
 
-    /** Takes each key off hold, since another rule put it there. */
+    /** Follows a change of rule. A hold goes on unless the reading that it rests on fails the new one. The block is for it to use. */
+    default void judgeHoldsAgain(Readings block) {}
+
+    /** What a change of rule did before {@link dev.millrace.engine.time.Edition#SEVENTH}: it takes each key off hold. */
     default void breakHolds() {}
 
     /** Called after a close. */

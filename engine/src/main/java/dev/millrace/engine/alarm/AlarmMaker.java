@@ -52,7 +52,7 @@ public final class AlarmMaker {
     }
 
     public Alarm make(QueryPlan.Latest plan) {
-        return new LatestRows(plan, readingsFor(plan.source(), plan.keyCount()).keys);
+        return new LatestRows(plan, readingsFor(plan.source(), plan.keyCount()).keys, log);
     }
 
     /** Null if no table can shut one of the alarm's keys out. */

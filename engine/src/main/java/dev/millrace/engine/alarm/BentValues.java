@@ -206,7 +206,10 @@ final class BentValues {
             }
         }
         List<Span> truths = new ArrayList<>();
-        if (bound == null && left.steady != null && right.steady != null && (trends == null || trends.crossAtMostOnce(left.steady, right.steady))) {
+        if (bound == null
+                && left.steady != null
+                && right.steady != null
+                && (trends == null || trends.crossAtMostOnce(left.steady, right.steady))) {
             addTruths(
                     call.operator(),
                     orderOf(left.steady, right.steady, asItIs),
@@ -268,7 +271,9 @@ final class BentValues {
         return call.operator() == Operator.DIVIDE
                 ? spansOf(operands.get(1)).stream().anyMatch(BentValues::passesZero)
                 : Trends.wanders(call)
-                        && operands.stream().flatMap(operand -> spansOf(operand).stream()).anyMatch(span -> !span.isPoint());
+                        && operands.stream()
+                                .flatMap(operand -> spansOf(operand).stream())
+                                .anyMatch(span -> !span.isPoint());
     }
 
     /** No span holds every text, so a NULL stands for them, which makes no comparison TRUE. */
@@ -276,7 +281,9 @@ final class BentValues {
         Span unknown = new Span(new Expr.NullLiteral(type));
         return among(
                 isNumeric(type)
-                        ? List.of(unknown, new Span(literalOf(-Double.MAX_VALUE, type), literalOf(Double.MAX_VALUE, type)))
+                        ? List.of(
+                                unknown,
+                                new Span(literalOf(-Double.MAX_VALUE, type), literalOf(Double.MAX_VALUE, type)))
                         : List.of(unknown));
     }
 

@@ -62,7 +62,7 @@ public final class Changes {
         gap = true;
     }
 
-    /** A change may be missing, since the cluster held rows up. */
+    /** A change may be missing, since the cluster held rows up or a reading came out of order. */
     void markMiss() {
         gap = true;
         missed = true;

@@ -41,6 +41,9 @@ abstract class ConditionAlarm implements Alarm {
         long latest;
         Bytes report = Bytes.EMPTY;
 
+        /** On records: that latest reading itself, for a new rule to judge. A hold from before the seventh edition has none. */
+        Bytes reading = Bytes.EMPTY;
+
         /** How far the stream had come, if the hold's first stamp was too far ahead of that to be believed. Else 0. */
         long doubtedAt;
 
@@ -79,6 +82,7 @@ abstract class ConditionAlarm implements Alarm {
     private static final int HELD_BACK = 8;
     private static final int DOUBTED = 16;
     private static final int BEGAN_LATE = 32;
+    private static final int HAS_READING = 64;
 
     /** Its objects, and its entries in the map and the sets. */
     private static final int BYTES_BESIDE_A_KEY = 270;
@@ -161,7 +165,7 @@ abstract class ConditionAlarm implements Alarm {
 
     @Override
     public final void breakHolds() {
-        Stream.concat(raising.stream(), clearing.stream()).toList().forEach(this::breakHold);
+        keysOnHold().forEach(this::breakHold);
     }
 
     @Override
@@ -189,7 +193,7 @@ abstract class ConditionAlarm implements Alarm {
         return rows.asRaised();
     }
 
-    /** For each key: its bytes, the row that raised it or none, its flags, and any hold's times and report. */
+    /** For each key: its bytes, the row that raised it or none, its flags, and any hold's times, report and reading. */
     @Override
     public final void write(ByteWriter out) {
         writeOwn(out.putUnsigned(SECOND_FORMAT));
@@ -200,13 +204,17 @@ abstract class ConditionAlarm implements Alarm {
                     | (state.raiseHasGap ? RAISE_HAS_GAP : 0)
                     | (state.heldBack ? HELD_BACK : 0)
                     | (state.doubtedAt > 0 ? DOUBTED : 0)
-                    | (state.beganLate ? BEGAN_LATE : 0));
+                    | (state.beganLate ? BEGAN_LATE : 0)
+                    | (state.reading.length() > 0 ? HAS_READING : 0));
             if (state.onHold) {
                 out.putSigned(state.since).putSigned(state.latest).putBytes(state.report);
                 out.putUnsigned(state.pausedMs);
             }
             if (state.doubtedAt > 0) {
                 out.putUnsigned(state.doubtedAt);
+            }
+            if (state.reading.length() > 0) {
+                out.putBytes(state.reading);
             }
         }
     }
@@ -239,6 +247,9 @@ abstract class ConditionAlarm implements Alarm {
             if ((flags & DOUBTED) != 0) {
                 doubt(state, in.getUnsigned());
             }
+            if ((flags & HAS_READING) != 0) {
+                state.reading = Bytes.of(in.getBytes().toArray());
+            }
             recount(state);
         }
     }
@@ -249,6 +260,10 @@ abstract class ConditionAlarm implements Alarm {
 
     final List<Key> keptKeys() {
         return List.copyOf(states.keySet());
+    }
+
+    final List<KeyState> keysOnHold() {
+        return Stream.concat(raising.stream(), clearing.stream()).toList();
     }
 
     /** The latest time that the key's state rests on. */
@@ -291,7 +306,7 @@ abstract class ConditionAlarm implements Alarm {
         boolean raises = state.raisedBy == null;
         Bytes row = changes.add(state.key.bytes, raises, at, state.since, state.report);
         state.raisedBy = raises ? Bytes.of(row.toArray()) : null;
-        state.report = Bytes.EMPTY;
+        state.report = state.reading = Bytes.EMPTY;
         recount(state);
         state.raiseHasGap = state.holdHasGap;
         if (state.holdHasGap) {
@@ -300,13 +315,17 @@ abstract class ConditionAlarm implements Alarm {
         forgetIfQuiet(state);
     }
 
-    /** A hold is being broken that might have lasted, had the cluster not held rows up. */
+    /** A hold is being broken that might have lasted, had the cluster not held rows up, or a reading is being skipped that may have mattered. */
     final void noteMiss() {
         changes.markMiss();
     }
 
     final void breakHold(KeyState state) {
         leaveHold(state);
+        if (state.reading.length() > 0) {
+            state.reading = Bytes.EMPTY;
+            recount(state);
+        }
         forgetIfQuiet(state);
     }
 
@@ -357,10 +376,12 @@ abstract class ConditionAlarm implements Alarm {
         }
     }
 
-    private void recount(KeyState state) {
+    final void recount(KeyState state) {
         keyBytes -= state.bytes;
-        state.bytes =
-                state.key.bytes.length + state.report.length() + (state.raisedBy == null ? 0 : state.raisedBy.length());
+        state.bytes = state.key.bytes.length
+                + state.report.length()
+                + state.reading.length()
+                + (state.raisedBy == null ? 0 : state.raisedBy.length());
         keyBytes += state.bytes;
     }
 

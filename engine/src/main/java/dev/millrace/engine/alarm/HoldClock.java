@@ -57,6 +57,11 @@ sealed interface HoldClock permits HoldClock.OfLog, HoldClock.OfData {
         return log().rules().appliesToClose(Edition.THIRD, end) ? horizon(end) : Long.MAX_VALUE;
     }
 
+    /** Whether the result that ends here says so if it skips a reading that came out of order, and could have changed its key. */
+    default boolean tellsOfSkippedReadings(long end) {
+        return column() != ACCEPTED_AT && log().rules().appliesToClose(Edition.SEVENTH, end);
+    }
+
     /** Whether a key's newest stamp must have come from a wrong clock, so that it gives way to a believable one. */
     default boolean yieldsTo(long newest, long stamp, long end) {
         long believed = believedThrough(end);

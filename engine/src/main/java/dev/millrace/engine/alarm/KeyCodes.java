@@ -66,6 +66,11 @@ final class KeyCodes {
                 : shortKey.putLong(0, code).array();
     }
 
+    /** The same, as {@link #codeOf} takes it. */
+    Bytes bytesOf(long code) {
+        return Bytes.of(keyOf(code));
+    }
+
     /** Into the order of their keys. */
     void sort(LongArrayList codes) {
         if (!longKeys.isEmpty()) {

@@ -2,33 +2,57 @@ package dev.millrace.engine.alarm;
 
 import dev.millrace.engine.Lookup;
 import dev.millrace.engine.RaisedNow;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.ResultValues;
+import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.sql.plan.AlarmRule;
+import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.QueryPlan;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
-/** A {@link QueryPlan.Latest}. Its shard runs it as it does an alarm that never changes. */
+/**
+ * A {@link QueryPlan.Latest}. Its shard runs it as it does an alarm that never changes.
+ *
+ * <p>A stamp past its stream's {@code max_ahead} is known to be wrong, so such a record takes its key's row and leaves the key's time as it was.
+ * Any other time that lies ahead may be a forecast. It keeps its place, and look-ups say when it hides a record that came after it.
+ */
 public final class LatestRows implements Alarm {
     /** An entry is the row's time, its length, and the row. It is written over in place, which leaves the collector nothing to do. */
     private static final VarHandle TIME = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     private static final VarHandle LENGTH = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
+    private static final long NO_TIME = Long.MIN_VALUE;
     private static final int ROW_AT = Long.BYTES + Integer.BYTES;
 
     /** An entry's header and padding, and its slot in a map that is half full. */
     private static final int BYTES_BESIDE_A_ROW = ROW_AT + 48;
 
+    /** Begins a saved state in which some keys hide records. Any other begins with its number of keys, which is never this. */
+    private static final long WITH_HIDING_KEYS = Integer.MAX_VALUE;
+
+    private static final int BYTES_OF_A_HIDING_KEY = 16;
+
+    /** How far ahead of its arrival a time may be, if no watermark speaks for it. It is the default of {@code max_ahead}. */
+    private static final long USUAL_LEAD_MS = 60_000;
+
     private final KeyFormat keys;
+    private final Expr timeOfRecord;
+    private final Surroundings log;
     private final int[] columns;
     private final KeyCodes codes = new KeyCodes();
     private final Long2ObjectOpenHashMap<byte[]> entries = new Long2ObjectOpenHashMap<>(0);
@@ -36,34 +60,76 @@ public final class LatestRows implements Alarm {
     private final Changes none;
     private long rowBytes;
 
-    LatestRows(QueryPlan.Latest plan, KeyFormat keys) {
+    /** The keys whose rows are stamped ahead, and have kept out a later record that was not. */
+    private final LongSet hiding = new LongOpenHashSet(0);
+
+    /** Null unless the time is the column of the stream's watermark. */
+    private @Nullable HoldClock clock;
+
+    private long maxAheadMs;
+
+    LatestRows(QueryPlan.Latest plan, KeyFormat keys, Surroundings log) {
         this.keys = keys;
+        this.log = log;
+        timeOfRecord = plan.outputs().get(plan.keyCount());
         columns = plan.columns().stream().mapToInt(Integer::intValue).toArray();
         none = new Changes(keys, false);
+    }
+
+    /** The plan does not have the stream's watermark, so this comes before any record. */
+    public void useWatermark(Watermark watermark, WatermarkMoves moves) {
+        if (timeOfRecord instanceof Expr.Input input && input.index() == watermark.column()) {
+            clock = HoldClock.of(new AlarmRule.Measured(keys.types().size(), watermark), log, moves);
+            maxAheadMs = watermark.maxAheadMs();
+        }
     }
 
     @Override
     public boolean take(Readings readings) {
         int before = keyCount();
+        long end = readings.end();
+        boolean doubts =
+                timeOfRecord.type() == ColumnType.TIMESTAMP && log.rules().appliesToClose(Edition.SEVENTH, end);
+        long possible = doubts && clock != null ? end - 1 + maxAheadMs : Long.MAX_VALUE;
+        long believed = !doubts ? Long.MAX_VALUE : clock != null ? clock.horizon(end) : end + USUAL_LEAD_MS;
         ColumnVector times = readings.batch.column(keys.types().size());
         for (int position = 0; position < readings.count(); position++) {
             row.truncate(0);
             for (int column : columns) {
                 readings.write(column, position, row);
             }
-            long time = times.isNull(position) ? Long.MIN_VALUE : times.longs[position];
-            keep(keys.encode(readings.batch, position), time, row.view());
+            long time = times.isNull(position) ? NO_TIME : times.longs[position];
+            offer(codes.codeOf(keys.encode(readings.batch, position)), time, possible, believed);
         }
         return keyCount() > before;
     }
 
-    /** The rows come in no order. */
+    /** For the record in {@link #row}. A time after {@code possible} is wrong, and one after {@code believed} may be. */
+    private void offer(long code, long time, long possible, long believed) {
+        byte[] entry = entries.get(code);
+        long known = entry == null ? NO_TIME : (long) TIME.get(entry, 0);
+        if (known > possible && time != NO_TIME) {
+            // It was kept before the seventh edition.
+            known = NO_TIME;
+        }
+        if (time >= known) {
+            keep(code, entry, time > possible ? known : time, row.view());
+            if (!hiding.isEmpty()) {
+                hiding.remove(code);
+            }
+        } else if (known > believed && time <= believed && time != NO_TIME) {
+            hiding.add(code);
+        }
+    }
+
+    /** The rows come in no order. Those that hide a later record are counted as held back. */
     public RaisedNow find(Lookup lookup) {
-        List<byte[]> wanted =
-                lookup instanceof Lookup.Parts parts ? entriesIn(parts) : entriesOf(((Lookup.Keys) lookup).values());
+        LongList wanted =
+                lookup instanceof Lookup.Parts parts ? codesIn(parts) : codesOf(((Lookup.Keys) lookup).values());
         ByteWriter found = new ByteWriter(0);
-        wanted.forEach(entry -> found.putRaw(rowOf(entry)));
-        return new RaisedNow(wanted.size(), found.view());
+        wanted.forEach((long code) -> found.putRaw(rowOf(entries.get(code))));
+        return new RaisedNow(wanted.size(), found.view())
+                .holdingBack((int) wanted.longStream().filter(hiding::contains).count());
     }
 
     @Override
@@ -83,7 +149,10 @@ public final class LatestRows implements Alarm {
 
     @Override
     public long retainedBytes() {
-        return rowBytes + (long) BYTES_BESIDE_A_ROW * keyCount() + codes.retainedBytes();
+        return rowBytes
+                + (long) BYTES_BESIDE_A_ROW * keyCount()
+                + (long) BYTES_OF_A_HIDING_KEY * hiding.size()
+                + codes.retainedBytes();
     }
 
     @Override
@@ -93,6 +162,10 @@ public final class LatestRows implements Alarm {
 
     @Override
     public void write(ByteWriter out) {
+        if (!hiding.isEmpty()) {
+            out.putUnsigned(WITH_HIDING_KEYS).putUnsigned(hiding.size());
+            hiding.forEach((long code) -> codes.write(code, out));
+        }
         out.putUnsigned(keyCount());
         entries.long2ObjectEntrySet().fastForEach(entry -> {
             codes.write(entry.getLongKey(), out);
@@ -102,19 +175,22 @@ public final class LatestRows implements Alarm {
 
     @Override
     public void read(ByteReader in) {
+        long count = in.getUnsigned();
+        if (count == WITH_HIDING_KEYS) {
+            for (int left = in.getCount(); left > 0; left--) {
+                hiding.add(codes.read(in));
+            }
+            count = in.getCount();
+        }
         // Keys come in the order of a table's slots, which would crowd one end of a table that grew as they came.
-        entries.ensureCapacity(in.getCount());
+        entries.ensureCapacity(Math.toIntExact(count));
         while (in.remaining() > 0) {
-            keep(in.getBytes(), in.getSigned(), in.getBytes());
+            keep(codes.read(in), null, in.getSigned(), in.getBytes());
         }
     }
 
-    private void keep(Bytes key, long time, Bytes values) {
-        long code = codes.codeOf(key);
-        byte[] entry = entries.get(code);
-        if (entry != null && time < (long) TIME.get(entry, 0)) {
-            return;
-        }
+    /** The entry is the one that the key has, if any. */
+    private void keep(long code, byte @Nullable [] entry, long time, Bytes values) {
         rowBytes += values.length() - (entry == null ? 0 : (int) LENGTH.get(entry, Long.BYTES));
         int size = (ROW_AT + values.length() + Long.BYTES - 1) & -Long.BYTES;
         if (entry == null || entry.length != size) {
@@ -126,27 +202,26 @@ public final class LatestRows implements Alarm {
         System.arraycopy(values.array(), values.offset(), entry, ROW_AT, values.length());
     }
 
-    private List<byte[]> entriesOf(Bytes values) {
+    private LongList codesOf(Bytes values) {
         ColumnBatch wanted = new ColumnBatch(keys.types(), 1);
-        Stream.Builder<byte[]> found = Stream.builder();
+        LongStream.Builder found = LongStream.builder();
         for (ByteReader in = new ByteReader(values); in.remaining() > 0; wanted.clear()) {
             for (int column = 0; column < wanted.columnCount(); column++) {
                 ResultValues.read(in, wanted.column(column), 0);
             }
-            Bytes key = keys.encode(wanted, 0);
-            Stream.ofNullable(entries.get(codes.find(key))).forEach(found);
+            found.add(codes.find(keys.encode(wanted, 0)));
         }
         // Two values can be one key, as 0.0 and -0.0 are.
-        return found.build().distinct().toList();
+        return LongArrayList.toList(found.build().filter(entries::containsKey).distinct());
     }
 
     /** A long key's code differs between replicas, so its part goes by its bytes. */
-    private List<byte[]> entriesIn(Lookup.Parts parts) {
-        List<byte[]> found = new ArrayList<>();
-        entries.long2ObjectEntrySet().fastForEach(entry -> {
-            int part = Math.floorMod(Key.hashOf(Bytes.of(codes.keyOf(entry.getLongKey()))), Lookup.PARTS);
+    private LongList codesIn(Lookup.Parts parts) {
+        LongList found = new LongArrayList();
+        entries.keySet().forEach((long code) -> {
+            int part = Math.floorMod(Key.hashOf(codes.bytesOf(code)), Lookup.PARTS);
             if (part >= parts.from() && part < parts.until()) {
-                found.add(entry.getValue());
+                found.add(code);
             }
         });
         return found;

@@ -6,6 +6,7 @@ import dev.millrace.records.ColumnType;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
 import java.util.List;
 
 /** A block of one source's rows, decoded once for all the alarms that read them. */
@@ -79,6 +80,15 @@ public final class Readings {
         ResultValues.write(batch.column(column), row, out);
         effort.spend(VALUE_WORK + out.size() - before);
         effort.checkRoomFor(out.size());
+    }
+
+    /** The whole row, as {@link #add} reads it. */
+    Bytes copyOf(int row) {
+        ByteWriter out = new ByteWriter();
+        for (int column = 0; column < batch.columnCount(); column++) {
+            write(column, row, out);
+        }
+        return Bytes.of(out.toArray());
     }
 
     Key key(int row) {

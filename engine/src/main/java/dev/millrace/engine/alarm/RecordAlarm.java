@@ -18,8 +18,12 @@ final class RecordAlarm extends ConditionAlarm {
     private final HoldClock clock;
     private final RuleChange rules;
     private final LongPredicate holdsRowsUpAt;
-    private final NewestReadings newest;
+    private final RecentStamps newest;
+    private final KeyChanges keyChanges;
     private final @Nullable KeyReviews reviews;
+
+    /** A rule whose hold has just been shortened finds holds that are overdue. */
+    private long resumedAt = Long.MIN_VALUE;
 
     RecordAlarm(
             AlarmRule.OnCondition rule,
@@ -34,7 +38,8 @@ final class RecordAlarm extends ConditionAlarm {
         this.reviews = reviews;
         this.rules = rules;
         this.holdsRowsUpAt = holdsRowsUpAt;
-        newest = new NewestReadings(clock);
+        newest = new RecentStamps(clock);
+        keyChanges = new KeyChanges(clock);
     }
 
     @Override
@@ -49,7 +54,12 @@ final class RecordAlarm extends ConditionAlarm {
 
     @Override
     boolean begin(Readings readings) {
-        return goesByNewest(readings) && newest.note(readings);
+        return goesByNewest(readings) && newest.noteNewest(readings);
+    }
+
+    @Override
+    boolean wantsQuietKeys(Readings readings) {
+        return newest.sawOutdated() && clock.tellsOfSkippedReadings(readings.end());
     }
 
     @Override
@@ -57,38 +67,86 @@ final class RecordAlarm extends ConditionAlarm {
         Key key = readings.key(row);
         KeyState state = stateOf(key);
         long time = timeOf(readings, row);
+        long end = readings.end();
         if (goesByNewest(readings)
-                && (newest.isOutdated(readings, row) || (state != null && isBehind(state, time, readings.end())))) {
+                && (newest.isOutdated(readings, row) || (state != null && isBehind(state, time, end)))) {
+            if (clock.tellsOfSkippedReadings(end)
+                    && (keyChanges.changedAfter(Bytes.of(key.bytes), time)
+                            || disagrees(state, readings, row, raises))) {
+                noteMiss();
+            }
             return;
         }
         if (state != null && state.onHold && time < state.since && goesByNewest(readings)) {
             // A stamp from a wrong clock began the hold.
             breakHold(state);
+            keyChanges.note(Bytes.of(key.bytes), time, end);
             state = stateOf(key);
         }
         if (state != null && state.onHold && dueAt(state) < time) {
+            keyChanges.note(Bytes.of(key.bytes), dueAt(state), end);
+            state.holdHasGap |= isUnbelieved(time, end);
             change(state, dueAt(state));
+            state.holdHasGap &= !rules.appliesToClose(Edition.SEVENTH, end);
             state = stateOf(key);
         }
-        if (state == null && !raises) {
-            return;
+        if (state != null || raises) {
+            follow(state == null ? keep(key) : state, readings, row, raises);
         }
-        KeyState kept = state == null ? keep(key) : state;
-        boolean wasOnHold = kept.onHold;
+    }
+
+    /** Takes a reading that is in order, for a key whose hold was not over before it. */
+    private void follow(KeyState kept, Readings readings, int row, boolean raises) {
+        long time = timeOf(readings, row);
         long end = readings.end();
-        boolean awaited = kept.isRaised() ? !raises && judge.meets(rule.clear(), readings, row) : raises;
+        boolean wasOnHold = kept.onHold;
+        boolean wasRaised = kept.isRaised();
+        boolean awaited = isAwaited(kept, readings, row, raises);
         boolean tellsOfMisses = rule.measured() == null && rules.appliesToClose(Edition.FIFTH, end);
         // A hold outlasts its length only if its timer stood still.
         if (tellsOfMisses && wasOnHold && !awaited && (kept.beganLate || time - kept.since > holdMs(kept))) {
             noteMiss();
         }
+        kept.holdHasGap |= wasOnHold && awaited && time >= dueAt(kept) && isUnbelieved(time, end);
         step(kept, awaited, readings, row);
+        if (kept.onHold != wasOnHold || kept.isRaised() != wasRaised) {
+            keyChanges.note(Bytes.of(kept.key.bytes), time, end);
+        }
+        if (rules.appliesToClose(Edition.SEVENTH, end)) {
+            kept.holdHasGap &= kept.onHold;
+            if (kept.onHold) {
+                kept.reading = readings.copyOf(row);
+                recount(kept);
+            }
+        }
         if (tellsOfMisses && !wasOnHold && kept.onHold) {
             kept.beganLate = holdsRowsUpAt.test(end);
         }
         if (!wasOnHold && kept.onHold && time > clock.horizon(end) && rules.appliesToClose(Edition.FOURTH, end)) {
             clock.dataReached(end).ifPresent(streamTime -> doubt(kept, streamTime));
         }
+    }
+
+    /** A hold with no reading to judge goes on, and its change is marked. */
+    @Override
+    public void judgeHoldsAgain(Readings block) {
+        for (KeyState state : keysOnHold()) {
+            if (state.reading.length() == 0) {
+                state.holdHasGap = true;
+                continue;
+            }
+            block.begin(resumedAt);
+            block.add(new ByteReader(state.reading));
+            if (isAwaited(state, block, 0, judge.meets(rule.raise(), block, 0))) {
+                state.report = judge.report(rule, block, 0);
+                recount(state);
+            } else {
+                breakHold(state);
+                state.holdHasGap = false;
+            }
+        }
+        // They belong to no new record.
+        judge.takeFaults();
     }
 
     @Override
@@ -98,6 +156,7 @@ final class RecordAlarm extends ConditionAlarm {
                     .forEach(key -> leave(key, end - 1, Changes.SHUT_OUT));
         }
         newest.sweep(end);
+        keyChanges.sweep(end);
         if (raising.isEmpty() && clearing.isEmpty()) {
             return;
         }
@@ -141,7 +200,7 @@ final class RecordAlarm extends ConditionAlarm {
     public long nextEnd() {
         long doubtEnd = doubted.isEmpty() ? NEVER : clock.endThatPasses(doubtEndsAt(doubted.first()));
         return Math.min(
-                Math.min(doubtEnd, Math.min(nextEndOf(raising), nextEndOf(clearing))),
+                Math.max(resumedAt + 1, Math.min(doubtEnd, Math.min(nextEndOf(raising), nextEndOf(clearing)))),
                 Math.min(newest.nextEnd(), reviews == null ? NEVER : reviews.nextEnd()));
     }
 
@@ -152,11 +211,12 @@ final class RecordAlarm extends ConditionAlarm {
 
     @Override
     public long retainedBytes() {
-        return super.retainedBytes() + newest.retainedBytes();
+        return super.retainedBytes() + newest.retainedBytes() + keyChanges.retainedBytes();
     }
 
     @Override
     public void resumeAt(long time) {
+        resumedAt = time;
         if (reviews != null) {
             reviews.passTime(time);
         }
@@ -164,12 +224,27 @@ final class RecordAlarm extends ConditionAlarm {
 
     @Override
     void writeOwn(ByteWriter out) {
+        keyChanges.write(out);
         newest.write(out);
     }
 
     @Override
     void readOwn(ByteReader in) {
-        newest.read(in);
+        newest.read(Math.toIntExact(keyChanges.readAndGetNext(in)), in);
+    }
+
+    private boolean isAwaited(KeyState state, Readings readings, int row, boolean raises) {
+        return state.isRaised() ? !raises && judge.meets(rule.clear(), readings, row) : raises;
+    }
+
+    /** Whether the reading would begin or break a hold, or change the key, if it came now. */
+    private boolean disagrees(@Nullable KeyState state, Readings readings, int row, boolean raises) {
+        return state == null ? raises : judge.uncounted(() -> isAwaited(state, readings, row, raises)) != state.onHold;
+    }
+
+    /** Such a stamp is no proof that a hold has lasted until then. */
+    private boolean isUnbelieved(long stamp, long end) {
+        return rules.appliesToClose(Edition.SEVENTH, end) && stamp > clock.horizon(end);
     }
 
     /** A state from before {@link Edition#SECOND} has no stamp among the newest. */

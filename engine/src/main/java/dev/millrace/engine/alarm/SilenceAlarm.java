@@ -59,6 +59,7 @@ public final class SilenceAlarm implements Alarm {
     private final LongSet departed = new LongOpenHashSet(0);
 
     private final EarlyStamps early = new EarlyStamps();
+    private final KeyChanges keyChanges;
     private Changes changes;
 
     /** Less than the hold only if an earlier rule raised keys sooner. */
@@ -82,6 +83,7 @@ public final class SilenceAlarm implements Alarm {
         this.clock = clock;
         this.changes = changes;
         this.reviews = reviews;
+        keyChanges = new KeyChanges(clock);
 
         if (rule.keyCount() == 0) {
             expect(codes.codeOf(Bytes.EMPTY), startsAt);
@@ -165,6 +167,7 @@ public final class SilenceAlarm implements Alarm {
                     .forEach(key -> leave(codeOf(key), end - 1, Changes.SHUT_OUT));
         }
         long reached = clock.reached(end);
+        keyChanges.sweep(end);
         early.takeBefore(reached, stretch -> hear(stretch, end));
         if (firstDueAt() < reached) {
             runTimers(reached);
@@ -210,6 +213,7 @@ public final class SilenceAlarm implements Alarm {
         return heardAt.retainedBytes()
                 + codes.retainedBytes()
                 + early.retainedBytes()
+                + keyChanges.retainedBytes()
                 + changes.retainedBytes()
                 + (long) BYTES_OF_A_TIMED_KEY * heardAt.size()
                 + (long) BYTES_OF_A_MAPPED_KEY * (raisedAt.size() + departed.size())
@@ -231,6 +235,7 @@ public final class SilenceAlarm implements Alarm {
      */
     @Override
     public void write(ByteWriter out) {
+        keyChanges.write(out);
         if (early.keyCount() > 0) {
             early.write(out.putUnsigned(WITH_EARLY_STAMPS));
         }
@@ -245,7 +250,7 @@ public final class SilenceAlarm implements Alarm {
 
     @Override
     public void read(ByteReader in) {
-        long count = in.getUnsigned();
+        long count = keyChanges.readAndGetNext(in);
         if (count == WITH_EARLY_STAMPS) {
             early.read(in);
             count = in.getCount();
@@ -282,12 +287,17 @@ public final class SilenceAlarm implements Alarm {
             if (!departed.remove(code)) {
                 setTimer(code, time);
             }
+            // An earlier reading would have shown a silence before this one.
+            keyChanges.note(codes.bytesOf(code), time - holdMs, end);
         } else if (time < before && clock.yieldsTo(before, time, end)) {
             moveTimerBack(code, time);
         } else if (time < before) {
             heardAt.put(code, before);
+            if (keyChanges.changedAfter(codes.bytesOf(code), time)) {
+                changes.markMiss();
+            }
         } else if (time - before >= shortestSilenceMs) {
-            endSilence(code, before, time);
+            endSilence(code, before, time, end);
         } else {
             return false;
         }
@@ -295,7 +305,7 @@ public final class SilenceAlarm implements Alarm {
     }
 
     /** A record can be the first to show a silence, if the timers wait for a watermark. */
-    private void endSilence(long code, long since, long time) {
+    private void endSilence(long code, long since, long time, long end) {
         if (raisedAt.containsKey(code)) {
             raisedAt.remove(code);
             setTimer(code, time);
@@ -305,6 +315,7 @@ public final class SilenceAlarm implements Alarm {
             return;
         }
         changes.add(codes.keyOf(code), false, time, since, Bytes.EMPTY);
+        keyChanges.note(codes.bytesOf(code), time, end);
     }
 
     private void expect(long code, long since) {

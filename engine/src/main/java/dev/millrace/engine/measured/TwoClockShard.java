@@ -140,7 +140,13 @@ public final class TwoClockShard implements WindowShard {
     @Override
     public void changeRule(long queryId, long time, byte[] encodedPlan) {
         QueryPlan plan = Codec.of(QueryPlan.class).decode(Bytes.of(encodedPlan));
-        order(queryId, time, shard -> shard.changeRule(queryId, (QueryPlan.Alarm) plan));
+        boolean keepsHolds = rules.appliesToClose(Edition.SEVENTH, time);
+        order(queryId, time, shard -> shard.changeRule(queryId, (QueryPlan.Alarm) plan, keepsHolds));
+    }
+
+    @Override
+    public void useWatermark(long queryId, Watermark watermark) {
+        onArrival.useWatermark(queryId, watermark);
     }
 
     @Override

@@ -16,6 +16,7 @@ import dev.millrace.engine.alarm.Surroundings;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
+import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
@@ -120,14 +121,14 @@ final class Alarms {
     }
 
     /** The keys go over as they would through a checkpoint. */
-    void changeRule(long queryId, QueryPlan.Alarm plan, long closedThrough) {
+    void changeRule(long queryId, QueryPlan.Alarm plan, boolean keepsHolds, long closedThrough) {
         StandingAlarm alarm = byId.get(queryId);
         if (alarm != null) {
-            attempt(alarm, () -> changeRule(alarm, plan, closedThrough));
+            attempt(alarm, () -> changeRule(alarm, plan, keepsHolds, closedThrough));
         }
     }
 
-    private void changeRule(StandingAlarm alarm, QueryPlan.Alarm plan, long closedThrough) {
+    private void changeRule(StandingAlarm alarm, QueryPlan.Alarm plan, boolean keepsHolds, long closedThrough) {
         spend(HANDLED_KEY_WORK * alarm.keys.keyCount());
         StreamClocks.Clock stream = clocks.of(alarm.streamId);
         Alarm keys = maker().make(
@@ -142,7 +143,12 @@ final class Alarms {
             keys.read(new ByteReader(state.view()));
         }
         keys.resumeAt(closedThrough);
-        keys.breakHolds();
+        if (keepsHolds) {
+            keys.judgeHoldsAgain(alarm.readings);
+            alarm.readings.release();
+        } else {
+            keys.breakHolds();
+        }
         alarm.follow(plan, keys);
         noteState(alarm);
     }
@@ -159,6 +165,13 @@ final class Alarms {
         query.alarm =
                 new StandingAlarm(query, keys, maker().readingsFor(plan.source(), keyCount), null, plan, registered);
         byId.put(query.id, query.alarm);
+    }
+
+    void useWatermark(long queryId, Watermark watermark) {
+        StandingAlarm alarm = byId.get(queryId);
+        if (alarm != null && alarm.keys instanceof LatestRows rows) {
+            rows.useWatermark(watermark, clocks.of(alarm.streamId).moves());
+        }
     }
 
     /** A key is cleared in the alarm's next result. */
@@ -514,7 +527,7 @@ final class Alarms {
             }
             results.addChanges(alarm.query, end, changes);
             if (alarm.blindness != null) {
-                tellIfBlind(alarm.query, alarm.blindness, end, changes.count() > 0);
+                tellIfBlind(alarm.query, alarm.blindness, end, changes);
             } else if (changes.tellsOfLoss()) {
                 tellOfLoss(alarm.query, alarm.query.grid.startOf(end), end);
             }
@@ -537,12 +550,12 @@ final class Alarms {
         }
     }
 
-    private void tellIfBlind(StandingQuery query, Blindness blindness, long end, boolean hasChanges) {
-        boolean tells = !hasChanges && blindness.tellsOfLossAt(end);
-        if (tells) {
-            tellOfLoss(query, blindness.lossStart(end), end);
+    private void tellIfBlind(StandingQuery query, Blindness blindness, long end, Changes changes) {
+        boolean isBlind = changes.count() == 0 && blindness.tellsOfLossAt(end);
+        if (isBlind || changes.tellsOfLoss()) {
+            tellOfLoss(query, isBlind ? blindness.lossStart(end) : query.grid.startOf(end), end);
         }
-        blindness.onResult(end, hasChanges || tells);
+        blindness.onResult(end, changes.count() > 0 || isBlind || changes.tellsOfLoss());
     }
 
     private void tellOfLoss(StandingQuery query, long start, long end) {

@@ -22,6 +22,7 @@ import dev.millrace.engine.time.Gaps;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.Invariants;
+import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
@@ -150,13 +151,17 @@ public final class Shard {
     }
 
     /** For the results that have yet to close. It passes over an id that is not its own. */
-    public void changeRule(long queryId, QueryPlan.Alarm plan) {
+    public void changeRule(long queryId, QueryPlan.Alarm plan, boolean keepsHolds) {
         StandingQuery query = queries.get(queryId);
         if (query != null) {
             unwatch(query.fold);
-            results.alarms.changeRule(queryId, plan, closedThrough);
+            results.alarms.changeRule(queryId, plan, keepsHolds, closedThrough);
             watch(query.fold);
         }
+    }
+
+    public void useWatermark(long queryId, Watermark watermark) {
+        results.alarms.useWatermark(queryId, watermark);
     }
 
     /** As {@link #changeRule}. The time is the log's. */

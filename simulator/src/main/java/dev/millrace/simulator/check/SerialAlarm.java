@@ -105,8 +105,8 @@ final class SerialAlarm {
             }
             timing().stream()
                     .filter(this::isOverdue)
-                    .sorted(Comparator.comparingLong(state -> state.since))
-                    .forEach(this::raiseAsOfWhenDue);
+                    .sorted(Comparator.comparingLong(this::dueAt))
+                    .forEach(state -> change(state, dueAt(state)));
             for (KeyState state : running ? timing() : List.<KeyState>of()) {
                 if (state.since <= now) {
                     changeIfDue(state, now);
@@ -206,7 +206,6 @@ final class SerialAlarm {
             spec = order.rule();
             for (KeyState state : keys.values()) {
                 state.toClear |= order.kind() == AlarmOrders.Kind.CLEAR && state.raised && order.isFor(state.key);
-                state.timing &= order.kind() != AlarmOrders.Kind.REPLACE || spec.silence();
             }
         }
     }
@@ -223,17 +222,17 @@ final class SerialAlarm {
         }
     }
 
-    /** Only a silence that has been shortened can be. */
+    /** Only a silence or a hold on records that has been shortened can be. */
     private boolean isOverdue(KeyState state) {
-        return spec.silence() && state.timing && state.elapsedMs > spec.raiseMs();
+        return life.spec().window() == null && state.timing && state.elapsedMs > holdMs(state);
     }
 
-    private void raiseAsOfWhenDue(KeyState state) {
+    private long dueAt(KeyState state) {
         long at = state.since;
-        for (long ranMs = 0; ranMs < spec.raiseMs() || history.standsStillIn(at, at + 1); at++) {
+        for (long ranMs = 0; ranMs < holdMs(state) || history.standsStillIn(at, at + 1); at++) {
             ranMs += history.standsStillIn(at, at + 1) ? 0 : 1;
         }
-        change(state, at);
+        return at;
     }
 
     /** A key that says nothing of the joined row is out once no record at all could pass. */
@@ -296,10 +295,10 @@ final class SerialAlarm {
 
     private void take(Reading reading, long now, boolean running) {
         KeyState state = keys.computeIfAbsent(reading.rank(), rank -> new KeyState(reading.key()));
+        if (isOverdue(state)) {
+            change(state, dueAt(state));
+        }
         if (spec.silence()) {
-            if (isOverdue(state)) {
-                raiseAsOfWhenDue(state);
-            }
             if (state.raised) {
                 change(state, now);
             }

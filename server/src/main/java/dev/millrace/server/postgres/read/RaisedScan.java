@@ -30,6 +30,7 @@ final class RaisedScan implements Source {
     private Pages pages;
     private Bytes page = Bytes.EMPTY;
     private ByteReader values = new ByteReader(page);
+    private ByteReader handling = new ByteReader(page);
     private long asOf;
     private boolean toldOfGap;
 
@@ -62,13 +63,20 @@ final class RaisedScan implements Source {
             }
             take(context.interruption().await(next).get(0));
         }
-        int last = batch.columnCount() - 1;
+        int ownCount = query.columnNames().size();
         int count = 0;
         for (; count < batch.capacity() && values.remaining() > 0; count++) {
-            for (int column = 0; column < last; column++) {
+            for (int column = 0; column < ownCount; column++) {
                 ResultValues.read(values, batch.column(column), count);
             }
-            batch.column(last).longs[count] = asOf;
+            batch.column(ownCount).longs[count] = asOf;
+            for (int column = ownCount + 1; column < batch.columnCount(); column++) {
+                if (handling.remaining() > 0) {
+                    ResultValues.read(handling, batch.column(column), count);
+                } else {
+                    batch.column(column).setNull(count);
+                }
+            }
         }
         return count;
     }
@@ -77,7 +85,7 @@ final class RaisedScan implements Source {
     public void close() {
         pages = bytes -> null;
         page = Bytes.EMPTY;
-        values = new ByteReader(page);
+        values = handling = new ByteReader(page);
         lease.release();
     }
 
@@ -92,7 +100,8 @@ final class RaisedScan implements Source {
         noteDoubts(raised.keys());
         page = raised.keys().rows();
         lease.release();
-        lease.grow(page.length());
+        lease.grow((long) page.length() + raised.keys().handling().length());
+        handling = new ByteReader(raised.keys().handling());
         asOf = raised.asOf();
         values = new ByteReader(page);
     }
@@ -109,7 +118,12 @@ final class RaisedScan implements Source {
                                             + " was created, so a key's row may be old or missing"
                                     : "records were lost or made late, so the keys of " + name + " rest on a gap");
         }
-        if (keys.heldBack() > 0) {
+        if (keys.heldBack() > 0 && query.registration().keepsLatestRows()) {
+            context.notices()
+                    .accept("rows of " + name
+                            + " that are stamped in the future, and hide a record that came after them: "
+                            + keys.heldBack());
+        } else if (keys.heldBack() > 0) {
             context.notices().accept(name + " is holding back; keys that a gap leaves in doubt: " + keys.heldBack());
         }
     }

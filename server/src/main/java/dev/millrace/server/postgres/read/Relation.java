@@ -1,6 +1,7 @@
 package dev.millrace.server.postgres.read;
 
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.engine.RaisedNow;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Flavour;
@@ -14,7 +15,8 @@ import java.util.stream.IntStream;
 
 /**
  * The columns that a SELECT can name. A row of results is {@code window_start}, {@code window_end}, the query's own columns,
- * {@code partial} and {@code gap}. A row of what is raised, or a latest row, is the query's own columns and {@code as_of}.
+ * {@code partial} and {@code gap}. A row of what is raised, or a latest row, is the query's own columns and {@code as_of},
+ * and what is raised goes on with {@link RaisedNow#HANDLING_COLUMNS}.
  * The query's own copies of the window's bounds cannot be named.
  */
 public final class Relation {
@@ -40,6 +42,9 @@ public final class Relation {
         Builder row = new Builder(alarm);
         row.addOwn();
         row.addBuiltIn("as_of", ColumnType.TIMESTAMP);
+        if (alarm.registration().isAlarm()) {
+            RaisedNow.HANDLING_COLUMNS.forEach(name -> row.addBuiltIn(name, ColumnType.TIMESTAMP));
+        }
         return new ReadPlanner.Input(row.types, row.columns, row.flavours);
     }
 

@@ -2,12 +2,13 @@ package dev.millrace.engine.alarm;
 
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
 
 /**
- * The newest stamp of each key, quiet ones too. Once the watermark has passed a stamp, anything older is late and never comes, so
- * the stamp is swept away. Sweeps run on the alarm's timer, which keeps the count of keys the same on every replica.
+ * A stamp for each key, such as its newest. Once the watermark has passed a stamp, anything older is late and never comes, so the stamp is
+ * swept away. Sweeps that run at {@link #nextEnd} keep the count of keys the same on every replica.
  */
-final class NewestReadings {
+final class RecentStamps {
     private final HoldClock clock;
     private final KeyCodes codes = new KeyCodes();
     private HeardTimes stamps = new HeardTimes();
@@ -15,7 +16,9 @@ final class NewestReadings {
     /** The next sweep takes the stamps through this one. It was the highest at the last, so no stamp is visited over twice. */
     private long sweepThrough;
 
-    NewestReadings(HoldClock clock) {
+    private boolean sawOutdated;
+
+    RecentStamps(HoldClock clock) {
         this.clock = clock;
     }
 
@@ -27,8 +30,19 @@ final class NewestReadings {
         return stamps.retainedBytes() + codes.retainedBytes();
     }
 
-    /** Notes a block's stamps, for {@link #isOutdated}. Returns whether there is a new key. */
-    boolean note(Readings readings) {
+    void put(Bytes key, long stamp) {
+        sweepThrough = size() == 0 ? stamp : sweepThrough;
+        stamps.put(codes.codeOf(key), stamp);
+    }
+
+    /** {@link HeardTimes#UNKNOWN} if the key has none. */
+    long get(Bytes key) {
+        return stamps.get(codes.find(key));
+    }
+
+    /** Keeps each key's newest stamp of a block, for {@link #isOutdated}. Returns whether there is a new key. */
+    boolean noteNewest(Readings readings) {
+        sawOutdated = false;
         int before = size();
         long[] scratch = readings.scratch;
         for (int row = 0; row < readings.count(); row++) {
@@ -42,6 +56,7 @@ final class NewestReadings {
             long newest = stamp >= known || clock.yieldsTo(known, stamp, readings.end()) ? stamp : known;
             stamps.put(scratch[row], newest);
             scratch[row] = newest;
+            sawOutdated |= stamp < newest;
         }
         return size() > before;
     }
@@ -49,6 +64,11 @@ final class NewestReadings {
     /** Whether a row of the block that was just noted came after a newer one of its key. */
     boolean isOutdated(Readings readings, int row) {
         return clock.timeOf(readings, row) < readings.scratch[row];
+    }
+
+    /** Whether any of that block's rows did. */
+    boolean sawOutdated() {
+        return sawOutdated;
     }
 
     long nextEnd() {
@@ -81,8 +101,8 @@ final class NewestReadings {
         });
     }
 
-    void read(ByteReader in) {
-        int count = in.getCount();
+    /** The count is the first number that was written. */
+    void read(int count, ByteReader in) {
         sweepThrough = in.getSigned();
         stamps.makeRoomFor(count);
         for (int i = 0; i < count; i++) {
