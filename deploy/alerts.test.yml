@@ -137,3 +137,28 @@ tests:
             exp_annotations:
               summary: A query or alarm has stopped
               description: Read the reason in 'millrace status', and replace or drop the query
+
+  # At Prometheus's default scrape interval. No sample falls on an evaluation, as none does in a real server.
+  - interval: 61s
+    input_series:
+      - series: 'millrace_result_delay_seconds_count{job="millrace",instance="a"}'
+        values: '0+1000x12'
+      - series: 'millrace_result_delay_seconds_bucket{job="millrace",instance="a",le="0.3"}'
+        values: '0+680x12'
+      - series: 'millrace_http_replies_total{job="millrace",instance="a",code="429"}'
+        values: '0+5x12'
+    alert_rule_test:
+      - alertname: MillraceResultsLate
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: millrace, severity: page}
+            exp_annotations:
+              summary: Over 1% of results come later than 300 ms
+              description: Look in 'millrace status' for a slow node or a heavy query
+      - alertname: MillraceRefusingRecords
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: millrace, severity: page}
+            exp_annotations:
+              summary: Clients are being refused for overload or a full disk
+              description: See docs/overload.md, and check the disks

@@ -1,12 +1,14 @@
 # Example alert rules for Prometheus. Each description says what to do first.
+# A rate needs two scrapes in its range, so the ranges are 3 minutes, for Prometheus's default of one scrape a minute.
+# Those rules wait as long, so that one bad moment pages nobody.
 groups:
   - name: millrace
     rules:
       - alert: MillraceResultsLate
         expr: |
-          sum by (job) (rate(millrace_result_delay_seconds_bucket{le="0.3"}[1m]))
-            / sum by (job) (rate(millrace_result_delay_seconds_count[1m])) < 0.99
-        for: 2m
+          sum by (job) (rate(millrace_result_delay_seconds_bucket{le="0.3"}[3m]))
+            / sum by (job) (rate(millrace_result_delay_seconds_count[3m])) < 0.99
+        for: 3m
         labels: {severity: page}
         annotations:
           summary: Over 1% of results come later than 300 ms
@@ -24,8 +26,8 @@ groups:
           description: Look in 'millrace status' for a late fork. Then check that most voters are up and can reach each other
 
       - alert: MillraceRefusingRecords
-        expr: sum by (job) (rate(millrace_http_replies_total{code="429"}[1m])) > 0
-        for: 2m
+        expr: sum by (job) (rate(millrace_http_replies_total{code="429"}[3m])) > 0
+        for: 3m
         labels: {severity: page}
         annotations:
           summary: Clients are being refused for overload or a full disk
@@ -40,7 +42,7 @@ groups:
           description: Retire no node until it clears. See docs/failures.md
 
       - alert: MillraceBacklog
-        expr: avg_over_time(millrace_backlog_seconds[1m]) > 0.1
+        expr: avg_over_time(millrace_backlog_seconds[3m]) > 0.1
         for: 2m
         labels: {severity: warn}
         annotations:
