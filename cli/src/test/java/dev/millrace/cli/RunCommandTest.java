@@ -191,6 +191,66 @@ class RunCommandTest {
     }
 
     @Test
+    void influxDbsAnnotationsAreNotesAndItsRepeatedHeadersAreNoRecords() throws IOException {
+        String sql = READINGS.formatted("") + "CREATE QUERY q AS SELECT v FROM r";
+        String table = """
+                #group,false,false,false,false,true
+                #datatype,string,long,dateTime:RFC3339,double,string
+                #default,_result,,,,
+                ,result,table,_time,_value,k
+                ,,0,2026-06-01T10:00:0%1$dZ,%1$d.5,7
+
+                """;
+        String data = write("influx.csv", table.formatted(1) + table.formatted(2));
+        assertThat(csv(sql, data, "--column=ts=_time", "--column=v=_value", "--skip-unknown", "--skip-lines=#"))
+                .containsExactly("1.5", "2.5");
+        assertFails(
+                run("run", write("q.sql", sql), data, "--column=ts=_time", "--column=v=_value", "--skip-unknown"),
+                1,
+                "--skip-lines");
+    }
+
+    @Test
+    void aRecordMayBeginAsItsHeaderDoes() throws IOException {
+        String sql = "CREATE STREAM r (site VARCHAR, ts TIMESTAMP); CREATE QUERY q AS SELECT site FROM r";
+        assertThat(csv(sql, write("sites.csv", "site,ts\nsite,2026-06-01T10:00:00Z\n")))
+                .containsExactly("site");
+    }
+
+    @Test
+    void anHourThatIsANumberIsOnTheClockOrCountsFromMidnight() throws IOException {
+        String sql = READINGS.formatted("") + "CREATE QUERY q AS SELECT ts FROM r";
+        String summer = write("summer.csv", "Hora;Fecha;v\n1;13/06/2026;1\n24;13/06/2026;1\n");
+        for (String count : List.of("clock", "elapsed")) {
+            assertThat(csv(sql, inHours(summer, count)))
+                    .satisfiesExactly(
+                            first -> assertThat(first).containsPattern("2026-06-12.23:00"),
+                            last -> assertThat(last).containsPattern("2026-06-13.22:00"));
+        }
+        String longDay = write("long.csv", "Fecha;Hora;v\n25/10/2026;3;1\n25/10/2026;25;1\n");
+        assertThat(csv(sql, inHours(longDay, "elapsed")))
+                .satisfiesExactly(
+                        first -> assertThat(first).containsPattern("2026-10-25.01:00"),
+                        last -> assertThat(last).containsPattern("2026-10-25.23:00"));
+        assertFails(runOn(sql, inHours(longDay, "clock")), 1, "--hours elapsed");
+        assertFails(
+                runOn(sql, inHours(write("short.csv", "Fecha;Hora;v\n29/03/2026;24;1\n"), "elapsed")),
+                1,
+                "--hours clock");
+        assertFails(runOn(sql, summer, "--column=ts=Fecha", "--column=ts=Hora", "--zone=UTC"), 1, "Give --hours");
+    }
+
+    @Test
+    void anOutputWhoseNamePromisesAnotherFormatIsRefused() throws IOException {
+        String sql = READINGS.formatted("") + "CREATE QUERY q AS SELECT v FROM r";
+        String data = write("r.csv", "ts,k,v\n2026-06-23T00:00:00Z,1,120\n");
+        for (String name : List.of("x.parquet", "x.XLSX", "x.csv.gz")) {
+            assertFails(runOn(sql, data, "--output=" + dir.resolve(name)), 1, "only text");
+            assertThat(dir.resolve(name)).doesNotExist();
+        }
+    }
+
+    @Test
     void titleLinesMayBeAsWideAsTheHeader() throws IOException {
         String sql = READINGS.formatted("") + "CREATE QUERY q AS SELECT v FROM r";
         String records = "ts,k,v\n2026-06-23T00:00:00Z,1,120\n";
@@ -250,6 +310,15 @@ class RunCommandTest {
                 .lines()
                 .skip(1)
                 .toList();
+    }
+
+    private CommandsTest.Outcome runOn(String sql, String... arguments) throws IOException {
+        return run(Stream.concat(Stream.of("run", write("q.sql", sql)), Stream.of(arguments))
+                .toArray(String[]::new));
+    }
+
+    private static String[] inHours(String file, String count) {
+        return new String[] {file, "--column=ts=Fecha", "--column=ts=Hora", "--zone=Europe/Madrid", "--hours=" + count};
     }
 
     private String write(String name, String text) throws IOException {

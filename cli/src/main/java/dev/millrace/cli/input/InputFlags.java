@@ -8,6 +8,7 @@ import dev.millrace.records.text.Dialect;
 import dev.millrace.records.text.Dialect.DecimalMark;
 import dev.millrace.records.text.EpochUnit;
 import dev.millrace.records.text.FileTimes;
+import dev.millrace.records.text.FileTimes.HourNumber;
 import dev.millrace.records.text.FileTimes.RepeatedHour;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -58,6 +59,12 @@ public final class InputFlags {
             description =
                     "For the hour that comes twice when the clocks go back: first, second, or infer from the rows' order.")
     private @Nullable RepeatedHour repeatedHour;
+
+    @Option(
+            names = "--hours",
+            paramLabel = "COUNT",
+            description = "For an hour that is a bare number, such as 1 to 24: clock, or elapsed since midnight.")
+    private @Nullable HourNumber hourNumber;
 
     /**
      * Lets in a file whose meters missed the change to summer time. It is off because such a time may as well mean a
@@ -122,7 +129,7 @@ public final class InputFlags {
     }
 
     private FileTimes newTimes() {
-        return new FileTimes(zone, dateOrder, epochUnit, repeatedHour, shiftsSkippedHour);
+        return new FileTimes(zone, dateOrder, epochUnit, repeatedHour, shiftsSkippedHour, hourNumber);
     }
 
     /** Refuses a {@code --column} that none of the command's streams has. */

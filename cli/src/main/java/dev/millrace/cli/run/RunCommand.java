@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -36,6 +38,10 @@ import picocli.CommandLine.Spec;
             "  millrace run queries.sql export.txt --zone Europe/Paris --null '?' --json"
         })
 public final class RunCommand implements Callable<Integer> {
+    /** Names that promise a format which text is not. */
+    private static final Pattern NOT_TEXT = Pattern.compile(
+            ".*\\.(parquet|pq|orc|avro|arrow|feather|xlsx?|ods|h5|hdf5|db|sqlite3?|duckdb|pdf|gz|zip|bz2|xz|zst)");
+
     @Spec
     private @Nullable CommandSpec spec;
 
@@ -108,6 +114,7 @@ public final class RunCommand implements Callable<Integer> {
         List<DataFile> data =
                 files.stream().map(file -> DataFile.of(file, script)).toList();
         checkOutput(data);
+        Output.Format chosen = format();
         Long lastTime = until == null ? null : input.parseTime("--until", until);
         try (Timeline timeline = new Timeline();
                 Progress progress = new Progress(command.getErr())) {
@@ -118,17 +125,18 @@ public final class RunCommand implements Callable<Integer> {
             if (lastTime != null) {
                 trial.lastUntil(lastTime);
             }
-            return report(trial, shapes, progress, command);
+            return report(trial, chosen, shapes, progress, command);
         }
     }
 
-    private int report(Trial trial, List<ResultShape> shapes, Progress progress, CommandLine command)
+    private int report(
+            Trial trial, Output.Format chosen, List<ResultShape> shapes, Progress progress, CommandLine command)
             throws IOException {
         PrintWriter out = outputFile == null
                 ? progress.yieldingTo(command.getOut())
                 : new PrintWriter(outputFile.toFile(), StandardCharsets.UTF_8);
         List<String> notes = new ArrayList<>();
-        List<String> stops = trial.run(format().open(shapes, out), out::checkError, progress, notes::add);
+        List<String> stops = trial.run(chosen.open(shapes, out), out::checkError, progress, notes::add);
         boolean failed = out.checkError();
         if (outputFile != null) {
             out.close();
@@ -143,7 +151,11 @@ public final class RunCommand implements Callable<Integer> {
 
     private Output.Format format() {
         String name = String.valueOf(outputFile).toLowerCase(Locale.ROOT);
-        if (format != null) {
+        Matcher binary = NOT_TEXT.matcher(name);
+        if (binary.matches()) {
+            throw new CommandFailure("run writes only text, and no ." + binary.group(1)
+                    + " files. Give --output a name that ends in .csv, .ndjson or .txt, and convert that");
+        } else if (format != null) {
             return format;
         } else if (json || name.matches(".*\\.((nd)?json|jsonl)")) {
             return Output.Format.NDJSON;

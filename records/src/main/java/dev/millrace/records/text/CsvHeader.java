@@ -31,13 +31,14 @@ record CsvHeader(int line, int end, char separator, boolean padded, List<String>
     static @Nullable CsvHeader find(Schema schema, Dialect dialect, Bytes body) {
         ColumnFinder finder = new ColumnFinder(schema, dialect);
         List<String> above = new ArrayList<>();
-        CsvHeader best = search(schema, body, finder, above);
+        CsvHeader best = search(schema, dialect, body, finder, above);
         if (best == null && !above.isEmpty()) {
             throw TextBody.fault(
                     1,
                     "expected a header that names the stream's columns, and found " + TextBody.quote(above.get(0))
                             + ". " + finder.listColumns()
-                            + dialect.advise("If it has no header, give one with --header"));
+                            + dialect.advise(
+                                    "If it has no header, give one with --header. If notes stand above it, give their start to --skip-lines"));
         }
         if (best != null && dialect.isOfFile()) {
             FieldColumns.complete(schema, dialect, best, finder);
@@ -47,9 +48,10 @@ record CsvHeader(int line, int end, char separator, boolean padded, List<String>
 
     /**
      * Lines above the header are a title, unless one could be a record, which must not be dropped.
-     * Adds the lines that it passes to {@code above}.
+     * Adds the lines that it passes to {@code above}, apart from the dialect's notes.
      */
-    static @Nullable CsvHeader search(Schema schema, Bytes body, ColumnFinder finder, List<String> above) {
+    static @Nullable CsvHeader search(
+            Schema schema, Dialect dialect, Bytes body, ColumnFinder finder, List<String> above) {
         CsvHeader best = null;
         int start = 0;
         for (int line = 1; start < body.length() && above.size() < MOST_LINES_SEARCHED; line++) {
@@ -72,7 +74,10 @@ record CsvHeader(int line, int end, char separator, boolean padded, List<String>
             if (best != null && best.isBeyondDoubt(schema)) {
                 break;
             }
-            above.add(text);
+            int first = text.startsWith("\"") ? 1 : 0;
+            if (!dialect.isNote(text.toCharArray(), first, text.length() - first)) {
+                above.add(text);
+            }
         }
         return best;
     }
@@ -145,6 +150,13 @@ record CsvHeader(int line, int end, char separator, boolean padded, List<String>
         return schema.columns().get(column).type() == ColumnType.TIMESTAMP
                 && fields.size() == 2
                 && !fields.get(0).equalsIgnoreCase(fields.get(1));
+    }
+
+    /** Whether a line that repeats it cannot be a record, as it could be if all its columns were text. */
+    boolean isNoRecord(Schema schema) {
+        return Arrays.stream(columns)
+                .anyMatch(column -> column != ColumnFinder.NONE
+                        && schema.columns().get(column).type() != ColumnType.VARCHAR);
     }
 
     private int named() {

@@ -21,7 +21,7 @@ public record CsvLayout(int headerBytes, char separator, boolean padded, char li
     public static @Nullable CsvLayout of(Schema schema, Dialect dialect, Bytes firstLines) {
         Bytes text = TextBody.withoutMark(firstLines);
         List<String> passed = new ArrayList<>();
-        CsvHeader header = CsvHeader.search(schema, text, new ColumnFinder(schema, dialect), passed);
+        CsvHeader header = CsvHeader.search(schema, dialect, text, new ColumnFinder(schema, dialect), passed);
         if (header == null) {
             return passed.size() < CsvHeader.MOST_LINES_SEARCHED ? null : HEADLESS;
         }

@@ -14,6 +14,7 @@ import java.io.ByteArrayInputStream;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -28,6 +29,7 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     private static final Set<String> NULL_WORDS = Set.of("null", "\\n", "na", "n/a");
 
     private static final int EPOCH_MS_DIGITS = 13;
+    private static final int HOUR_DIGITS = 2;
     private static final char TYPESET_MINUS = '\u2212';
 
     private final Schema schema;
@@ -41,6 +43,13 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     /** For each column that is made of a date and a time of day: the record's first of them, or "" until that has come. */
     private final @Nullable String[] halves;
 
+    /** The header's names, if a line that repeats them is left out, as in files that were joined and in InfluxDB's exports. */
+    private final char[][] repeatedNames;
+
+    /** The record's first fields are held back while they repeat the header. These of them were quoted. */
+    private final BitSet heldQuoted = new BitSet();
+
+    private int heldFields;
     private boolean blank;
     private boolean isNote;
     private int lastTimeColumn;
@@ -58,6 +67,9 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         rows = new RowsWriter(typeList);
         halves = new String[dialect.isOfFile() ? types.length : 0];
         Arrays.setAll(halves, column -> header.isDateAndTime(schema, column) ? "" : null);
+        repeatedNames = dialect.isOfFile() && header.isNoRecord(schema)
+                ? header.names().stream().map(String::toCharArray).toArray(char[][]::new)
+                : new char[0][];
     }
 
     static EncodedRows parse(Schema schema, Bytes body, Dialect dialect) {
@@ -107,6 +119,7 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     protected void handleBegin(long startingLineNumber) {
         blank = true;
         isNote = false;
+        heldFields = 0;
     }
 
     @Override
@@ -115,8 +128,26 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         if (isNote) {
             return;
         }
+        if (index == heldFields
+                && index < repeatedNames.length
+                && Arrays.equals(repeatedNames[index], 0, repeatedNames[index].length, text, offset, offset + length)) {
+            heldQuoted.set(heldFields++, quoted);
+        } else {
+            putHeldFields();
+            putField(index, text, offset, length, quoted);
+        }
+    }
+
+    private void putHeldFields() {
+        for (int index = 0; index < heldFields; index++) {
+            putField(index, repeatedNames[index], 0, repeatedNames[index].length, heldQuoted.get(index));
+        }
+        heldFields = 0;
+    }
+
+    private void putField(int index, char[] text, int offset, int length, boolean quoted) {
         if (dialect.isOfFile() && isGuardedNumber(text, offset, length)) {
-            handleField(index, text, offset + 2, length - 3, true);
+            putField(index, text, offset + 2, length - 3, true);
             return;
         }
         int start = offset;
@@ -228,7 +259,10 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
             halves[column] = new String(text, offset, length);
         } else {
             String second = new String(text, offset, length);
-            char[] whole = (first.contains(":") ? second + " " + first : first + " " + second).toCharArray();
+            char[] whole = (first.contains(":") || first.length() <= HOUR_DIGITS
+                            ? second + " " + first
+                            : first + " " + second)
+                    .toCharArray();
             rows.putLong(column, parseTime(column, whole, 0, whole.length));
             halves[column] = "";
         }
@@ -262,6 +296,9 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     /** Spreadsheets save an empty row as bare separators, so that is no record. One of only NULLs needs a {@code ""}. */
     @Override
     protected Boolean buildRecord() {
+        if (heldFields < repeatedNames.length) {
+            putHeldFields();
+        }
         if (blank) {
             rows.discardRow();
         } else if (getFieldCount() < columns.length && lacksNamedFields()) {

@@ -2,9 +2,11 @@ package dev.millrace.records.text;
 
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -38,6 +40,8 @@ public final class FileTimes {
 
     private static final Pattern WITH_ZONE_NAME = Pattern.compile("(.*\\d(?: ?[AP]M)?) ([A-Z]{2,4}T)");
 
+    private static final Pattern WITH_HOUR_NUMBER = Pattern.compile("([^:]*\\d) (\\d\\d?)");
+
     private static final int OFFSET_CHARS = "-08:45".length();
     private static final Pattern MAY_BE_INTERVAL =
             Pattern.compile("(\\d{4}-)?.*[T ](\\d\\d?):(\\d\\d) ?-(\\d\\d):(\\d\\d)");
@@ -50,11 +54,20 @@ public final class FileTimes {
         INFER
     }
 
+    /** What a bare number after a date is. The two differ only on the days when the clocks change. */
+    public enum HourNumber {
+        /** The hour on the clock, from 0 to 24. */
+        CLOCK,
+        /** The hours that have passed since midnight, of which a day has 23 to 25. */
+        ELAPSED
+    }
+
     private final @Nullable ZoneId zone;
     private final @Nullable DateOrder order;
     private final @Nullable EpochUnit unit;
     private final @Nullable RepeatedHour repeatedHour;
     private final boolean shiftsSkippedHour;
+    private final @Nullable HourNumber hourNumber;
 
     private final Map<Integer, RepeatedHours> passages = new HashMap<>();
 
@@ -65,7 +78,9 @@ public final class FileTimes {
             @Nullable DateOrder order,
             @Nullable EpochUnit unit,
             @Nullable RepeatedHour repeatedHour,
-            boolean shiftsSkippedHour) {
+            boolean shiftsSkippedHour,
+            @Nullable HourNumber hourNumber) {
+        this.hourNumber = hourNumber;
         this.shiftsSkippedHour = shiftsSkippedHour;
         this.zone = zone;
         this.order = order;
@@ -79,13 +94,13 @@ public final class FileTimes {
 
     /** A reader that has read nothing yet. */
     public FileTimes withOrder(DateOrder newOrder) {
-        return new FileTimes(zone, newOrder, unit, repeatedHour, shiftsSkippedHour);
+        return new FileTimes(zone, newOrder, unit, repeatedHour, shiftsSkippedHour, hourNumber);
     }
 
     /** A reader that tells only whether the dates can be in this order. */
     public FileTimes toTry(DateOrder possibleOrder) {
         FileTimes trial = new FileTimes(
-                ZoneOffset.UTC, possibleOrder, Objects.requireNonNullElse(unit, EpochUnit.NS), null, false);
+                ZoneOffset.UTC, possibleOrder, Objects.requireNonNullElse(unit, EpochUnit.NS), null, false, hourNumber);
         trial.isTrial = true;
         return trial;
     }
@@ -106,7 +121,7 @@ public final class FileTimes {
 
     /** Reads a time that stands alone, such as an option's. */
     public long parse(String text) {
-        return new FileTimes(zone, order, unit, needsFileOrder() ? null : repeatedHour, shiftsSkippedHour)
+        return new FileTimes(zone, order, unit, needsFileOrder() ? null : repeatedHour, shiftsSkippedHour, hourNumber)
                 .parse(0, text.toCharArray(), 0, text.length());
     }
 
@@ -173,6 +188,11 @@ public final class FileTimes {
             time = withSeason(text);
         }
         if (time == null) {
+            Matcher numbered = WITH_HOUR_NUMBER.matcher(text);
+            CalendarTime day = numbered.matches() ? CalendarTime.parse(numbered.group(1) + " 00:00", order) : null;
+            if (day != null) {
+                return atHour(column, text, day.local(), Integer.parseInt(numbered.group(2)));
+            }
             throw TextValues.refuse(
                     text,
                     CalendarTime.needsOrder(text) && order == null
@@ -181,6 +201,31 @@ public final class FileTimes {
         }
         ZoneOffset offset = time.offset();
         return offset != null ? time.toEpochMs(offset) : inZone(column, text, time.local());
+    }
+
+    private long atHour(int column, String text, LocalDateTime midnight, int hour) {
+        if (isTrial) {
+            return inZone(column, text, midnight);
+        } else if (hourNumber == null) {
+            throw TextValues.refuse(
+                    text,
+                    "has its hour as a number. Give --hours clock if that is the hour on the clock, or --hours elapsed"
+                            + " if it counts the hours since midnight, up to 23 or 25 when the clocks change");
+        } else if (hourNumber == HourNumber.CLOCK || zone == null) {
+            if (hour > 24 && zone != null) {
+                throw TextValues.refuse(
+                        text, "is no hour on the clock. If it counts from midnight, give --hours elapsed");
+            }
+            return inZone(column, text, midnight.plusHours(hour));
+        }
+        LocalDate day = midnight.toLocalDate();
+        ZonedDateTime time = day.atStartOfDay(zone).plusHours(hour);
+        if (time.isAfter(day.plusDays(1).atStartOfDay(zone))) {
+            throw TextValues.refuse(
+                    text,
+                    "is past the end of that day in " + zone + ". If it is the hour on the clock, give --hours clock");
+        }
+        return time.toInstant().toEpochMilli();
     }
 
     /** Such as 08:30-08:45. In ISO 8601, with no zone given, 04:00-05:00 is rather a time in New York. */

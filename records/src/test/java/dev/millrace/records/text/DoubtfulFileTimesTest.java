@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Times in a file whose plain reading is not what was meant. */
 class DoubtfulFileTimesTest {
-    private final FileTimes withNoZone = new FileTimes(null, DateOrder.DMY, null, null, false);
+    private final FileTimes withNoZone = new FileTimes(null, DateOrder.DMY, null, null, false, null);
 
     @ParameterizedTest
     @ValueSource(strings = {"31.01.2027 08:30-08:45", "31.01.2027 8:00-09:00", "2027-01-31 00:00-00:15"})
@@ -37,7 +37,7 @@ class DoubtfulFileTimesTest {
         "46388.020836227, 00:30:00.250"
     })
     void aDaysFractionIsTheRoundestTimeThatItsDigitsAllow(String days, String time) {
-        long read = new FileTimes(ZoneOffset.UTC, null, EpochUnit.DAYS, null, false).parse(days);
+        long read = new FileTimes(ZoneOffset.UTC, null, EpochUnit.DAYS, null, false, null).parse(days);
 
         assertThat(Instant.ofEpochMilli(read)).hasToString("2027-01-01T" + time + "Z");
     }
