@@ -4,6 +4,7 @@ import dev.millrace.bench.fault.Disruption;
 import dev.millrace.bench.measure.FleetMeter;
 import dev.millrace.bench.measure.Percentiles;
 import dev.millrace.bench.measure.ProcessMeter;
+import dev.millrace.bench.reference.Hold;
 import java.util.List;
 import java.util.Map;
 
@@ -24,4 +25,5 @@ record Drive(
         Percentiles lagMs,
         double cores,
         List<Disruption> disruptions,
-        Map<String, FleetMeter.Usage> fleet) {}
+        Map<String, FleetMeter.Usage> fleet,
+        List<Hold> holds) {}

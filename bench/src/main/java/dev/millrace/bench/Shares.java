@@ -171,6 +171,7 @@ public final class Shares {
                         .orElseThrow(),
                 drives.stream().mapToDouble(Drive::cores).sum(),
                 List.of(),
-                first.fleet());
+                first.fleet(),
+                first.holds());
     }
 }

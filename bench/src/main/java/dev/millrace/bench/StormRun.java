@@ -1,5 +1,6 @@
 package dev.millrace.bench;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.millrace.bench.check.Ledger;
 import dev.millrace.bench.driver.Churn;
 import dev.millrace.bench.driver.LateQueries;
@@ -14,6 +15,7 @@ import dev.millrace.bench.fault.FaultPlan;
 import dev.millrace.bench.measure.FleetMeter;
 import dev.millrace.bench.measure.NodeSamples;
 import dev.millrace.bench.measure.ProcessMeter;
+import dev.millrace.bench.reference.Hold;
 import dev.millrace.bench.subject.Subject;
 import dev.millrace.bench.workload.Load;
 import dev.millrace.bench.workload.Query;
@@ -22,6 +24,8 @@ import dev.millrace.client.MillraceClient;
 import dev.millrace.client.ProducerOptions;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -117,6 +121,7 @@ public final class StormRun {
         LoadClock clock;
         long horizon;
         Optional<String> failure;
+        List<Hold> holds = List.of();
         try (client;
                 producers;
                 stall;
@@ -133,6 +138,7 @@ public final class StormRun {
             nodeMeter.sampleMemory();
             if (failure.isEmpty() && share.definesQueries()) {
                 Thread.sleep(share.isAlone() ? 0 : Shares.LINGER_MS);
+                holds = readHolds();
                 standing.drop();
                 late.drop();
             }
@@ -150,7 +156,19 @@ public final class StormRun {
                 producers.lag(),
                 driverMeter.usage().cores(),
                 disruptions,
-                fleetMeter.usage());
+                fleetMeter.usage(),
+                holds);
+    }
+
+    private List<Hold> readHolds() {
+        record Reply(List<Hold> holds) {}
+        try {
+            return new ObjectMapper()
+                    .readValue(client.get("/v1/streams/" + session.stream() + "/holds"), Reply.class)
+                    .holds();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private long prepare(List<Query> queries, LoadClock agreed) throws InterruptedException {

@@ -26,6 +26,7 @@ record Verdict(Settings settings, Workload workload, Ledger ledger, Drive drive)
             Drive drive,
             NodeSamples nodeSamples) {
         long checkBegan = System.currentTimeMillis();
+        drive.holds().forEach(ledger::addHold);
         Delays delays = Checker.check(workload, subject, ledger, drive.startedAt(), drive.horizon());
         Measured measured = new Measured(settings.load(), delays, ledger.admissions(), nodeSamples);
         Report report = new Verdict(settings, workload, ledger, drive)

@@ -2,6 +2,7 @@ package dev.millrace.bench.check;
 
 import dev.millrace.bench.measure.Admissions;
 import dev.millrace.bench.reference.AcceptedRequest;
+import dev.millrace.bench.reference.Hold;
 import dev.millrace.bench.reference.LiveQuery;
 import dev.millrace.bench.workload.Grid;
 import dev.millrace.bench.workload.Query;
@@ -14,9 +15,11 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
@@ -44,6 +47,8 @@ public final class Ledger {
     private final LongAdder resultRows = new LongAdder();
     private final LongAccumulator slowestResultMs = new LongAccumulator(Math::max, 0);
     private final LongAccumulator latestAcceptedAt = new LongAccumulator(Math::max, 0);
+
+    private final NavigableMap<Long, Long> holdEndsByStart = new ConcurrentSkipListMap<>();
 
     /** Keeps its files in an existing folder, which the caller deletes. */
     public Ledger(Schedule schedule, Path dir) {
@@ -73,6 +78,10 @@ public final class Ledger {
         admissions.addAccepted(request);
         acceptedRows.add(ack.accepted());
         latestAcceptedAt.accumulate(ack.acceptedAt());
+    }
+
+    public void addHold(Hold hold) {
+        holdEndsByStart.put(hold.from(), hold.until());
     }
 
     /** Notes a request that was refused, and then abandoned. */
@@ -171,6 +180,11 @@ public final class Ledger {
         }
     }
 
+    private long clockAt(long time) {
+        Map.Entry<Long, Long> hold = holdEndsByStart.floorEntry(time);
+        return hold != null && time < hold.getValue() ? hold.getKey() : time;
+    }
+
     private Request readRefusal(LongBuffer in) {
         long[] entry = new long[Spool.ENTRY_LONGS];
         in.get(entry);
@@ -211,7 +225,9 @@ public final class Ledger {
             Request request = schedule.request((int) packed, in.get());
             int late = highOf(packed) >>> 1;
             boolean sentOnTime = (highOf(packed) & 1) != 0;
-            return new AckEntry(new AcceptedRequest(request, acceptedAt, firstOffset, late, sentOnTime), in.get());
+            return new AckEntry(
+                    new AcceptedRequest(request, acceptedAt, firstOffset, late, sentOnTime, clockAt(acceptedAt)),
+                    in.get());
         });
         entries.removeIf(entry -> entry.accepted.acceptedAt() >= horizon);
         entries.sort(Comparator.comparingLong(entry -> entry.accepted.firstOffset()));

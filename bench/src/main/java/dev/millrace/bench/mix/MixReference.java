@@ -69,13 +69,12 @@ public final class MixReference implements Reference {
     public void add(AcceptedRequest accepted) {
         advanceTo(accepted.acceptedAt());
         long dueMs = accepted.request().dueMs();
-        long watermark =
-                LateRecords.watermarkOf(accepted, layout, generator, startedAt).orElse(Long.MIN_VALUE);
+        row.watermark = accepted.late() > 0 ? LateRecords.watermarkOf(accepted) : Long.MIN_VALUE;
         row.sentOnTime = accepted.sentOnTime();
         generator.forEachBlock(accepted.request(), region, readings, () -> {
             for (int at = 0; at < readings.count; at++) {
                 layout.draw(region, readings.meter[at], readings.bits[at], startedAt + dueMs, row);
-                row.late = accepted.late() > 0 && layout.stampOf(readings.bits[at], startedAt + dueMs) < watermark;
+
                 for (Answer answer : bySite.get(row.site % Grid.FEEDERS_PER_REGION)) {
                     if (answer.sees(row, time)) {
                         answer.add(row, time, dueMs);

@@ -8,8 +8,8 @@ final class Row {
     final @Nullable String[] texts;
     int site;
 
-    /** Whether the stream's watermark had passed its stamp, and if so whether that was the cluster's doing. */
-    boolean late;
+    /** The watermark that judged it and, if that had passed its stamp, whether that was the cluster's doing. */
+    long watermark;
 
     boolean sentOnTime;
 

@@ -51,7 +51,7 @@ final class WindowsAnswer extends Answer {
     void add(Row row, long acceptedAt, long dueMs) {
         long time =
                 windows.stamp() == null ? acceptedAt : (long) windows.stamp().in(row);
-        if (row.late && windows.stamp() != null) {
+        if (time < row.watermark && time - time % windows.slideMs() + windows.slideMs() <= row.watermark) {
             if (row.sentOnTime) {
                 spoiledPanes.add(time - time % windows.slideMs());
             }

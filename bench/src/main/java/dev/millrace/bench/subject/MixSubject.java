@@ -86,8 +86,7 @@ public final class MixSubject implements Subject {
 
     @Override
     public boolean canBeLate(AcceptedRequest accepted, long startedAt) {
-        return LateRecords.watermarkOf(accepted, mix.layout(), generator, startedAt)
-                .isPresent();
+        return accepted.late() == LateRecords.countIn(accepted, mix.layout(), generator, startedAt);
     }
 
     @Override

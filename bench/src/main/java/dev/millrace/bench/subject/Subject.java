@@ -43,7 +43,7 @@ public interface Subject {
     /** {@code startedAt} is the time from which requests' due times count. */
     Reference reference(int region, List<LiveQuery> queries, long startedAt, Consumer<ExpectedWindow> out);
 
-    /** Whether some watermark that the stream could have had gives the count of late records in the request's ack. */
+    /** Whether the watermark gives the count of late records in the request's ack. */
     default boolean canBeLate(AcceptedRequest accepted, long startedAt) {
         return false;
     }

@@ -9,10 +9,9 @@ import dev.millrace.bench.workload.ReadingGenerator;
 import dev.millrace.bench.workload.Request;
 import java.math.BigDecimal;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Random;
-import java.util.function.BiFunction;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,18 +56,20 @@ class MixesTest {
     }
 
     @Test
-    void aCountOfLateRecordsIsBelievedOnlyIfAWatermarkThatHadComeGivesIt() {
+    void aRecordIsLateIfItIsBelowTheWatermarkOfItsHoldOrItsAck() {
         Layout layout = Mixes.named("assets", 1).layout();
         ReadingGenerator generator = new ReadingGenerator(1);
         Request request = new Request(0, 0, 5000, 3000, 0);
-        BiFunction<Integer, Integer, OptionalLong> watermark = (late, waitedMs) -> LateRecords.watermarkOf(
-                new AcceptedRequest(request, 5000 + waitedMs, 0, late, true), layout, generator, 0);
+        IntUnaryOperator lateAfter = waitedMs -> LateRecords.countIn(
+                new AcceptedRequest(request, 60_000, 0, 1, true, 5000 + waitedMs), layout, generator, 0);
 
-        assertThat(watermark.apply(3000, Layout.WATERMARK_DELAY_MS + 1)).hasValue(5001);
-        assertThat(watermark.apply(3000, Layout.WATERMARK_DELAY_MS)).isEmpty();
-        // Only those counts that split no millisecond's records.
-        assertThat(IntStream.rangeClosed(1, 3000)
-                        .filter(late -> watermark.apply(late, 9000).isPresent()))
+        assertThat(lateAfter.applyAsInt(Layout.WATERMARK_DELAY_MS + 1)).isEqualTo(3000);
+        assertThat(lateAfter.applyAsInt(Layout.WATERMARK_DELAY_MS)).isLessThan(3000);
+        // Each millisecond's records are late together.
+        assertThat(IntStream.range(0, 9000)
+                        .map(lateAfter)
+                        .filter(late -> late > 0)
+                        .distinct())
                 .hasSize(Layout.OLDEST_STAMP_MS);
     }
 

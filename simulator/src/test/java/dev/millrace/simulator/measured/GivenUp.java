@@ -40,7 +40,7 @@ final class GivenUp {
     Query owed(String name, Query query) {
         long endsAt =
                 Math.min(query.endsAt(), lastPlaces.getOrDefault(Map.entry(name, query.startsAt()), Long.MAX_VALUE));
-        return new Query(query.leastKey(), query.slideMs(), query.sizeMs(), query.offsetMs(), query.startsAt(), endsAt);
+        return query.endingAt(endsAt);
     }
 
     private void take(Tick tick) {

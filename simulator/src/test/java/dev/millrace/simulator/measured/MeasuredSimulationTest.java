@@ -15,6 +15,7 @@ import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.measured.SerialRun.Query;
 import dev.millrace.simulator.measured.SerialRun.Result;
+import dev.millrace.simulator.measured.SerialRun.Windows;
 import dev.millrace.simulator.world.World;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -150,7 +151,7 @@ final class MeasuredSimulationTest {
         });
     }
 
-    /** Windows over shorter windows, which must equal the same windows over the rows. It is never dropped. */
+    /** Windows over shorter windows, which must equal the same windows over the rows that those count. It is never dropped. */
     private void createLayered(Feed feed) {
         String name = "over_" + feed.name;
         feedsByQuery.put(name, feed);
@@ -159,7 +160,13 @@ final class MeasuredSimulationTest {
                                 + " FIRST(v) AS opening, LAST(v) AS closing FROM TUMBLE(%s, ts, INTERVAL '200 ms') GROUP BY window_end, k),"
                                 + " window_end, INTERVAL '400 ms', INTERVAL '1 s') GROUP BY window_end, k")
                         .formatted(name, feed.name),
-                result -> lives.put(name, List.of(new Query(0, 400, 1000, 0, result.startsAt(), Long.MAX_VALUE))));
+                result -> lives.put(
+                        name,
+                        List.of(new Query(
+                                0,
+                                new Windows(400, 1000, 0, new Windows(200, 200, 0, null)),
+                                result.startsAt(),
+                                Long.MAX_VALUE))));
         await(() -> !defining);
     }
 
@@ -168,17 +175,7 @@ final class MeasuredSimulationTest {
         List<Query> past = lives.computeIfAbsent(name, unused -> new ArrayList<>());
         Query last = past.isEmpty() ? null : past.get(past.size() - 1);
         if (last != null && last.endsAt() == Long.MAX_VALUE) {
-            define(
-                    "DROP QUERY " + name,
-                    result -> past.set(
-                            past.size() - 1,
-                            new Query(
-                                    last.leastKey(),
-                                    last.slideMs(),
-                                    last.sizeMs(),
-                                    last.offsetMs(),
-                                    last.startsAt(),
-                                    result.endsAt())));
+            define("DROP QUERY " + name, result -> past.set(past.size() - 1, last.endingAt(result.endsAt())));
             return;
         }
         long slideMs = List.of("q0", "q1").contains(name) ? 0 : dice.oneOf(List.of(130L, 400L, 1000L));
@@ -193,7 +190,8 @@ final class MeasuredSimulationTest {
                         .formatted(stream, slideMs, sizeMs, offsetMs, leastKey);
         define(
                 "CREATE QUERY " + name + " AS " + select,
-                result -> past.add(new Query(leastKey, slideMs, sizeMs, offsetMs, result.startsAt(), Long.MAX_VALUE)));
+                result -> past.add(new Query(
+                        leastKey, new Windows(slideMs, sizeMs, offsetMs, null), result.startsAt(), Long.MAX_VALUE)));
     }
 
     private void define(String sql, Consumer<StatementResult> then) {

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -23,7 +24,23 @@ final class SerialRun {
     record Sent(List<Reading> rows, Ack ack) {}
 
     /** Each group gives its key, COUNT(*), and the SUM, FIRST and LAST of v. Without a slide it is an alert on the late rows, and gives v. */
-    record Query(long leastKey, long slideMs, long sizeMs, long offsetMs, long startsAt, long endsAt) {}
+    record Query(long leastKey, Windows windows, long startsAt, long endsAt) {
+        Query endingAt(long time) {
+            return new Query(leastKey, windows, startsAt, time);
+        }
+    }
+
+    /** @param under those of a subquery that takes the rows in for them, if there is one */
+    record Windows(
+            long slideMs,
+            long sizeMs,
+            long offsetMs,
+            @Nullable Windows under) {
+        LongStream endsHolding(long stamp) {
+            long first = (stamp - offsetMs) / slideMs * slideMs + offsetMs + slideMs;
+            return LongStream.iterate(first, end -> end - sizeMs <= stamp, end -> end + slideMs);
+        }
+    }
 
     record Result(long start, long end, boolean partial, List<Long> values) {}
 
@@ -86,24 +103,30 @@ final class SerialRun {
         long completeFrom = followsData ? believed.lowerEntry(query.startsAt).getValue() + 1 : query.startsAt;
         List<Result> results = new ArrayList<>();
         rowsByEnd.forEach((end, rows) -> {
-            if (query.slideMs == 0 && end <= until) {
+            if (query.windows.slideMs == 0 && end <= until) {
                 results.add(new Result(
                         end - 1, end, false, rows.stream().map(Reading::value).toList()));
-            } else if (query.slideMs > 0 && end <= watermarkAt(until)) {
-                results.add(new Result(end - query.sizeMs, end, end - query.sizeMs < completeFrom, groupsOf(rows)));
+            } else if (query.windows.slideMs > 0 && end <= watermarkAt(until)) {
+                long start = end - query.windows.sizeMs;
+                results.add(new Result(start, end, start < completeFrom, groupsOf(rows)));
             }
         });
         return results;
     }
 
     private LongStream endsOf(Reading row, long acceptedAt, Query query) {
-        if (isLate(row, acceptedAt) != (query.slideMs == 0)) {
-            return LongStream.empty();
-        } else if (query.slideMs == 0) {
-            return LongStream.of(acceptedAt + 1);
+        if (query.windows.slideMs == 0) {
+            return isLate(row, acceptedAt) ? LongStream.of(acceptedAt + 1) : LongStream.empty();
         }
-        long first = (row.ts - query.offsetMs) / query.slideMs * query.slideMs + query.offsetMs + query.slideMs;
-        return LongStream.iterate(first, end -> end - query.sizeMs <= row.ts, end -> end + query.slideMs);
+        return isLeftOut(row, acceptedAt, query) ? LongStream.empty() : query.windows.endsHolding(row.ts);
+    }
+
+    private boolean isLeftOut(Reading row, long acceptedAt, Query query) {
+        return row.ts == null
+                || row.ts > acceptedAt + AHEAD_MS
+                || Objects.requireNonNullElse(query.windows.under, query.windows)
+                        .endsHolding(row.ts)
+                        .anyMatch(end -> end <= watermarkAt(acceptedAt));
     }
 
     /** The rows are in order of offset, which the sort keeps among equal stamps. */
