@@ -1,5 +1,6 @@
 package dev.millrace.server.peer;
 
+import dev.millrace.server.runtime.Refusals;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.server.runtime.Address;
 import dev.millrace.server.runtime.NettyLoop;
@@ -11,7 +12,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
-import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
@@ -82,7 +82,7 @@ final class Links {
                 .handler(handler)
                 .connect(socket);
         attempt.addListener(done -> loop.execute(() -> {
-            onDialled.accept(peer, isRefusal(attempt.cause()));
+            onDialled.accept(peer, Refusals.isRefusal(attempt.cause()));
             if (attempt.isSuccess()) {
                 attempt.channel().write(greeting.get());
                 then.accept(attempt.channel());
@@ -90,11 +90,5 @@ final class Links {
                 then.accept(null);
             }
         }));
-    }
-
-    /** A timeout is a {@link ConnectException} too, and only its text tells them apart. In another language, none counts. */
-    private static boolean isRefusal(@Nullable Throwable failure) {
-        return failure instanceof ConnectException
-                && String.valueOf(failure.getMessage()).contains("refused");
     }
 }
