@@ -132,11 +132,11 @@ public final class Node implements Backend {
 
     @Override
     public CompletableFuture<Ack> ingest(
-            String stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number) {
+            String stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number, String client) {
         CompletableFuture<Ack> reply = new CompletableFuture<>();
         environment.loop().executeSoon(() -> {
             parts.timedProducers.note(stream, number);
-            parts.entrance.ingest(new Ingest(stream, format, body, number), reply);
+            parts.entrance.ingest(new Ingest(stream, format, body, number, client), reply);
         });
         return reply;
     }

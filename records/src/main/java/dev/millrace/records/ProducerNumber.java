@@ -1,5 +1,6 @@
 package dev.millrace.records;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import org.jspecify.annotations.Nullable;
 
 /** What makes a request safe to send again. Only records may have a condition. */
@@ -22,6 +23,18 @@ public record ProducerNumber(
         return condition == null
                 || condition instanceof Condition.Move
                 || (condition instanceof Condition.Stated stated && stated.isNumbered());
+    }
+
+    /** Whether its request only asks or states something. */
+    public boolean bringsNoRows() {
+        return condition instanceof Condition.Ask
+                || condition instanceof Condition.AskNext
+                || (condition instanceof Condition.Stated stated && !stated.isNumbered());
+    }
+
+    /** Stands for an id, or a client's address, where many are kept. */
+    public static long hashOf(String name) {
+        return Hashing.xxh3_64().hashCharsToLong(name);
     }
 
     /** The id as its client wrote it. */

@@ -5,7 +5,10 @@ import dev.millrace.cluster.status.Vitals;
 import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.StatementResult;
+import dev.millrace.records.Ack;
 import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Backend extends NodeApi {
     CompletableFuture<List<StatementResult>> sql(Caller caller, String statements, @Nullable ProducerNumber number);
+
+    /** The client is the address that the request came from, or empty. */
+    CompletableFuture<Ack> ingest(
+            String stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number, String client);
 
     CompletableFuture<Void> setStanding(Caller caller, String address, Member.Standing standing);
 
@@ -31,6 +38,12 @@ public interface Backend extends NodeApi {
     @Override
     default CompletableFuture<List<StatementResult>> sql(String statements, @Nullable ProducerNumber number) {
         return sql(Caller.ANYONE, statements, number);
+    }
+
+    @Override
+    default CompletableFuture<Ack> ingest(
+            String stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number) {
+        return ingest(stream, format, body, number, "");
     }
 
     @Override

@@ -12,8 +12,8 @@ import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Patience;
 import dev.millrace.cluster.view.Stranded;
 import dev.millrace.cluster.view.Stranded.Sender;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -205,13 +205,22 @@ final class SilenceWatch {
 
     /** One that has been seen at no other node may be keeping its rows until this one restarts. */
     private boolean hasNoProducerOfItsOwn(Member silent) {
-        NodeReport last = lastWordsOf(silent);
-        return last != null
-                && unseenElsewhere(silent, last.senders()).stream()
+        return knowsSendersOf(silent)
+                && unseenElsewhere(silent, sendersOf(silent)).stream()
                         .allMatch(sender -> view.catalog().stream(sender.streamId())
                                         .schema()
                                         .watermark()
                                 == null);
+    }
+
+    /** The view may lack a member's newest producers. But none begins to use one that is being drained, and it stops only once the view has its last report. */
+    private boolean knowsSendersOf(Member silent) {
+        return lastWordsOf(silent) != null || silent.standing() == Member.Standing.DRAINING;
+    }
+
+    private List<Sender> sendersOf(Member silent) {
+        NodeReport last = lastWordsOf(silent);
+        return last == null ? List.copyOf(view.sendersOf(silent)) : last.senders();
     }
 
     private Optional<Stranded> strandedBy(Member absent, boolean isNew, long time) {
@@ -219,12 +228,8 @@ final class SilenceWatch {
                 .filter(each -> each.memberId() == absent.id())
                 .findAny();
         if (isNew) {
-            NodeReport last = lastWordsOf(absent);
-            boolean isKnown = last != null && refusesConnections.test(absent.address());
-            known = Optional.of(new Stranded(
-                    absent.id(),
-                    isKnown ? 0 : time + ANY_STREAM_MS,
-                    last == null ? List.copyOf(view.sendersOf(absent)) : last.senders()));
+            boolean isKnown = knowsSendersOf(absent) && refusesConnections.test(absent.address());
+            known = Optional.of(new Stranded(absent.id(), isKnown ? 0 : time + ANY_STREAM_MS, sendersOf(absent)));
         }
         return known.map(each ->
                         new Stranded(each.memberId(), each.anyStreamUntil(), unseenElsewhere(absent, each.senders())))
@@ -240,7 +245,7 @@ final class SilenceWatch {
 
     /** Only a later request shows that a producer knows another node. One that came from there may have been moved for good. */
     private List<Sender> unseenElsewhere(Member silent, List<Sender> senders) {
-        Int2LongMap unseenSince = new Int2LongOpenHashMap();
+        Long2LongMap unseenSince = new Long2LongOpenHashMap();
         NodeReport last = lastWordsOf(silent);
         long silentSince = view.time() - reports.silenceMs(silent.address());
         senders.forEach(sender -> unseenSince.put(sender.producer(), last == null ? silentSince : 0));
@@ -250,7 +255,7 @@ final class SilenceWatch {
         for (Member other : senders.isEmpty() ? List.<Member>of() : view.members()) {
             NodeReport report = isSilent(other) ? null : reports.of(other);
             for (Sighting sighting : report == null ? List.<Sighting>of() : report.sightings()) {
-                int producer = sighting.sender().producer();
+                long producer = sighting.sender().producer();
                 if (producer != Sender.UNNAMED
                         && !sighting.isInherited()
                         && sighting.at() >= unseenSince.get(producer)) {

@@ -132,7 +132,7 @@ public final class HoldUps {
         return isOutOfTouch && sinceMs <= nowMs ? Math.max(1, nowMs - sinceMs) : 0;
     }
 
-    /** See {@link Backlogs}. */
+    /** The stream's hold has just saved a request from being late, so more may follow. */
     void onCatchingUp(int streamId) {
         tell(new Topic(streamId, false), 0);
     }

@@ -5,7 +5,6 @@ import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.Ticks;
-import dev.millrace.cluster.view.Stranded.Sender;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.table.TableSizes;
@@ -30,12 +29,15 @@ final class Intake {
 
     private static final int TEXT_BYTES_ON_LOOP = 1 << 10;
 
+    /** A request that only a hold has saved from being this late shows that a backlog is still landing. */
+    private static final long BACKLOG_MS = 2_000;
+
     private final Ticks ticks;
     private final BatchStore store;
     private final Copier copier;
     private final Parsers parsing;
     private final Packer packer;
-    private final Backlogs backlogs;
+    private final HoldUps holdUps;
     private final ClockWitness clockWitness;
     private final MemoryAccount.Share memory;
     private final MemoryAccount.Share tables;
@@ -56,7 +58,7 @@ final class Intake {
         this.ticks = ticks;
         this.store = store;
         this.copier = new Copier(environment, messenger, ticks.view());
-        this.backlogs = new Backlogs(ticks, holdUps::onCatchingUp);
+        this.holdUps = holdUps;
         this.parsing = new Parsers(environment);
         this.packer = new Packer(environment, ticks, copier);
         this.memory = environment.memory().share(MemoryUse.INGEST);
@@ -101,6 +103,7 @@ final class Intake {
             RecordFormat format,
             Bytes body,
             @Nullable ProducerNumber number,
+            long sender,
             Consumer<Bytes> onParsed,
             CompletableFuture<Ack> reply) {
         MillraceException refusal = refusal();
@@ -108,7 +111,7 @@ final class Intake {
             refuse(reply, refusal);
             return;
         }
-        Ticket ticket = new Ticket(onParsed, reply);
+        Ticket ticket = new Ticket(sender, onParsed, reply);
         ticks.findStream(name, stream -> parse(stream, format, body, number, ticket), ticket::fail);
     }
 
@@ -158,7 +161,11 @@ final class Intake {
             Stamps stamps = Stamps.of(stream.schema(), rows);
             StampSummary summary = stamps == null ? null : stamps.summarize(now);
             ParsedRequest parcel = new ParsedRequest(
-                    rows.bytes(), new Submission.Request(rows.rowCount(), number, digest, summary), ticket);
+                    rows.bytes(),
+                    new Submission.Request(rows.rowCount(), number, digest, summary),
+                    ticket.sender,
+                    stamps == null ? -1 : stamps.tailMedian(),
+                    ticket);
             long tableBytes = stream.schema().isTable() ? TableSizes.bytesOf(stream.schema(), rows) : 0;
             return () -> {
                 MillraceException noRoom = tableBytes == 0 ? null : TableRoom.refusalOf(tableBytes, tables);
@@ -168,7 +175,6 @@ final class Intake {
                 }
                 ticket.tableRoom.resize(tableBytes);
                 ticket.streamId = stream.id();
-                ticket.producer = Sender.producerOf(number);
                 ticket.stamps = stamps;
                 ticket.memory.resize(
                         Math.max(0, parcel.bytes() - body.length()) + (stamps == null ? 0 : stamps.bytes()));
@@ -198,15 +204,16 @@ final class Intake {
 
     /** A request that was let in. Its body has been paid for, and it pays here for whatever more its rows take. */
     private final class Ticket implements ParsedRequest.Answer {
+        private final long sender;
         private final Consumer<Bytes> onParsed;
         private final CompletableFuture<Ack> reply;
         private final MemoryAccount.Share.Holding memory = Intake.this.memory.newHolding();
         private final MemoryAccount.Share.Holding tableRoom = tables.newHolding();
         private int streamId;
-        private int producer;
         private @Nullable Stamps stamps;
 
-        Ticket(Consumer<Bytes> onParsed, CompletableFuture<Ack> reply) {
+        Ticket(long sender, Consumer<Bytes> onParsed, CompletableFuture<Ack> reply) {
+            this.sender = sender;
             this.onParsed = onParsed;
             this.reply = reply;
         }
@@ -222,8 +229,8 @@ final class Intake {
             }
             int late = stamps.without(repeats).countLate(ack.acceptedAt(), watermark);
             recordsLate += ack.duplicate() ? 0 : late;
-            if (!ack.duplicate()) {
-                backlogs.onAccepted(new Sender(streamId, producer), stamps, ack.acceptedAt(), watermark);
+            if (!ack.duplicate() && stamps.neededHold(ack.acceptedAt(), watermark, BACKLOG_MS)) {
+                holdUps.onCatchingUp(streamId);
             }
             clockWitness.onAccepted(streamId, stamps, ack.acceptedAt(), watermark);
             reply.complete(ack.withLate(late));

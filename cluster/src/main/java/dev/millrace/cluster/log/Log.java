@@ -72,9 +72,10 @@ public final class Log {
             RecordFormat format,
             Bytes body,
             @Nullable ProducerNumber number,
+            long sender,
             Consumer<Bytes> onParsed,
             CompletableFuture<Ack> reply) {
-        intake.ingest(stream, format, body, number, onParsed, reply);
+        intake.ingest(stream, format, body, number, sender, onParsed, reply);
     }
 
     /** The page is empty only at the end of the stream. The reply fails only with a {@link MillraceException}. */

@@ -12,6 +12,7 @@ import dev.millrace.cluster.view.Submission;
 import dev.millrace.records.Ack;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -23,6 +24,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Packs each stream's requests into batches, and sees each batch into a tick. On a quiet node a request leaves at once;
@@ -166,16 +168,27 @@ final class Packer {
         int streamId = batch.stream.id();
         int schemaVersion = batch.stream.schema().version();
         long deadline = ticks.view().time() + DEADLINE_MS;
+        Function<Submission.SyncedBatch, Submission> withStamps = stampsOf(batch);
         copier.copy(
                 ticks.view().member(self.id()),
                 new Copy(id, batch.stream.id(), batch.stream.retentionMs(), deadline, batch.joinRows()),
                 durable -> ticks.submit(
-                        new Submission.SyncedBatch(
+                        withStamps.apply(new Submission.SyncedBatch(
                                 new Submission.DurableBatch(
                                         id, streamId, schemaVersion, durable.holders(), requests, deadline),
-                                durable.syncedBy()),
+                                durable.syncedBy())),
                         outcome -> answer(requests, answers, outcome)),
                 failAll);
+    }
+
+    private static Function<Submission.SyncedBatch, Submission> stampsOf(OpenBatch batch) {
+        Watermark rule = batch.stream.schema().watermark();
+        if (rule == null || rule.isDerived()) {
+            return synced -> synced;
+        }
+        long[] senders = batch.parcels.stream().mapToLong(ParsedRequest::sender).toArray();
+        long[] medians = batch.parcels.stream().mapToLong(ParsedRequest::median).toArray();
+        return synced -> new Submission.StampedBatch(synced, senders, medians);
     }
 
     private static void answer(List<Submission.Request> requests, List<ParsedRequest.Answer> answers, Outcome outcome) {

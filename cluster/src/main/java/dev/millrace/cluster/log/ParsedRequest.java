@@ -7,8 +7,8 @@ import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.Bytes;
 import java.util.BitSet;
 
-/** One request's checked rows, with the way to answer it. */
-record ParsedRequest(Bytes rows, Submission.Request request, Answer answer) {
+/** One request's checked rows, with the way to answer it. For the sender and the median, see {@link Submission.StampedBatch}. */
+record ParsedRequest(Bytes rows, Submission.Request request, long sender, long median, Answer answer) {
     /** What it takes on its way, in the batch and in the submission. */
     int bytes() {
         Condition condition = request.number() == null ? null : request.number().condition();

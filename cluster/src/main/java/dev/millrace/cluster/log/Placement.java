@@ -80,7 +80,7 @@ final class Placement {
         // A member may have started again in another rack, beside the other holders of some batch.
         active.stream()
                 .filter(view.topology().racks()::isShared)
-                .forEach(member -> out.putInt(member.id()).putInt(member.rack().hashCode()));
+                .forEach(member -> out.putInt(member.id()).putText(member.rack()));
         // Other ticks now have the indexes of a lost end, which may have been audited.
         long lostEnds = view.losses().lostEnds();
         return (lostEnds == 0 ? out : out.putLong(lostEnds)).view().checksum();

@@ -27,7 +27,7 @@ public final class TimedProducers {
     private static final int MOST_NAMED = 1024;
     private static final int MOST_UNRESOLVED = 64;
 
-    private record Unresolved(String streamName, int producer) {}
+    private record Unresolved(String streamName, long producer) {}
 
     /** @param dueByMs after this it has missed its turn, having paused for twice as long as it did before */
     private record Habit(long heardAtMs, long viewTime, long dueByMs) {
@@ -63,13 +63,16 @@ public final class TimedProducers {
 
     /** For each request that comes straight from a client. */
     public void note(String streamName, @Nullable ProducerNumber number) {
-        int producer = Sender.producerOf(number);
+        if (number != null && number.bringsNoRows()) {
+            return;
+        }
+        long producer = Sender.producerOf(number);
         if (!noteIfKnown(streamName, producer) && unresolvedAtMs.size() < MOST_UNRESOLVED) {
             unresolvedAtMs.put(new Unresolved(streamName, producer), clock.steadyMs());
         }
     }
 
-    private boolean noteIfKnown(String streamName, int producer) {
+    private boolean noteIfKnown(String streamName, long producer) {
         StreamInfo stream = view.catalog().findStream(streamName);
         if (stream != null) {
             long nowMs = clock.steadyMs();

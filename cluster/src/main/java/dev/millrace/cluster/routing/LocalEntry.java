@@ -85,7 +85,14 @@ public final class LocalEntry {
                         }
                     });
                     log.setFullBatchBytes(admission.fullBatchBytes());
-                    log.ingest(request.stream(), request.format(), request.body(), number, onParsed, reply);
+                    log.ingest(
+                            request.stream(),
+                            request.format(),
+                            request.body(),
+                            number,
+                            request.sender(),
+                            onParsed,
+                            reply);
                 },
                 reply::completeExceptionally);
     }

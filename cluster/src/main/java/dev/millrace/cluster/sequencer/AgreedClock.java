@@ -32,7 +32,11 @@ final class AgreedClock {
     /** A smaller move does little harm, and may only be that readings come sooner than they did. */
     private static final long JUMP_MS = 1000;
 
-    private record Reading(long wallMinusSteadyMs, long heldStepMs, long atMs) {}
+    private record Reading(long wallMinusSteadyMs, long heldStepMs, long atMs) {
+        Reading believed() {
+            return heldStepMs > 0 ? new Reading(wallMinusSteadyMs + heldStepMs, 0, atMs) : this;
+        }
+    }
 
     private final Clock clock;
     private final SteadiedClock own;
@@ -43,6 +47,9 @@ final class AgreedClock {
     private OptionalLong runningOffsetMs = OptionalLong.empty();
 
     private long doubtEndsAtMs = Long.MAX_VALUE;
+
+    /** Until then, readings may come from nodes that have yet to hear that their step is believed. */
+    private long believesStepsUntilMs = Long.MIN_VALUE;
 
     AgreedClock(Clock clock, String self) {
         this.clock = clock;
@@ -62,10 +69,22 @@ final class AgreedClock {
     void observe(String node, long wallMs, long heldStepMs) {
         long steadyMs = clock.steadyMs();
         Deque<Reading> latest = readings.computeIfAbsent(node, unused -> new ArrayDeque<>());
-        latest.add(new Reading(wallMs - steadyMs, heldStepMs, steadyMs));
+        Reading reading = new Reading(wallMs - steadyMs, heldStepMs, steadyMs);
+        latest.add(steadyMs < believesStepsUntilMs ? reading.believed() : reading);
         if (latest.size() > READINGS_KEPT) {
             latest.remove();
         }
+    }
+
+    /** Ends the doubt about a step forward to this time. The other nodes follow when they see the ticks. */
+    void believeStep(long shownMs) {
+        long steadyMs = clock.steadyMs();
+        own.readAgainst(shownMs);
+        readings.replaceAll((node, latest) ->
+                new ArrayDeque<>(latest.stream().map(Reading::believed).toList()));
+        believesStepsUntilMs = steadyMs + READING_LIFE_MS;
+        runningOffsetMs = OptionalLong.of(shownMs - steadyMs);
+        LOG.warn("The producers' clocks have made the same step as the voters', so it is believed");
     }
 
     /** Empty until a majority's clocks are known. */

@@ -89,7 +89,7 @@ public sealed interface Decision
     /** A stall may have begun this long before the tick, so the windows since are to stay open. */
     record Doubt(long ms) implements Decision {}
 
-    /** Since the time last jumped, this stream has had rows that the jump made late, and none on time. */
+    /** The cluster's time makes this stream's rows late: it has jumped ahead of them, or doubts a step that they have made. */
     record ClocksSeemFast(int streamId) implements Decision {}
 
     /** Stops a query where its shard did, or just after this tick if that is earlier. */

@@ -21,8 +21,8 @@ import java.util.stream.Collectors;
 
 /**
  * Keeps the cluster's own delays from making rows late. Each sign that rows are held up stops their stream's clock until
- * retries have had time to land. A spell that outlasts the bound lets the clock go, and marks the windows instead. Windows on
- * {@code accepted_at} have no clock to stop, so a stall marks them, back to the last that was sealed.
+ * retries have had time to land, and so does each producer that is still {@linkplain SteadyProducers awaited}. A spell that outlasts the bound lets the clock go, and marks the windows instead. Windows on
+ * {@code accepted_at} have no clock to stop, so a stall marks them, back to the last that was sealed and for as long again.
  */
 public final class HoldRule {
     /** A spell that is this old is marked, and a hold that has run this long is not lengthened. */
@@ -35,26 +35,27 @@ public final class HoldRule {
 
     private final ClusterView view;
     private final Watermarks watermarks;
+    private final Recovery recovery;
     private final Consumer<Change> make;
 
     HoldRule(ClusterView view, Watermarks watermarks, Consumer<Change> make) {
         this.watermarks = watermarks;
+        recovery = watermarks.recovery();
         this.view = view;
         this.make = make;
     }
 
     /** Comes before the tick with this time judges any row, while the view still has the time of the one before. */
     void apply(Proposal proposal, long time) {
-        // The stall of an upgrade ends with the tick that begins the new rules.
-        boolean isThird = view.follows(Edition.THIRD)
-                || (view.time() > 0 && proposal.decisions().contains(new Decision.BeginEdition(Edition.THIRD)));
+        boolean isThird = follows(Edition.THIRD, proposal);
+        boolean isSeventh = follows(Edition.SEVENTH, proposal);
         for (Decision decision : proposal.decisions()) {
             if (decision instanceof Decision.AllHeldUp all) {
                 view.catalog().liveStreams().stream()
                         .filter(stream -> all.pastBound() || all.overdueMs() > Patience.of(stream))
                         .forEach(stream -> cover(stream, time, 0, all.pastBound(), isThird));
                 if (isThird && (all.pastBound() || all.overdueMs() > Patience.MOST_MS)) {
-                    view.catalog().liveStreams().forEach(stream -> markDelay(stream, until(time, 0)));
+                    view.catalog().liveStreams().forEach(stream -> noteStall(stream, time, 0, isSeventh));
                 }
             } else if (decision instanceof Decision.ClocksSeemFast fast) {
                 view.catalog().liveStreams().stream()
@@ -76,7 +77,7 @@ public final class HoldRule {
             } else if (envelope.submission() instanceof Submission.Stalled stalled) {
                 for (StreamInfo stream : streamsOf(stalled.sign())) {
                     cover(stream, time, stalled.sign().retryAfterMs(), false, isThird);
-                    markDelay(stream, until(time, stalled.sign().retryAfterMs()));
+                    noteStall(stream, time, stalled.sign().retryAfterMs(), isSeventh);
                 }
             } else if (envelope.submission() instanceof Submission.LateAsUsual usual) {
                 noteLateness(usual, time);
@@ -84,7 +85,7 @@ public final class HoldRule {
                 make.accept(new Change.ProducersBehind(behind.streamId(), time, behind.producers()));
             }
         }
-        watermarks.sources().awaitedAt(time).forEach(stream -> cover(stream, time, 0, false, true));
+        waitForProducers(time);
         if (isThird
                 && proposal.decisions().stream()
                         .anyMatch(each -> each instanceof Decision.OutOfStep off && off.distortsStamps())) {
@@ -97,6 +98,8 @@ public final class HoldRule {
         // Each mark ends at a whole second, so one tick in each is enough.
         if (until(time, 0) > until(view.time(), 0)) {
             view.stranded().forEach(stranded -> markStranded(stranded, time));
+            recovery.landingAfter(time + GRACE_MS).forEach(stream -> lengthenDelay(stream, time));
+            recovery.forgetLapsed();
         }
         for (Decision decision : proposal.decisions()) {
             if (decision instanceof Decision.Doubt doubt && hasUnmarkedStreamAt(time)) {
@@ -105,6 +108,29 @@ public final class HoldRule {
         }
     }
 
+    /** The stall of an upgrade ends with the tick that begins the new rules. */
+    private boolean follows(Edition edition, Proposal proposal) {
+        return view.follows(edition)
+                || (view.time() > 0 && proposal.decisions().contains(new Decision.BeginEdition(edition)));
+    }
+
+    /** A source that is behind by its own word has no part in the cluster's delays, so it marks no window on {@code accepted_at}. */
+    private void waitForProducers(long time) {
+        watermarks.sources().awaitedAt(time).forEach(stream -> cover(stream, time, 0, false, true));
+        for (StreamInfo stream : recovery.awaitedAt(time)) {
+            cover(stream, time, 0, false, true);
+            lengthenDelay(stream, time);
+        }
+    }
+
+    private void noteStall(StreamInfo stream, long time, long waitMs, boolean isSeventh) {
+        markDelay(stream, until(time, waitMs));
+        if (isSeventh && takesRecords(stream)) {
+            recovery.noteStall(stream.id(), time, until(time, waitMs), true);
+        }
+    }
+
+    /** Only for logs of release 0.3.0, whose ticks must come out the same. */
     private void noteLateness(Submission.LateAsUsual usual, long time) {
         Lateness before = view.spells(usual.streamId()).lateness();
         Lateness after = before.and(time, usual.bands());
@@ -168,6 +194,9 @@ public final class HoldRule {
         for (StreamInfo stream : view.catalog().liveStreams()) {
             if (takesRecords(stream) && (time <= stranded.anyStreamUntil() || streamIds.contains(stream.id()))) {
                 markDelay(stream, until(time, 0));
+                if (view.follows(Edition.SEVENTH)) {
+                    recovery.noteStall(stream.id(), time, until(time, 0), false);
+                }
                 mark(stream, view.spells(stream.id()).holds().clockAt(view.time()), until(time, 0), true);
             }
         }

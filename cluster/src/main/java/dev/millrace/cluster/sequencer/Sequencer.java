@@ -62,6 +62,7 @@ public final class Sequencer implements Root {
     private final Control control;
     private final AgreedClock agreedClock;
     private final Timekeeper timekeeper;
+    private final StepWitness stepWitness;
     private final TableLoads tableLoads;
     private final MemoryAccount.Share.Holding textsAndReplies;
     private final WaitingEnvelopes waiting = new WaitingEnvelopes();
@@ -87,6 +88,7 @@ public final class Sequencer implements Root {
         this.state = state;
         agreedClock = new AgreedClock(environment.clock(), environment.address());
         timekeeper = new Timekeeper(environment.clock());
+        stepWitness = new StepWitness(state.view());
         textsAndReplies = environment.memory().share(MemoryUse.CATALOG).newHolding();
         tableLoads = new TableLoads(
                 state.view(), environment.memory().share(MemoryUse.TABLES), () -> tableBytes.getAsLong());
@@ -245,6 +247,7 @@ public final class Sequencer implements Root {
         isFirstProposal = true;
         waiting.clear();
         admissions.clear();
+        stepWitness.forget();
         unapplied.clear();
         control.onLeaderChanged();
         Objects.requireNonNull(link).check();
@@ -263,7 +266,10 @@ public final class Sequencer implements Root {
         long lastTime = lastTime();
         timekeeper.due(agreedMs, lastTime, periodMs).ifPresent(time -> {
             long shownMs = agreedClock.shownMs(raft.voters()).orElse(agreedMs);
-            propose(raft, time, timekeeper.onTick(time, lastTime, agreedMs, shownMs));
+            propose(raft, time, shownMs, timekeeper.onTick(time, lastTime, agreedMs, shownMs));
+            if (stepWitness.confirmsStep(time, shownMs)) {
+                agreedClock.believeStep(shownMs);
+            }
         });
         return untilNextTickMs(agreedMs);
     }
@@ -272,7 +278,7 @@ public final class Sequencer implements Root {
         return unapplied.isEmpty() ? state.view().time() : unapplied.lastKey();
     }
 
-    private void propose(Consensus raft, long time, Decision.@Nullable OutOfStep outOfStep) {
+    private void propose(Consensus raft, long time, long shownMs, Decision.@Nullable OutOfStep outOfStep) {
         unapplied.values().forEach(names -> names.forEach(waiting::remove));
         waiting.take(envelope -> !state.isNew(envelope));
         List<Decision> decisions = new ArrayList<>(admissions.values());
@@ -294,6 +300,7 @@ public final class Sequencer implements Root {
         control.decide(raft, lastTime(), time, decisions);
         Map<WaitingEnvelopes.Name, Envelope> due =
                 waiting.take(envelope -> !state.instalments().holdUp(envelope.submission(), state.view()));
+        stepWitness.review(due.values(), time, shownMs, decisions::add);
         MemoryAccount.Share catalog = environment.memory().share(MemoryUse.CATALOG);
         due.replaceAll((name, envelope) -> tableLoads.judge(envelope, time));
         if (state.instalments().areUnderWay()

@@ -30,7 +30,6 @@ import dev.millrace.records.wire.Codec;
 import dev.millrace.sql.Inquiry;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +55,7 @@ public final class SequencerState {
             @Appended boolean hasLostEnd,
             @Appended List<Sharing> sharing,
             @Appended List<StatedSources.Saved> sources,
+            @Appended Recovery.@Nullable Saved recovery,
             @Appended SeriesRule.@Nullable Saved series) {
         static final Codec<Saved> CODEC = Codec.of(Saved.class);
     }
@@ -175,7 +175,7 @@ public final class SequencerState {
                 long firstOffset = nextOffsets.computeIfAbsent(batch.streamId(), view::nextOffset);
                 BatchJudge.Verdict verdict = judge.log(batch, time, firstOffset);
                 batches.add(verdict.batch());
-                noteProducers(batch, verdict.batch(), time);
+                registry.watermarks().noteProducers(batch, envelope.submission(), verdict.batch(), time);
                 nextOffsets.put(batch.streamId(), firstOffset + verdict.batch().rowCount());
                 receipts.add(receipt(envelope, verdict.outcome()));
             } else {
@@ -209,27 +209,6 @@ public final class SequencerState {
         return tick;
     }
 
-    /** Of the requests that added rows. */
-    private void noteProducers(Submission.DurableBatch batch, TickBatch logged, long time) {
-        int streamId = batch.streamId();
-        if (!view.follows(Edition.SIXTH) || view.derived().get(streamId) != null) {
-            return;
-        }
-        BitSet skipped = new BitSet();
-        for (int pair = 0; pair < logged.skipped().length; pair += 2) {
-            skipped.set(logged.skipped()[pair], logged.skipped()[pair + 1]);
-        }
-        int row = 0;
-        for (Submission.Request request : batch.requests()) {
-            int taken = request.rowCount()
-                    - skipped.get(row, row + request.rowCount()).cardinality();
-            row += request.rowCount();
-            if (taken > 0) {
-                registry.watermarks().noteProducer(streamId, request, batch.id().incarnation(), time);
-            }
-        }
-    }
-
     Saved snapshot() {
         return new Saved(
                 view.snapshot(),
@@ -246,6 +225,7 @@ public final class SequencerState {
                 hasLostEnd,
                 registry.watermarks().sharing(),
                 registry.watermarks().sources().snapshot(),
+                registry.watermarks().recovery().snapshot(),
                 conditions.series().snapshot());
     }
 
@@ -265,6 +245,7 @@ public final class SequencerState {
         hasLostEnd = saved.hasLostEnd();
         registry.watermarks().restoreSharing(saved.sharing());
         registry.watermarks().sources().restore(saved.sources());
+        registry.watermarks().recovery().restore(saved.recovery());
     }
 
     private void noteOutOfStep(Decision.OutOfStep outOfStep, Gap span) {
@@ -282,9 +263,10 @@ public final class SequencerState {
 
     /** Unwraps a batch, unless a holder that synced it has started again, perhaps with another disk. */
     private Submission ifStillSynced(Submission submission) {
-        return submission instanceof Submission.SyncedBatch synced && origins.areCurrent(synced.syncedBy())
+        Submission bare = submission instanceof Submission.StampedBatch stamped ? stamped.synced() : submission;
+        return bare instanceof Submission.SyncedBatch synced && origins.areCurrent(synced.syncedBy())
                 ? synced.batch()
-                : submission;
+                : bare;
     }
 
     /** A DROP in the log of release 0.1.0 must be replayed whole. */
@@ -522,7 +504,7 @@ public final class SequencerState {
     private void make(Change change) {
         if (change instanceof Change.StreamDropped dropped) {
             conditions.forget(dropped.streamId());
-            registry.watermarks().sources().forget(dropped.streamId());
+            registry.watermarks().onDropped(dropped.streamId());
             derived.onDropping(dropped.streamId());
         } else if (change instanceof Change.QueryDropped dropped) {
             derived.onDropping(dropped);

@@ -18,9 +18,13 @@ record Sharing(int streamId, int last, long sharedAt, long movedAt) {
     }
 
     /** With a request, which is older if all its stamps are before the stream's newest. */
-    Sharing and(@Nullable ProducerNumber number, int node, boolean isOlder, long time) {
+    Sharing and(@Nullable ProducerNumber number, boolean isSeventh, int node, boolean isOlder, long time) {
         boolean isNamed = number != null && number.goesByNumber();
-        int producer = isNamed ? Sender.producerOf(number) : node;
+        int producer = !isNamed
+                ? node
+                : isSeventh
+                        ? Long.hashCode(Sender.producerOf(number))
+                        : Objects.requireNonNull(number).producerId().hashCode();
         // A producer's first request may simply follow another's last.
         boolean isSign = isNamed
                 ? producer != last && Objects.requireNonNull(number).sequence() > 0

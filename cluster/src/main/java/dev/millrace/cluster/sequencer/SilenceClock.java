@@ -1,7 +1,5 @@
 package dev.millrace.cluster.sequencer;
 
-import dev.millrace.cluster.view.Spells;
-
 /**
  * Times the silence of one stream's producers. Nobody can be heard while the ticks stop, so that time does not count. While the cluster
  * stalls the stream in any other way, the clock runs at a tenth of its speed, so that even an endless overload ends every wait.
@@ -26,9 +24,7 @@ final class SilenceClock {
         return (now - reading) / SLOWDOWN;
     }
 
-    /** For each tick, once its stalls are in the view. */
-    void advance(Spells spells, long lastTime, long time) {
-        boolean isStalled = time - spells.stalledFrom() <= HoldRule.GRACE_MS;
-        now += Math.min(time - lastTime, LONGEST_TICK_MS) * (isStalled ? 1 : SLOWDOWN);
+    void advance(long tickMs, boolean isStalled) {
+        now += Math.min(tickMs, LONGEST_TICK_MS) * (isStalled ? 1 : SLOWDOWN);
     }
 }

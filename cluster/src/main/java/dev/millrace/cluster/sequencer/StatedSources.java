@@ -131,13 +131,13 @@ final class StatedSources {
      *
      * @return by stream, the least time of the sources that were given up
      */
-    Map<Integer, Long> giveUpSilent(long lastTime, long time) {
+    Map<Integer, Long> giveUpSilent(long lastTime, long time, IntPredicate isStalled) {
         if (streams.isEmpty()) {
             return Map.of();
         }
         Map<Integer, Long> givenUp = new TreeMap<>();
         streams.forEach((streamId, stream) -> {
-            stream.clock.advance(view.spells(streamId), lastTime, time);
+            stream.clock.advance(time - lastTime, isStalled.test(streamId));
             while (!stream.byName.isEmpty()) {
                 Source source = stream.byName.values().iterator().next();
                 if (stream.clock.msSince(source.heardAt) <= SILENCE_MS) {

@@ -80,12 +80,17 @@ public final class SteadiedClock {
         believedOffsetMs += Math.max(-mostMs, Math.min(mostMs, stepMs));
     }
 
-    /** A clock that was wrong may step towards the cluster's time at once. A right one may not, since ticks can be stale. */
+    /**
+     * A clock that was wrong may step towards the cluster's time at once. A right one may only follow it forward, since ticks can be
+     * stale.
+     */
     public Reading readAgainst(long clusterTime) {
         Reading reading = read();
         long shownMs = reading.timeMs() + reading.heldStepMs();
         confirmed |= Math.abs(reading.timeMs() - clusterTime) <= STEP_MS;
-        if (confirmed || Math.abs(shownMs - clusterTime) >= Math.abs(reading.timeMs() - clusterTime)) {
+        boolean followsJump = reading.heldStepMs() > 0 && Math.abs(shownMs - clusterTime) <= NEW_DOUBT_MS;
+        if ((confirmed && !followsJump)
+                || Math.abs(shownMs - clusterTime) >= Math.abs(reading.timeMs() - clusterTime)) {
             return reading;
         }
         believedOffsetMs = seenOffsetMs;

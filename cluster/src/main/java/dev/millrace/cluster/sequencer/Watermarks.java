@@ -7,6 +7,7 @@ import dev.millrace.cluster.view.MissedRows;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
+import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.cluster.view.WindowClock;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.time.DataClock;
@@ -15,6 +16,7 @@ import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.StampSummary;
 import dev.millrace.records.Watermark;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +42,7 @@ final class Watermarks {
 
     private final ClusterView view;
     private final StatedSources sources;
+    private final Recovery recovery;
     private final Map<Integer, Sharing> sharing = new TreeMap<>();
     private final Map<Integer, DataClock> clocks = new TreeMap<>();
 
@@ -55,6 +58,11 @@ final class Watermarks {
     Watermarks(ClusterView view) {
         this.view = view;
         sources = new StatedSources(view);
+        recovery = new Recovery(view, this);
+    }
+
+    Recovery recovery() {
+        return recovery;
     }
 
     StatedSources sources() {
@@ -63,8 +71,10 @@ final class Watermarks {
 
     /** For the cluster's status. */
     List<String> problems() {
-        return sources.problems(streamId ->
-                clocks.containsKey(streamId) && clockOf(streamId).believes(sources.leastThrough(streamId) + 1));
+        List<String> problems = new ArrayList<>(recovery.problems());
+        problems.addAll(sources.problems(streamId ->
+                clocks.containsKey(streamId) && clockOf(streamId).believes(sources.leastThrough(streamId) + 1)));
+        return problems;
     }
 
     /** What the rows of the tick that is being made are judged by. It is 0 for a stream with no watermark. */
@@ -79,9 +89,18 @@ final class Watermarks {
         return rule.followsData() ? clockOf(streamId).watermark() : rule.behind(clockAt(streamId, acceptedAt));
     }
 
+    /** Where the stream's watermark would be at this time with no hold. */
+    long unheld(int streamId, long time) {
+        Watermark rule = Objects.requireNonNull(ruleOf(streamId));
+        return rule.followsData()
+                ? clockOf(streamId).unheldAt(Math.min(time, sources.leastThrough(streamId)))
+                : rule.behind(time);
+    }
+
     /** For each request that the tick takes in, in order. */
     void observe(int streamId, @Nullable StampSummary request) {
         if (request != null) {
+            clockOf(streamId).skipIntervalOver(recovery.stalledAt(streamId), view.time());
             clockOf(streamId).observe(request, view.time(), view.follows(Edition.SIXTH));
             restless.add(streamId);
             for (StampSummary.Run run : request.runs()) {
@@ -92,14 +111,42 @@ final class Watermarks {
         }
     }
 
-    /** For each request that has been observed. The node is the one that took it. */
-    void noteProducer(int streamId, Submission.Request request, int node, long time) {
+    /** For each batch once it has been observed, with the submission that brought it. Only requests that added rows count. */
+    void noteProducers(Submission.DurableBatch batch, Submission submission, TickBatch logged, long time) {
+        int streamId = batch.streamId();
+        if (!view.follows(Edition.SIXTH)
+                || ruleOf(streamId) == null
+                || view.derived().get(streamId) != null) {
+            return;
+        }
+        BitSet skipped = new BitSet();
+        for (int pair = 0; pair < logged.skipped().length; pair += 2) {
+            skipped.set(logged.skipped()[pair], logged.skipped()[pair + 1]);
+        }
+        int end = 0;
+        for (int index = 0; index < batch.requests().size(); index++) {
+            Submission.Request request = batch.requests().get(index);
+            int first = end;
+            end += request.rowCount();
+            if (skipped.nextClearBit(first) < end) {
+                noteSharing(streamId, request, batch.id().incarnation(), time);
+                if (submission instanceof Submission.StampedBatch stamped) {
+                    boolean isAddress =
+                            request.number() == null || !request.number().goesByNumber();
+                    recovery.noteRequest(streamId, stamped.senders()[index], isAddress, stamped.medians()[index], time);
+                }
+            }
+        }
+    }
+
+    /** The node is the one that took the request. */
+    private void noteSharing(int streamId, Submission.Request request, int node, long time) {
         StampSummary stamps = request.stamps();
         if (stamps != null) {
             boolean isOlder =
                     stamps.runs().stream().allMatch(run -> clockOf(streamId).believes(run.to() + 1));
             Sharing before = sharing.getOrDefault(streamId, new Sharing(streamId, node, 0, 0));
-            sharing.put(streamId, before.and(request.number(), node, isOlder, time));
+            sharing.put(streamId, before.and(request.number(), view.follows(Edition.SEVENTH), node, isOlder, time));
         }
     }
 
@@ -109,11 +156,11 @@ final class Watermarks {
             outdated.forEach(streamId -> renew(streamId, time, make));
             outdated.clear();
         }
-        Map<Integer, Long> givenUp = sources.giveUpSilent(lastTime, time);
+        Map<Integer, Long> givenUp = sources.giveUpSilent(lastTime, time, id -> recovery.isStalled(id, time));
         for (Iterator<Integer> streamIds = restless.iterator(); streamIds.hasNext(); ) {
             int streamId = streamIds.next();
             DataClock clock = clockOf(streamId);
-            if (view.spells(streamId).delayedBefore() > time) {
+            if (mayDelayARequest(streamId, time)) {
                 clock.noteDelay(time);
             }
             long clockTime = clockAt(streamId, time - 1);
@@ -132,6 +179,7 @@ final class Watermarks {
             }
             long unheld = clock.unheldAt(Math.min(time - 1, stated));
             if (view.follows(Edition.SIXTH)
+                    && !view.follows(Edition.SEVENTH)
                     && isHeld
                     && unheld
                             > Math.max(clock.watermark(), view.spells(streamId).unheldBy(time))) {
@@ -143,6 +191,13 @@ final class Watermarks {
         }
         ahead.forEach((streamId, runs) -> tellOfUnbelieved(streamId, runs, time, make));
         ahead.clear();
+    }
+
+    /** Marks outlast a stall, for the sake of its backlog. No request is held up meanwhile. */
+    private boolean mayDelayARequest(int streamId, long time) {
+        return view.follows(Edition.SEVENTH)
+                ? recovery.isStalled(streamId, time)
+                : view.spells(streamId).delayedBefore() > time;
     }
 
     /** The watermark passes rows that may be waiting: fast data has overtaken a hold, or a silent source was given up. */
@@ -218,6 +273,12 @@ final class Watermarks {
         }
         DataClock clock = clocks.get(stream.id());
         return clock == null ? 0 : clock.completeFrom();
+    }
+
+    /** Nobody is waited for on a dropped stream. */
+    void onDropped(int streamId) {
+        sources.forget(streamId);
+        recovery.forget(streamId);
     }
 
     /** For a dropped stream that leaves the view. */

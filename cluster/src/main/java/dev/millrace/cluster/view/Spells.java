@@ -3,10 +3,7 @@ package dev.millrace.cluster.view;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,12 +15,7 @@ public final class Spells {
      */
     private static final int KEPT_HOLDS = 256;
 
-    /** A node asks about a request as soon as it has the tick. */
     private static final int KEPT_MOVES = 4;
-
-    private static final int KEPT_PRODUCERS = 4096;
-
-    private static final long PRODUCERS_KEPT_MS = 5 * 60_000;
 
     private final Holds holds = new Holds();
     private final Holds marks = new Holds();
@@ -31,11 +23,6 @@ public final class Spells {
     private @Nullable Gap lastDelay;
     private long onTimeAt;
     private Lateness lateness = Lateness.NONE;
-
-    /** By producer, the least recent first. */
-    private final Map<Integer, Long> behindAt = new LinkedHashMap<>();
-
-    private long anyBehindAt;
 
     /** The last few, oldest first. */
     private List<Change.MoveHeldBack> heldBack = List.of();
@@ -69,27 +56,18 @@ public final class Spells {
         return lastDelay == null ? 0 : lastDelay.from();
     }
 
-    /** Of the rows that no spell delayed. */
+    /** Only for replaying a log of release 0.3.0. */
     public Lateness lateness() {
         return lateness;
     }
 
-    /** With no hold, a watermark on the data would have reached at least this by a recent time. */
+    /** Only for replaying a log of release 0.3.0. See {@link Change.MoveHeldBack}. */
     public long unheldBy(long time) {
         long reached = 0;
         for (Change.MoveHeldBack move : heldBack) {
             reached = move.time() <= time ? move.watermark() : reached;
         }
         return reached;
-    }
-
-    /** When the producer was last named as behind, or 0 if that was well before the last who was. */
-    public long behindAt(int producer) {
-        return behindAt.getOrDefault(producer, 0L);
-    }
-
-    public long anyBehindAt() {
-        return anyBehindAt;
     }
 
     long onTimeAt() {
@@ -107,19 +85,6 @@ public final class Spells {
     void apply(Change.MoveHeldBack move) {
         heldBack = Stream.concat(heldBack.stream().skip(heldBack.size() < KEPT_MOVES ? 0 : 1), Stream.of(move))
                 .toList();
-    }
-
-    void apply(Change.ProducersBehind behind) {
-        anyBehindAt = behind.time();
-        for (int producer : behind.producers()) {
-            behindAt.remove(producer);
-            behindAt.put(producer, behind.time());
-        }
-        Iterator<Long> times = behindAt.values().iterator();
-        while (times.hasNext()
-                && (times.next() < anyBehindAt - PRODUCERS_KEPT_MS || behindAt.size() > KEPT_PRODUCERS)) {
-            times.remove();
-        }
     }
 
     void apply(Change.RowsDelayed delayed) {
@@ -156,8 +121,6 @@ public final class Spells {
             changes.add(new Change.LatenessChanged(streamId, lateness));
         }
         changes.addAll(heldBack);
-        behindAt.forEach(
-                (producer, time) -> changes.add(new Change.ProducersBehind(streamId, time, List.of(producer))));
         return changes;
     }
 }

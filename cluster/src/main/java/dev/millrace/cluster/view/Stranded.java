@@ -11,13 +11,13 @@ import org.jspecify.annotations.Nullable;
  * @param senders those that used it, and have been seen at no other node
  */
 public record Stranded(int memberId, long anyStreamUntil, List<Sender> senders) {
-    /** A producer goes by the hash of its id. */
-    public record Sender(int streamId, int producer) {
+    /** A producer goes by the hash of its id. Release 0.3.0 stored one of 32 bits in the same bytes, which matches no later one. */
+    public record Sender(int streamId, long producer) {
         /** Stands for any number of producers that cannot be told apart. */
-        public static final int UNNAMED = 0;
+        public static final long UNNAMED = 0;
 
-        public static int producerOf(@Nullable ProducerNumber number) {
-            return number == null ? UNNAMED : number.producerId().hashCode();
+        public static long producerOf(@Nullable ProducerNumber number) {
+            return number == null || !number.goesByNumber() ? UNNAMED : ProducerNumber.hashOf(number.producerId());
         }
 
         public static Sender anyOf(int streamId) {

@@ -31,7 +31,8 @@ public sealed interface Submission
                 Submission.OutOfDisk,
                 Submission.Recall,
                 Submission.LateAsUsual,
-                Submission.Behind {
+                Submission.Behind,
+                Submission.StampedBatch {
     /** Changes nothing. Its receipt is a tick that was committed after it was made. */
     record Barrier() implements Submission {}
 
@@ -52,6 +53,14 @@ public sealed interface Submission
      * @param syncedBy the incarnations of the holders that synced it
      */
     record SyncedBatch(DurableBatch batch, int[] syncedBy) implements Submission {}
+
+    /**
+     * A batch of a stream with a watermark, with what tells whether each request's producer is keeping up.
+     *
+     * @param senders for each request, the hash of its producer's id, or else of its client's address
+     * @param medians for each, its {@link dev.millrace.engine.time.Stamps#tailMedian}
+     */
+    record StampedBatch(SyncedBatch synced, long[] senders, long[] medians) implements Submission {}
 
     /** Asks about a numbered request of records that its node cannot take now. The outcome is {@link Outcome.Logged} if it is a repeat. */
     record Recall(int streamId, ProducerNumber number, long digest) implements Submission {}
@@ -99,10 +108,10 @@ public sealed interface Submission
     /** A sign of a refusal, or of a delay that is long enough to distort windows on {@code accepted_at}. */
     record Stalled(HeldUp sign) implements Submission {}
 
-    /** A request that no stall had delayed had late rows in these bands of {@link Lateness}, or in none. */
+    /** Only in logs of release 0.3.0. See {@link Lateness}. */
     record LateAsUsual(int streamId, long bands) implements Submission {}
 
-    /** These producers, by the hashes of their ids, are still catching up from a spell. */
+    /** Only in logs of release 0.3.0. These producers, by the hashes of their ids, were still catching up. */
     record Behind(int streamId, List<Integer> producers) implements Submission {}
 
     /** A replica asks to save a checkpoint of this time. The answer is in the view: see {@link Change.FloorRaised}. */

@@ -58,9 +58,7 @@ final class TimePart implements ViewPart {
                 Change.LatenessChanged.class,
                 changed -> spellsOf(changed.streamId()).apply(changed));
         changes.on(Change.MoveHeldBack.class, move -> spellsOf(move.streamId()).apply(move));
-        changes.on(
-                Change.ProducersBehind.class,
-                behind -> spellsOf(behind.streamId()).apply(behind));
+        changes.ignore(Change.ProducersBehind.class);
     }
 
     private Spells spellsOf(int streamId) {

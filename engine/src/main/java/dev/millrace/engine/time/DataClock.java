@@ -116,6 +116,13 @@ public final class DataClock {
         }
     }
 
+    /** Before each request. The time since the one before says nothing of the stream's pace if the cluster has stalled since. */
+    public void skipIntervalOver(long stalledAt, long now) {
+        if (habits != null) {
+            habits.skipIntervalOver(stalledAt, now);
+        }
+    }
+
     /** For each tick in which the cluster is delaying the stream's rows. */
     public void noteDelay(long now) {
         if (habits != null && outliers.awaitLull()) {

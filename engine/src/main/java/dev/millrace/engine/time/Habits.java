@@ -47,6 +47,12 @@ public final class Habits {
         requestAt = Math.max(requestAt, now);
     }
 
+    void skipIntervalOver(long stalledAt, long now) {
+        if (requestAt > 0 && stalledAt > requestAt) {
+            noteDelay(now);
+        }
+    }
+
     void noteRows(int count) {
         rows = Math.min(SETTLED_ROWS, rows + count);
     }

@@ -43,8 +43,7 @@ public record StampSummary(List<Run> runs, int tailRows, long tailMedian) {
     /** May sort the stamps, which are in the request's order. */
     static StampSummary of(long[] stamps, int count, long maxJumpMs) {
         long[] tail = Arrays.copyOfRange(stamps, Math.max(0, count - DataClock.WITNESSES), count);
-        Arrays.sort(tail);
-        long median = tail[(tail.length - 1) / 2];
+        long median = medianOf(tail, tail.length);
 
         LongSummaryStatistics all = Arrays.stream(stamps, 0, count).summaryStatistics();
         if (all.getMax() - all.getMin() <= Math.min(NEAR_MS, maxJumpMs)) {
@@ -72,6 +71,12 @@ public record StampSummary(List<Run> runs, int tailRows, long tailMedian) {
                 .flatMapToLong(run -> LongStream.of(run.from, run.to))
                 .toArray();
         return new StampSummary(Stream.concat(largest.stream(), outline(others)).toList(), tail.length, median);
+    }
+
+    /** The lower one. It sorts them. */
+    static long medianOf(long[] stamps, int count) {
+        Arrays.sort(stamps, 0, count);
+        return stamps[(count - 1) / 2];
     }
 
     /** Adds stamps that must not move the watermark to the summary of the rest, if there are any. */

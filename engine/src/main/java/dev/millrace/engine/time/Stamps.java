@@ -79,9 +79,16 @@ public final class Stamps {
         return late;
     }
 
-    /** How far each row is behind where a watermark on the clock would be with no hold. */
-    public LongStream behindMs(long acceptedAt) {
-        return from(0, acceptedAt).map(stamp -> rule.behind(acceptedAt) - stamp);
+    /** Over half of the last 100 stamps that are not NULL are at least this. It is negative if there are none. */
+    public long tailMedian() {
+        long[] tail = new long[Math.min(stamps.length, DataClock.WITNESSES)];
+        int count = 0;
+        for (int row = stamps.length - 1; row >= 0 && count < tail.length; row--) {
+            if (stamps[row] >= 0) {
+                tail[count++] = stamps[row];
+            }
+        }
+        return count == 0 ? NULL : StampSummary.medianOf(tail, count);
     }
 
     /** How far the rows from this stamp on are below the watermark, if they are. */

@@ -1,9 +1,9 @@
 package dev.millrace.server.peer;
 
-import dev.millrace.server.runtime.Refusals;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.server.runtime.Address;
 import dev.millrace.server.runtime.NettyLoop;
+import dev.millrace.server.runtime.Refusals;
 import dev.millrace.server.runtime.Sockets;
 import dev.millrace.server.security.Tls;
 import io.netty.buffer.ByteBuf;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.cluster.Node;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Spells;
+import dev.millrace.records.Condition;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
@@ -39,6 +40,41 @@ final class AbsentNodesTest {
 
         assertThat(spells().markedBefore()).isZero();
         assertThat(spells().delayedBefore()).isLessThan(desk.now() - 35_000);
+    }
+
+    @Test
+    void norIfTheLeaderDiesJustAfterIt() {
+        drain();
+        String leader = desk.status().leader();
+        stop();
+        desk.world.machine(leader).kill();
+        desk.world.runFor(45_000);
+
+        assertThat(spells().markedBefore()).isZero();
+        assertThat(spells().delayedBefore()).isLessThan(desk.now() - 20_000);
+    }
+
+    @Test
+    void aProducerIsNotTakenForAnotherWhoseIdHasTheSameHashCode() {
+        assertWaitedForBeside(new ProducerNumber("gw-AP", 0), new ProducerNumber("gw-B1", 0));
+    }
+
+    @Test
+    void norIsOneOfLineProtocolTakenForAnother() {
+        assertWaitedForBeside(
+                new ProducerNumber("line protocol", 0, new Condition.Unseen(1, 1)),
+                new ProducerNumber("line protocol", 0, new Condition.Unseen(2, 2)));
+    }
+
+    private void assertWaitedForBeside(ProducerNumber own, ProducerNumber others) {
+        desk.world.runFor(301_000);
+        send(leaving, own);
+        desk.world.runFor(1_000);
+        leaving.machine().kill();
+        send(desk.fleet.hosts().get(0), others);
+        desk.world.runFor(45_000);
+
+        assertThat(isMarkedNow()).isTrue();
     }
 
     @Test
@@ -243,8 +279,12 @@ final class AbsentNodesTest {
     }
 
     private void sendAsGateway(Host entry, long sequence) {
+        send(entry, new ProducerNumber("gateway", sequence));
+    }
+
+    private void send(Host entry, ProducerNumber number) {
         Bytes row = Bytes.of("{}".getBytes(StandardCharsets.UTF_8));
-        desk.await(entry.node().ingest("s", RecordFormat.NDJSON, row, new ProducerNumber("gateway", sequence)));
+        desk.await(entry.node().ingest("s", RecordFormat.NDJSON, row, number));
     }
 
     private void setStanding(Member.Standing standing) {

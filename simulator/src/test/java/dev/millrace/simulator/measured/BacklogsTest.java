@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.records.Notice;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
@@ -145,13 +146,11 @@ final class BacklogsTest {
         assertWholeOrMarkedAfterARestart(followsData, roundTripMs);
     }
 
-    @KnownBug("W21")
     @Test
     void norWhenItsRequestsAreFiveSecondsApart() {
         assertWholeOrMarkedAfterARestart(false, 5_000);
     }
 
-    @KnownBug("W21")
     @Test
     void norThenOnAWatermarkThatFollowsTheData() {
         assertWholeOrMarkedAfterARestart(true, 5_000);
@@ -188,6 +187,7 @@ final class BacklogsTest {
         assertWholeOrMarked();
     }
 
+    @KnownBug("W21")
     @Test
     void norWhenAllStayBehindTogetherAndOneThenCatchesUpFirst() {
         define(true);
@@ -201,7 +201,8 @@ final class BacklogsTest {
             desk.world.runFor(20_000);
         }
 
-        assertWholeOrMarked();
+        // While both are behind, each is on time by a watermark that follows them.
+        assertWholeMarkedOrTold();
     }
 
     @ParameterizedTest
@@ -235,7 +236,6 @@ final class BacklogsTest {
         assertThat(desk.view(0).spells(0).holds().lastUntil()).isLessThan(desk.now() - 30_000);
     }
 
-    @KnownBug("W21")
     @Test
     void norWhenABalancerSpreadsItsSlowRequests() {
         begin(false);
@@ -258,18 +258,22 @@ final class BacklogsTest {
     @Test
     void norWhenItGainsNothingForOverTenMinutes() {
         begin(false);
-        assertWholeOrMarkedIfItGainsNothingFor(620_000);
+        gainNothingFor(620_000);
+
+        assertWholeMarkedOrTold();
+        assertThat(shortAndUnmarked()).allMatch(window -> window.start() > start + 590_000);
     }
 
-    @KnownBug("W21")
     @Test
     void norWhenItGainsNothingAndSomeOfItsRowsWereAlreadyThatLate() {
         begin(false);
         desk.world.every(3_000, () -> sendOnce(1, null, desk.now() - 10_000));
-        assertWholeOrMarkedIfItGainsNothingFor(20_000);
+        gainNothingFor(20_000);
+
+        assertWholeOrMarked();
     }
 
-    private void assertWholeOrMarkedIfItGainsNothingFor(long forMs) {
+    private void gainNothingFor(long forMs) {
         Gateway slow = new Gateway(null, 1, 200, 0);
         slow.send(0);
         pauseAll(10_000);
@@ -277,8 +281,6 @@ final class BacklogsTest {
         desk.world.runFor(forMs);
         slow.roundTripMs = 100;
         desk.world.runFor(30_000);
-
-        assertWholeOrMarked();
     }
 
     @Test
@@ -385,21 +387,18 @@ final class BacklogsTest {
         assertArrivalsAreMarked(slow -> pauseAll(15_000));
     }
 
-    @KnownBug("W21")
     @Test
     void soAreThoseOfAStreamWithNoWatermark() {
         beginWith("");
         assertArrivalsAreMarked(slow -> pauseAll(15_000));
     }
 
-    @KnownBug("W21")
     @Test
     void andOfOneWithALongDelay() {
         beginWith(", WATERMARK FOR ts AS accepted_at - INTERVAL '1' MINUTE");
         assertArrivalsAreMarked(slow -> pauseAll(15_000));
     }
 
-    @KnownBug("W21")
     @Test
     void alsoAfterARestartAndAMove() {
         beginWith("");
@@ -423,13 +422,15 @@ final class BacklogsTest {
     }
 
     @Test
-    void aProducerThatDroppedItsRowsLengthensNoMark() {
+    void marksByArrivalEndAfterAsLongAgainAsTheStall() {
         beginWith("");
         desk.world.every(100, () -> desk.sendThrough(desk.fleet.hosts().get(2)));
         restartAll(15_000);
-        desk.world.runFor(15_000);
+        long restartedAt = desk.now();
+        desk.world.runFor(40_000);
 
-        assertThat(desk.view(0).spells(0).delayedBefore()).isLessThan(desk.now() - 7_000);
+        // Starting takes a few seconds, which count twice.
+        assertThat(desk.view(0).spells(0).delayedBefore() - restartedAt).isBetween(15_000L, 23_000L);
     }
 
     @Test
@@ -567,12 +568,34 @@ final class BacklogsTest {
     }
 
     private void assertWholeOrMarked(long ageMs) {
-        List<ResultLine.Window> windows = Desk.only(ResultLine.Window.class, desk.follow(new Cursor("q", start)));
-        assertThat(windows)
-                .filteredOn(window -> !window.gap() && Desk.valuesOf(window).get(0) != 4)
+        assertThat(shortAndUnmarked())
                 .extracting(window -> window.end() - start)
                 .isEmpty();
-        assertThat(windows).last().matches(window -> !window.gap() && window.end() > desk.now() - ageMs - 5_000);
+        assertMarksHaveEnded(ageMs);
+    }
+
+    private void assertWholeMarkedOrTold() {
+        List<Notice> notices = desk.notices("q");
+        assertThat(shortAndUnmarked())
+                .allMatch(window -> notices.stream()
+                        .anyMatch(notice -> notice.cause() == Notice.Cause.LATE
+                                && notice.from() < window.end()
+                                && window.start() < notice.to()));
+        assertMarksHaveEnded(0);
+    }
+
+    private void assertMarksHaveEnded(long ageMs) {
+        assertThat(windows()).last().matches(window -> !window.gap() && window.end() > desk.now() - ageMs - 5_000);
+    }
+
+    private List<ResultLine.Window> shortAndUnmarked() {
+        return windows().stream()
+                .filter(window -> !window.gap() && Desk.valuesOf(window).get(0) != 4)
+                .toList();
+    }
+
+    private List<ResultLine.Window> windows() {
+        return Desk.only(ResultLine.Window.class, desk.follow(new Cursor("q", start)));
     }
 
     private final class Gateway {

@@ -5,6 +5,7 @@ import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.ON_DATA;
 import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.countPer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.simulator.fleet.Host;
 import dev.millrace.testkit.KnownBug;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -30,5 +31,25 @@ final class WrongStampsTest {
         desk.send(HISTORY + 30_000);
 
         assertThat(desk.raised("a").get(0).keys().rowCount()).isEqualTo(1);
+    }
+
+    @Test
+    void aRestartDoesNotLengthenThePauseThatEndsAReplay() {
+        long history = ReportedTimeFaultsTest.HISTORY;
+        Desk desk = new Desk(ReportedTimeFaultsTest.ON_DATA + ReportedTimeFaultsTest.countPer("60 s"));
+        for (int row = 0; row < 30; row++) {
+            desk.send(history + row);
+        }
+        desk.fleet.hosts().forEach(Host::hold);
+        desk.fleet.hosts().forEach(host -> host.machine().kill());
+        desk.world.runFor(30_000);
+        desk.fleet.hosts().forEach(Host::release);
+        desk.world.runFor(15_000);
+        desk.send(history + 30);
+        desk.world.runFor(8_000);
+        desk.send(history + 3_600_000);
+        desk.world.runFor(2_500);
+
+        assertThat(desk.windows("q")).hasSize(1);
     }
 }

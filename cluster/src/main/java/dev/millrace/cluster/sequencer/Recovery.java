@@ -1,0 +1,139 @@
+package dev.millrace.cluster.sequencer;
+
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Spells;
+import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.engine.Lane;
+import dev.millrace.records.Watermark;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Each stream's last stall, and whether its backlog may still be landing. It has nothing from before the seventh edition. */
+final class Recovery {
+    record Saved(List<Stall> stalls, List<SteadyProducers.Saved> producers) {}
+
+    private final ClusterView view;
+    private final Watermarks watermarks;
+    private final SteadyProducers producers;
+    private final Map<Integer, Stall> stalls = new TreeMap<>();
+
+    Recovery(ClusterView view, Watermarks watermarks) {
+        this.view = view;
+        this.watermarks = watermarks;
+        producers = new SteadyProducers(view);
+    }
+
+    /**
+     * For each sign of a stall, before the tick with this time has been applied.
+     *
+     * @param mayEnd false if the rows wait for a node that is away, whose return is a sign of its own
+     */
+    void noteStall(int streamId, long time, long until, boolean mayEnd) {
+        Stall last = stalls.get(streamId);
+        Stall stall = Stall.afterSign(last, streamId, view.sealedThrough(), time, until);
+        stalls.put(streamId, mayEnd ? stall.withBacklog() : stall);
+        if (last == null || Lane.WHOLE_SECONDS.epochEnd(time) > Lane.WHOLE_SECONDS.epochEnd(last.signAt())) {
+            producers.awaitAll(streamId, view.time(), time);
+        }
+    }
+
+    /** For each request that adds rows with stamps. */
+    void noteRequest(int streamId, long sender, boolean isAddress, long median, long time) {
+        Watermark rule = ruleOf(streamId);
+        long unheld = watermarks.unheld(streamId, time - 1);
+        if (median < 0 || rule.isReplay(unheld, time) || median > time - 1 + rule.maxAheadMs()) {
+            return;
+        }
+        if (median >= unheld) {
+            producers.onTime(streamId, sender, median, time);
+        } else {
+            producers.late(streamId, sender, isAddress, median, wasDelayed(streamId, median, time), time);
+        }
+    }
+
+    /** For each tick: the streams that must go on waiting for a producer. */
+    List<StreamInfo> awaitedAt(long time) {
+        List<Integer> streamIds =
+                producers.awaitedAt(time, this::stalledAt, streamId -> watermarks.unheld(streamId, time));
+        return streamIds.isEmpty()
+                ? List.of()
+                : streamIds.stream().map(view.catalog()::stream).toList();
+    }
+
+    /** Once a second: the streams in which a backlog may be landing even after this time. */
+    List<StreamInfo> landingAfter(long time) {
+        return stalls.values().stream()
+                .filter(stall -> stall.backlogUntil() > time)
+                .map(stall -> view.catalog().stream(stall.streamId()))
+                .toList();
+    }
+
+    /** Once a second. */
+    void forgetLapsed() {
+        producers.forgetLapsed(view.time());
+    }
+
+    /** The time of the last sign of a stall, or 0. */
+    long stalledAt(int streamId) {
+        Stall stall = stalls.get(streamId);
+        return stall == null ? 0 : stall.signAt();
+    }
+
+    /** Whether the retries of its last stall have yet to land. */
+    boolean isStalled(int streamId, long time) {
+        Stall stall = stalls.get(streamId);
+        return stall != null && time < stall.until();
+    }
+
+    /** For the cluster's status. */
+    List<String> problems() {
+        return stalls.keySet().stream()
+                .filter(streamId -> !isStalled(streamId, view.time()) && isInSpell(streamId, view.time()))
+                .filter(streamId -> producers.awaitedCount(streamId) > 0)
+                .map(streamId -> "Producers of "
+                        + view.catalog().stream(streamId).name().written() + " that are still behind after a stall: "
+                        + producers.awaitedCount(streamId) + ". Its results wait for them, or are marked.")
+                .toList();
+    }
+
+    void forget(int streamId) {
+        stalls.remove(streamId);
+        producers.forget(streamId);
+    }
+
+    Saved snapshot() {
+        return new Saved(List.copyOf(stalls.values()), producers.snapshot());
+    }
+
+    /** Call after the view has been restored. An earlier release saved nothing. */
+    void restore(@Nullable Saved saved) {
+        stalls.clear();
+        if (saved != null) {
+            saved.stalls.forEach(stall -> stalls.put(stall.streamId(), stall));
+        }
+        producers.restore(saved == null ? List.of() : saved.producers);
+    }
+
+    /** Whether a row with this stamp was on time when the last stall began, and due before it ended. */
+    private boolean wasDelayed(int streamId, long stamp, long time) {
+        Stall stall = stalls.get(streamId);
+        if (stall == null || !isInSpell(streamId, time)) {
+            return false;
+        }
+        Watermark rule = ruleOf(streamId);
+        long first = rule.followsData() ? view.watermarks(streamId).at(stall.from()) : rule.behind(stall.from());
+        return stamp >= first && stamp <= first + rule.delayMs() + stall.lengthMs();
+    }
+
+    private boolean isInSpell(int streamId, long time) {
+        Spells spells = view.spells(streamId);
+        return time < Math.max(spells.holds().lastUntil(), spells.markedBefore());
+    }
+
+    private Watermark ruleOf(int streamId) {
+        return Objects.requireNonNull(view.catalog().stream(streamId).schema().watermark());
+    }
+}

@@ -1,0 +1,105 @@
+package dev.millrace.simulator.measured;
+
+import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.ON_CLOCK;
+import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.ON_DATA;
+import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.countPer;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.simulator.fleet.Shape;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** All clocks step forward by more than {@code max_ahead}, the producers' too, as on waking from a suspend. */
+final class SuspendTest {
+    private static final long DAY_MS = 86_400_000;
+
+    private Desk desk;
+    private final List<Long> lateStamps = new ArrayList<>();
+
+    @ParameterizedTest
+    @CsvSource({"1, false, 70000", "3, false, 70000", "5, false, 3000000", "3, true, 70000"})
+    void rowsCountAgainWithinSecondsAndTheOthersAreMarked(int nodes, boolean followsData, long stepMs) {
+        begin(nodes, followsData ? ON_DATA : ON_CLOCK, stepMs);
+        long wokeAt = desk.now() + stepMs;
+        send(stepMs, 30_000);
+
+        assertThat(lateStamps).isNotEmpty().allMatch(stamp -> stamp < wokeAt + 3_000);
+        assertLateRowsAreMarked();
+        assertThat(Desk.only(ResultLine.Window.class, lines())).last().matches(window -> !window.gap());
+        assertThat(desk.status().problems()).isEmpty();
+    }
+
+    @Test
+    void theNextLeaderKeepsTheNewTime() {
+        begin(3, ON_CLOCK, 70_000);
+        send(70_000, 10_000);
+        desk.world.machine(desk.status().leader()).kill();
+        desk.world.runFor(20_000);
+
+        assertThat(desk.view(0).time() - desk.now()).isBetween(69_000L, 71_000L);
+    }
+
+    @Test
+    void aLongStepIsDoubtedAsEverAndMarksMeanwhile() {
+        begin(3, ON_CLOCK + "CREATE ALARM sag ON s RAISE WHEN kw < 0;", DAY_MS);
+        long steppedAt = desk.now();
+        send(DAY_MS, 30_000);
+
+        assertThat(desk.view(0).time()).isLessThanOrEqualTo(desk.now());
+        assertThat(Desk.only(ResultLine.Lost.class, desk.follow(new Cursor("sag", 0L))))
+                .anyMatch(lost -> lost.from() <= steppedAt + 20_000 && steppedAt + 20_000 < lost.to());
+        send(DAY_MS, 260_000);
+        desk.world.runFor(30_000);
+        assertLateRowsAreMarked();
+    }
+
+    @Test
+    void aStepIsNotBelievedWhileAProducerKeepsTheOldTime() {
+        begin(3, ON_CLOCK, 70_000);
+        for (int round = 0; round < 20; round++) {
+            send(0, 400);
+            send(70_000, 400);
+        }
+        desk.fleet.hosts().forEach(host -> host.stepClock(0, false));
+        send(0, 10_000);
+
+        assertThat(desk.view(0).time()).isLessThanOrEqualTo(desk.now());
+        assertThat(desk.view(0).spells(0).markedBefore()).isBetween(desk.now() - 10_000, desk.now() - 5_000);
+    }
+
+    private void begin(int nodes, String stream, long stepMs) {
+        desk = new Desk(Shape.ofNodes(nodes), stream + countPer("1 s"));
+        send(0, 5_000);
+        desk.fleet.hosts().forEach(host -> host.stepClock(stepMs, false));
+    }
+
+    private void send(long aheadMs, long forMs) {
+        for (long end = desk.now() + forMs; desk.now() < end; desk.world.runFor(200)) {
+            long stamp = desk.now() + aheadMs;
+            if (desk.send(stamp).late() > 0) {
+                lateStamps.add(stamp);
+            }
+        }
+    }
+
+    private void assertLateRowsAreMarked() {
+        List<ResultLine> lines = lines();
+        assertThat(lateStamps)
+                .allMatch(stamp -> lines.stream()
+                        .anyMatch(line -> line instanceof ResultLine.Lost lost
+                                ? lost.from() <= stamp && stamp < lost.to()
+                                : line instanceof ResultLine.Window window
+                                        && window.gap()
+                                        && window.start() <= stamp
+                                        && stamp < window.end()));
+    }
+
+    private List<ResultLine> lines() {
+        return desk.follow(new Cursor("q", 0L));
+    }
+}
