@@ -15,4 +15,19 @@ Until its next tick, a leader that has doubted now does so again only after 300 
 
 **Cost.** One more commit before the first tick after a leader's stall.
 
-**Not covered.** A leader that runs on while it is cut off proposes ticks for up to 100 ms after the first that did not commit, or for longer if replies are only delayed. A successor's first ticks may fall in that time. This was not staged.
+## A leader that runs on while it is cut off
+
+It proposes ticks for up to 100 ms after the first that did not commit, and a successor's first ticks may fall in that time. If the old leader's log is then the last one left, those ticks commit, and the lost end begins after
+records that the successor acknowledged.
+
+**Fix.** Each proposal already says which tick its leader had applied. The sequencer keeps that tick's time, and from the seventh edition the `lost` notice starts there. No successor's tick can be earlier.
+
+| Other way | Why not |
+|---|---|
+| Start the `lost` lines there too | The ticks in between are in the log, and their windows were given before the loss was named. A notice may overlap results, and a line may not |
+| Drop the uncommitted ticks | They may have committed after all, so that loses acknowledged records |
+| Have a successor wait until no such tick is possible | Every failover would take over 100 ms longer |
+
+**Test.** `LostEndTest.norDoesOneThatRanOnWhileItWasCutOff`.
+
+**Cost.** Each `lost` notice starts a tick or two earlier.

@@ -17,9 +17,21 @@ alone, since refusing could block the only way to recover.
 The first list of known bugs had this too: any 100,000 changes pushed out all that their user had done before. That needed no ill will. A program that writes a table by SQL once a second lost, within two days,
 the record of its user's tokens and drops. Each action of each user now has its own share, and the largest share loses its oldest entry. `AuditLogTest.norItsOwnRarerDeeds` fails without that.
 
-**Still open.** Some 100,000 changes of one kind push out that user's older ones of the same kind (`AccessTest.aUserCannotPushItsOwnDeedsOutOfTheAuditRecord`). The gap shows in the entries' numbers. A record of bounded size
-must forget or refuse, so only these were left:
+## Floods of one kind
 
-- **Refusing changes** while young entries would be lost. It would stop that same program, and could refuse a revocation.
-- **A file on each voter.** It must be in the disk account, so it only raises the count: 2,500 requests that name 40,000 queries each fill 1 GiB.
-- **Writing what leaves to the node's log.** This was written and taken out again. That log is outside the disk account, so a user could have filled the disk through it.
+Some 100,000 changes of one kind still pushed out that user's older ones of the same kind. With alarm orders, whose entries hold their text, 140 statements were enough.
+
+**Fix.** From the seventh edition no entry leaves the voters' memory until it has been filed in the log. A tick carries a page of up to 256 Ki characters, the sequencer remembers which tick has which numbers,
+and the cut keeps those ticks for 7 days. A reader gets the tick's index from the leader, and reads it from the tick history. A cluster that never fills the record files nothing. The entries of earlier releases
+are filed like any others.
+
+| Other way | Why not |
+|---|---|
+| An ordinary stream, written by the leader | Its writes can fail or lag, so the sequencer would have to refuse changes meanwhile, though `DROP` and revocations must always work. It would have to be hidden from `read` tokens, and kept from `DROP` and ingest. It would keep ticks just as long |
+| Refusing changes while young entries would be lost | It would stop a program that writes a table once a second, and could refuse a revocation |
+| A file on each voter | It needs its own repair, and its own part in the disk account |
+| The node's log | That is outside the disk account, so a user could fill the disk through it |
+
+**Tests.** `AccessTest.aUserCannotPushItsOwnDeedsOutOfTheAuditRecord` floods three nodes, restarts them with one disk empty, and reads every entry. `AuditLogTest` has expiry, snapshots and a flood inside one tick.
+
+**Cost.** While anything is filed, every node keeps up to 7 days of ticks, as it does for a stream with that retention. A longer time would grow that with no way to free it. An entry that is over 7 days old can still be pushed out.

@@ -114,7 +114,7 @@ final class Parts {
         timedProducers = new TimedProducers(environment.clock(), ticks.view());
         slowness = new SlownessMeter(environment, messenger, ticks, log.history()::syncMs);
         sql = new SqlRequests(environment, ticks, new DefinitionTexts(messenger, ticks, sequencer));
-        administration = new Administration(environment.loop(), messenger, ticks, sequencer);
+        administration = new Administration(environment.loop(), messenger, ticks, log.history(), sequencer);
         delays = new DelayMeter(environment.clock());
         eventLog = new EventLog(ticks);
         // They hear each tick in this order.

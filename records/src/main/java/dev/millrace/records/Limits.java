@@ -115,8 +115,11 @@ public final class Limits {
 
     public static final int TOKENS = 10_000;
 
-    /** Past this, the oldest entries of the audit record are forgotten. */
+    /** Past this, entries of the audit record move from the voters' memory to the log. */
     public static final int AUDIT_CHARS = 8 << 20;
+
+    /** How long the log keeps them. */
+    public static final long AUDIT_RETENTION_MS = 7L * 24 * 3_600_000;
 
     private Limits() {}
 }

@@ -8,11 +8,8 @@ import dev.millrace.cluster.access.Session;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.sequencer.AuditEntry;
-import dev.millrace.cluster.sequencer.AuditLog;
 import dev.millrace.cluster.status.DelayMeter;
 import dev.millrace.cluster.view.Caller;
-import dev.millrace.cluster.view.Change;
-import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Role;
 import dev.millrace.cluster.view.StreamInfo;
@@ -26,7 +23,6 @@ import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.world.FakeDisk;
-import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -450,17 +446,39 @@ class AccessTest {
                         "purge_query [counts]");
     }
 
-    @KnownBug("S4")
+    /** The only stream's records expire at once, so nothing else keeps the log's ticks. */
     @Test
     void aUserCannotPushItsOwnDeedsOutOfTheAuditRecord() {
-        AuditLog audit = new AuditLog();
-        Caller max = new Caller("max", "max", List.of(Role.ADMIN));
-        ClusterView view = new ClusterView();
-        audit.add(max, List.of(new Change.TokenChanged(token("backdoor", "max", Role.ADMIN))), view);
-        for (int number = 0; number < 200_000; number++) {
-            audit.add(max, List.of(new Change.TokenChanged(token("noise-" + number, "max", Role.READ))), view);
+        Session max = user("max", Role.ADMIN);
+        scene.await(max.sql("""
+                DROP STREAM s CASCADE;
+                CREATE STREAM doors (name VARCHAR) WITH (retention = '1 second');
+                CREATE ALARM opened ON doors PER name RAISE WHEN name IS NOT NULL""", null));
+        String order = "CLEAR ALARM opened WHERE name = '%s'";
+        scene.await(max.sql(order.formatted("backdoor"), null));
+        int noise = 2 * Limits.AUDIT_CHARS / 60_000;
+        for (int number = 0; number < noise; number++) {
+            scene.await(max.sql(order.formatted(number + "x".repeat(60_000)), null));
         }
-        assertThat(audit.page(0).get(0).subjects()).containsExactly("backdoor");
+        scene.world.runFor(PAST_A_SNAPSHOT_MS);
+        restart(0, 1, 2);
+        scene.machine(2).kill();
+        scene.machine(2).disk().wipe();
+        restart(2);
+
+        Session reader = admit(2, FIRST);
+        List<AuditEntry> all = new ArrayList<>();
+        for (List<AuditEntry> page = scene.await(reader.audit(0)); !page.isEmpty(); ) {
+            all.addAll(page);
+            page = scene.await(reader.audit(page.get(page.size() - 1).number() + 1));
+        }
+        List<AuditEntry> orders = all.stream()
+                .filter(entry -> entry.action().equals("clear_alarm"))
+                .toList();
+        assertThat(orders.get(0).subjects()).containsExactly(order.formatted("backdoor"));
+        assertThat(orders.size()).isEqualTo(1 + noise);
+        assertThat(all.stream().map(AuditEntry::number))
+                .isEqualTo(LongStream.range(0, all.size()).boxed().toList());
     }
 
     @Test

@@ -1,8 +1,10 @@
 package dev.millrace.cluster.access;
 
+import dev.millrace.cluster.log.TickHistory;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.sequencer.AuditEntry;
+import dev.millrace.cluster.sequencer.AuditLog;
 import dev.millrace.cluster.sequencer.Sequencer;
 import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.view.Outcome;
@@ -20,19 +22,19 @@ public final class Administration {
 
     record AuditRequest(long from) {}
 
-    record AuditPage(List<AuditEntry> entries) {}
-
     private final Loop loop;
     private final Messenger messenger;
     private final TickLink ticks;
+    private final TickHistory history;
 
-    public Administration(Loop loop, Messenger messenger, TickLink ticks, Sequencer sequencer) {
+    public Administration(Loop loop, Messenger messenger, TickLink ticks, TickHistory history, Sequencer sequencer) {
+        this.history = history;
         this.loop = loop;
         this.messenger = messenger;
         this.ticks = ticks;
-        messenger.answer(AuditRequest.class, AuditPage.class, (from, request, reply) -> {
+        messenger.answer(AuditRequest.class, AuditLog.Page.class, (from, request, reply) -> {
             if (messenger.address().equals(sequencer.leader())) {
-                reply.accept(new AuditPage(sequencer.audit().page(request.from())));
+                reply.accept(sequencer.audit().page(request.from()));
             }
         });
     }
@@ -62,10 +64,26 @@ public final class Administration {
         messenger.ask(
                 Objects.requireNonNullElse(ticks.leader(), messenger.address()),
                 new AuditRequest(from),
-                AuditPage.class,
+                AuditLog.Page.class,
                 LEADER_REPLY_WITHIN_MS,
-                page -> reply.complete(page.entries()),
+                page -> fetch(page, from, reply),
                 () -> reply.completeExceptionally(noLeader()));
+    }
+
+    private void fetch(AuditLog.Page page, long from, CompletableFuture<List<AuditEntry>> reply) {
+        if (page.filedInTick() == 0) {
+            reply.complete(page.entries());
+            return;
+        }
+        history.read(page.filedInTick(), found -> {
+            List<AuditEntry> entries = found.isEmpty() ? List.of() : AuditLog.pageIn(found.get(0), from);
+            if (entries.isEmpty()) {
+                reply.completeExceptionally(new MillraceException(
+                        ErrorCode.UNAVAILABLE, "no node that answers has the audit entries from " + from + " on"));
+            } else {
+                reply.complete(entries);
+            }
+        });
     }
 
     private static MillraceException noLeader() {

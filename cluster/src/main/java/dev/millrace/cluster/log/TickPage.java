@@ -45,7 +45,9 @@ record TickPage(List<Tick> ticks) {
         private static long weightOf(Change change) {
             long bytes = change instanceof Change.RowsWritten written
                     ? written.rows().length()
-                    : Charges.of(change);
+                    : change instanceof Change.AuditFiled filed
+                            ? filed.entries().length()
+                            : Charges.of(change);
             return Math.max(CHANGE_WEIGHT, bytes / BYTES_PER_WEIGHT);
         }
 

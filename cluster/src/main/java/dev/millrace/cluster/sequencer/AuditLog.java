@@ -6,13 +6,14 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.Submission;
+import dev.millrace.cluster.view.Tick;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -23,13 +24,22 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Who changed what, as part of the voters' replicated state. When it is full, the commonest action of one user loses its oldest entry, so
- * a busy user pushes out neither what the others did nor its own rarer deeds.
+ * Who changed what, as part of the voters' replicated state. When that is full, the commonest action of one user gives up its oldest entry,
+ * so rare deeds stay for good. No entry leaves before it has been {@linkplain FiledPages filed} in the log, where only time removes it.
  */
 public final class AuditLog {
     private static final int PAGE_CHARS = 256 << 10;
+
+    /**
+     * Where the entries from some number on begin.
+     *
+     * @param filedInTick if it is not 0, they are in that tick
+     */
+    public record Page(List<AuditEntry> entries, long filedInTick) {}
 
     /** One that is internal is only a means to another, of the same request. */
     private record Deed(String action, String subject, boolean isInternal) {
@@ -49,6 +59,7 @@ public final class AuditLog {
 
     private final NavigableMap<Long, AuditEntry> entries = new TreeMap<>();
     private final Map<String, Share> shares = new TreeMap<>();
+    private final FiledPages filed = new FiledPages();
     private long chars;
 
     /** The view must have taken the changes. */
@@ -93,11 +104,79 @@ public final class AuditLog {
         append(new AuditEntry(Math.max(nextNumber(), time), time, "", "", "end_of_log_lost", subjects));
     }
 
-    /** Some of the entries that are kept from this number on. It is empty only at the end. */
-    public List<AuditEntry> page(long from) {
+    /** Some of the entries from this number on, or the tick that has them. There is neither only at the end. */
+    public Page page(long from) {
+        FiledPages.Place place = filed.firstReaching(from);
+        List<AuditEntry> before =
+                pageOf(entries.subMap(from, Math.max(from, place == null ? Long.MAX_VALUE : place.first()))
+                        .values());
+        return new Page(before, place == null || !before.isEmpty() ? 0 : place.tickIndex());
+    }
+
+    /** Some of the entries from this number on, of those that the tick filed. */
+    public static List<AuditEntry> pageIn(Tick tick, long from) {
+        return pageOf(FiledPages.entriesIn(tick).stream()
+                .filter(entry -> entry.number() >= from)
+                .toList());
+    }
+
+    /** Call it once in each tick. A large tick holds up every node, so it files one page at most unless the record is far too full. */
+    void makeRoom(ClusterView view, Consumer<Change> make) {
+        if (chars <= Limits.AUDIT_CHARS || !view.follows(Edition.SEVENTH)) {
+            return;
+        }
+        List<AuditEntry> filing = new ArrayList<>();
+        long unfiledFrom = filed.unfiledFrom();
+        for (Share share = fullestShare(); share != null; share = fullestShare()) {
+            if (share.entries.element().number() < unfiledFrom) {
+                forgetOldestOf(share);
+            } else if (filing.isEmpty() || chars > 2L * Limits.AUDIT_CHARS) {
+                filing.addAll(pageOf(entries.tailMap(unfiledFrom).values()));
+                unfiledFrom = filing.get(filing.size() - 1).number() + 1;
+            } else {
+                break;
+            }
+        }
+        if (!filing.isEmpty()) {
+            make.accept(filed.file(filing, view));
+        }
+    }
+
+    FiledPages filed() {
+        return filed;
+    }
+
+    List<AuditEntry> snapshot() {
+        return List.copyOf(entries.values());
+    }
+
+    void restore(List<AuditEntry> saved, List<FiledPages.Place> places) {
+        entries.clear();
+        shares.clear();
+        chars = 0;
+        saved.forEach(this::append);
+        filed.restore(places);
+    }
+
+    private long nextNumber() {
+        return entries.isEmpty() ? 0 : entries.lastKey() + 1;
+    }
+
+    /** Null if there is room. The newest entry stays, since the numbers go on from it. */
+    private @Nullable Share fullestShare() {
+        AuditEntry newest = entries.lastEntry().getValue();
+        return chars - newest.chars() <= Limits.AUDIT_CHARS
+                ? null
+                : shares.values().stream()
+                        .filter(share -> share.entries.element().number() < newest.number())
+                        .max(Comparator.comparingLong(share -> share.chars))
+                        .orElseThrow();
+    }
+
+    private static List<AuditEntry> pageOf(Collection<AuditEntry> candidates) {
         List<AuditEntry> page = new ArrayList<>();
         long pageChars = 0;
-        for (AuditEntry entry : entries.tailMap(from, true).values()) {
+        for (AuditEntry entry : candidates) {
             if (pageChars >= PAGE_CHARS) {
                 break;
             }
@@ -107,30 +186,7 @@ public final class AuditLog {
         return page;
     }
 
-    public List<AuditEntry> snapshot() {
-        return List.copyOf(entries.values());
-    }
-
-    public void restore(List<AuditEntry> saved) {
-        entries.clear();
-        shares.clear();
-        chars = 0;
-        saved.forEach(this::keep);
-    }
-
-    private long nextNumber() {
-        return entries.isEmpty() ? 0 : entries.lastKey() + 1;
-    }
-
-    /** Room is made first, so the newest entry is always kept, and the numbers go on from it. */
     private void append(AuditEntry entry) {
-        while (chars > Limits.AUDIT_CHARS) {
-            forgetOldestOf(Collections.max(shares.values(), Comparator.comparingLong(share -> share.chars)));
-        }
-        keep(entry);
-    }
-
-    private void keep(AuditEntry entry) {
         Share share = shares.computeIfAbsent(shareOf(entry), key -> new Share());
         share.entries.add(entry);
         share.chars += entry.chars();

@@ -18,6 +18,9 @@ final class LossRule {
     private final AuditLog audit;
     private final Consumer<Change> make;
 
+    /** The time of the last tick that a leader is known to have seen commit, or 0. */
+    private long committedTime;
+
     LossRule(ClusterView view, Origins origins, Registry registry, AuditLog audit, Consumer<Change> make) {
         this.view = view;
         this.origins = origins;
@@ -33,6 +36,14 @@ final class LossRule {
         }
     }
 
+    long committedTime() {
+        return committedTime;
+    }
+
+    void noteCommitted(long time) {
+        committedTime = time;
+    }
+
     /** Comes before the tick admits anyone. The lost ticks may have admitted starts, whose batches are on disks under their ids. */
     void nameLostEnd(Proposal proposal) {
         boolean isFifth = followsOrBegins(Edition.FIFTH, proposal);
@@ -46,6 +57,9 @@ final class LossRule {
                     origins.skipIncarnations();
                 }
                 make.accept(new Change.LossNamed(null, lost.since(), view.time(), view.tickIndex(), new long[0]));
+                if (view.follows(Edition.SEVENTH) && committedTime > 0 && committedTime < lost.since()) {
+                    make.accept(new Change.LossToldFrom(view.time(), committedTime));
+                }
                 if (followsOrBegins(Edition.SIXTH, proposal)) {
                     audit.addLostEnd(lost.since(), view.time());
                 }

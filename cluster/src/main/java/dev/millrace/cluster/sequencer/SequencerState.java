@@ -56,7 +56,9 @@ public final class SequencerState {
             @Appended List<Sharing> sharing,
             @Appended List<StatedSources.Saved> sources,
             @Appended Recovery.@Nullable Saved recovery,
-            @Appended SeriesRule.@Nullable Saved series) {
+            @Appended SeriesRule.@Nullable Saved series,
+            @Appended List<FiledPages.Place> filedAudit,
+            @Appended long committedTime) {
         static final Codec<Saved> CODEC = Codec.of(Saved.class);
     }
 
@@ -203,6 +205,7 @@ public final class SequencerState {
         derived.dropUnread(changes);
         producers.forgetIdle(time, view.running());
         conditions.forgetOld(SeriesRule.Moment.at(time, view));
+        audit.makeRoom(view, this::make);
         Tick tick = new Tick(view.tickIndex(), time, batches, changes, receipts);
         view.apply(new Change.Chained(Chain.next(view.checksum(), tick)));
         keeper.add(tick);
@@ -226,7 +229,9 @@ public final class SequencerState {
                 registry.watermarks().sharing(),
                 registry.watermarks().sources().snapshot(),
                 registry.watermarks().recovery().snapshot(),
-                conditions.series().snapshot());
+                conditions.series().snapshot(),
+                audit.filed().snapshot(),
+                lossRule.committedTime());
     }
 
     void restore(Saved saved) {
@@ -238,7 +243,8 @@ public final class SequencerState {
         registry.watermarks().restoreLearnt(saved.learnt());
         derived.restore();
         keeper.restore(saved.ticks());
-        audit.restore(saved.audit());
+        audit.restore(saved.audit(), saved.filedAudit());
+        lossRule.noteCommitted(saved.committedTime());
         points.restore(saved.points());
         conditions.series().restore(saved.series());
         instalments.restore(saved.instalments());
@@ -477,6 +483,10 @@ public final class SequencerState {
         });
         cases.on(Decision.TrimProducers.class, trim -> producers.trimTo(trim.bytes()));
         cases.on(Decision.Room.class, room -> producers.longReplies().trimTo(room.repliesBytes()));
+        cases.on(
+                Decision.Confirm.class,
+                applied -> Optional.ofNullable(keeper.unarchived(applied.tickIndex()))
+                        .ifPresent(tick -> lossRule.noteCommitted(tick.time())));
         cases.on(Decision.TicksArchived.class, archived -> keeper.archivedThrough(archived.index()));
         cases.on(Decision.Make.class, made -> {
             // The rest of a list of drops would be refused for a name that had expired since it was checked.
@@ -487,7 +497,6 @@ public final class SequencerState {
 
         // The rules of time and loss read these from the proposal, before its requests are judged.
         cases.ignore(Decision.OutOfStep.class);
-        cases.ignore(Decision.Confirm.class);
         cases.ignore(Decision.Doubt.class);
         cases.ignore(Decision.ClocksSeemFast.class);
         cases.ignore(Decision.AllHeldUp.class);
@@ -497,7 +506,7 @@ public final class SequencerState {
         // A fork that is newer than the decision still needs the log from its parent's checkpoints on.
         long time = Math.min(saved.time(), view.shardMap().newbornsNeedLogFrom());
         if (time > view.cut().time()) {
-            make(keeper.cutAt(time, view));
+            make(keeper.cutAt(time, audit.filed().expire(view), view));
         }
     }
 

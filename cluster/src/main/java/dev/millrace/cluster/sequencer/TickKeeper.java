@@ -37,9 +37,9 @@ final class TickKeeper {
         unarchived.headMap(index, true).clear();
     }
 
-    /** Ticks are needed to redo the windows after {@code savedTime}, and to find the records within retention. */
-    Change.Cut cutAt(long savedTime, ClusterView view) {
-        long neededFrom = savedTime;
+    /** Ticks are needed to redo the windows after {@code savedTime}, to find the records within retention, and for the audit record. */
+    Change.Cut cutAt(long savedTime, long auditFrom, ClusterView view) {
+        long neededFrom = Math.min(savedTime, auditFrom);
         for (StreamInfo stream : view.catalog().streams()) {
             neededFrom = Math.min(neededFrom, Math.max(stream.createdAt(), view.expiredThrough(stream.retentionMs())));
         }

@@ -78,7 +78,9 @@ public sealed interface Change
                 Change.LatenessChanged,
                 Change.MoveHeldBack,
                 Change.ProducersBehind,
-                Change.TimersMarked {
+                Change.TimersMarked,
+                Change.AuditFiled,
+                Change.LossToldFrom {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -308,4 +310,13 @@ public sealed interface Change
 
     /** Every copy of the shard's windows is gone. It begins again from nothing after this tick, which stops its queries. */
     record ShardRestarted(ShardId shard, long time, long tickIndex) implements Change {}
+
+    /** Older entries of the audit record, which are read from this tick. */
+    record AuditFiled(Bytes entries) implements Change {}
+
+    /**
+     * The lost end that was named at this time may have had records from {@code from} on. The ticks between that and its
+     * {@link LossNamed#after} are in the log, but nobody had seen them commit, so a successor may have made others.
+     */
+    record LossToldFrom(long at, long from) implements Change {}
 }

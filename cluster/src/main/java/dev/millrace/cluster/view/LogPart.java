@@ -20,6 +20,7 @@ final class LogPart implements ViewPart {
         changes.on(Change.Chained.class, chained -> checksum = chained.checksum());
         changes.on(Change.RulesChanged.class, this::begin);
         changes.on(Change.EditionBegun.class, this::begin);
+        changes.ignore(Change.AuditFiled.class);
     }
 
     private void begin(Change.NewRules rules) {

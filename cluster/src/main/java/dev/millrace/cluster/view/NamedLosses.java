@@ -19,6 +19,7 @@ public final class NamedLosses {
     private final Map<ShardId, LongSet> batchesByShard = new HashMap<>();
 
     private final Map<ShardId, Change.ShardRestarted> restarts = new LinkedHashMap<>();
+    private final Map<Long, Change.LossToldFrom> toldByTime = new LinkedHashMap<>();
     private long acceptedAt;
 
     /** Whether an operator has accepted a loss since every shard was last known to be safe. */
@@ -50,6 +51,12 @@ public final class NamedLosses {
             }
         }
         return through;
+    }
+
+    /** From when records may be missing. For a lost end that can be a little before the last tick that was kept. */
+    public long toldFrom(Change.LossNamed loss) {
+        Change.LossToldFrom told = loss.shard() == null ? toldByTime.get(loss.at()) : null;
+        return told == null ? loss.after() : told.from();
     }
 
     public boolean hasLostEndSince(long knownAt) {
@@ -134,6 +141,7 @@ public final class NamedLosses {
     List<Change> toChanges() {
         List<Change> changes = new ArrayList<>(all);
         changes.addAll(restarts.values());
+        changes.addAll(toldByTime.values());
         changes.add(new Change.LossAcceptedAt(acceptedAt));
         return changes;
     }
@@ -144,6 +152,10 @@ public final class NamedLosses {
 
     void add(Change.ShardRestarted restarted) {
         restarts.put(restarted.shard(), restarted);
+    }
+
+    void add(Change.LossToldFrom told) {
+        toldByTime.put(told.at(), told);
     }
 
     void add(Change.LossNamed loss) {
