@@ -1,0 +1,31 @@
+# Telling a query's subscribers of the rows that it left out
+
+Each query on measured time must say, for each second, how many of the rows that it matched came too late. That must be exact, the same on every node, and free when no row is late.
+
+## Options
+
+| Option | Cost |
+|---|---|
+| A hidden query for each filter, over `S_late` | Up to twice the catalog, at about 3 kB each, and a second index. Every listing, limit, drop, move and upgrade must know of them. One could be stopped while its query went on. It also needs the watermark as a column, since which rows a query leaves out depends on its windows |
+| Lines among the query's own results | Their windows are behind the cursor. A reader of results would have to fetch all the results under it to find them |
+| **A second id in the query's shard** | Chosen |
+
+## How it works
+
+The query's own match finds the row. A match that is left out adds to a count, a least and a greatest stamp beside the fold's entry, and goes down a ladder of thresholds as faults do.
+The partial has one more entry, under the twin's id. The shard adds those up for each query and second, and gives them as windows of the twin.
+
+So a twin has no plan, no entry in the catalog or the log, and no state until a row is late. It starts, forks, stops and ends with its query, and queries from before an upgrade have one at once.
+`Catalog.query` and `ShardMap` answer for a twin's id, which is all that storing, copying and delivering its windows need.
+
+| Detail | Why |
+|---|---|
+| An entry says after what time its queries must end | Rows that come just after a `DROP`, in the same epoch, still reach the shard for the other queries of the fold |
+| A twin's last window ends with its query | Otherwise the rows of the last second would be untold |
+| The view keeps a dropped derived stream's inputs | A dropped reader can still be followed from its start |
+| A twin is kept for the longest retention above it, and so is its dropped query's entry in the catalog | A reader may keep a day of results from an input that keeps a minute |
+
+## What it does not cover
+
+A subscriber is told of the rows that are accepted while its definition is in force. A replacement with a wider filter does not tell of those that it left out before it took over,
+and a reader does not tell of those that its input left out before the reader was created. Either matters only to sliding windows that span that moment, or to stamps past `max_ahead`.
