@@ -16,9 +16,14 @@ final class ChildJvm implements AutoCloseable {
     private Process process;
 
     ChildJvm(Path log, String mainClass, String... arguments) {
+        this(log, List.of(), mainClass, arguments);
+    }
+
+    ChildJvm(Path log, List<String> jvmOptions, String mainClass, String... arguments) {
         this.log = log;
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(List.of("-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData"));
+        command.addAll(jvmOptions);
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass));
         command.addAll(List.of(arguments));
         start();

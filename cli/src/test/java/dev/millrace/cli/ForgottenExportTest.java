@@ -5,19 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.cli.local.LocalCluster;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.server.runtime.FreePorts;
-import dev.millrace.testkit.KnownBug;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** On a broker that forgets a transactional id after a second, and not a week. */
 class ForgottenExportTest {
-    /** What is left is what a first start finds. */
+    /** All that is left of the first start is the offset that it took among the results. */
     @Test
-    @KnownBug(value = "K26", seconds = 120)
+    @Timeout(120)
     void cursorsThatAreDeletedBeforeTheFirstResultStopTheExportForGood(@TempDir Path dir) throws Exception {
         int port = FreePorts.inARow(4);
         LocalCluster cluster = new LocalCluster(dir.resolve("cluster"), 1, port, null, List.of());

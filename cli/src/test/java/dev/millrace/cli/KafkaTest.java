@@ -455,6 +455,112 @@ class KafkaTest {
         assertThat(Logs.column(client, "meters_rejected", "content")).containsExactly("meter three");
     }
 
+    /** The connector is started again between the row and its tombstone. */
+    @Test
+    void aTombstoneWhoseKeyIsNotItsRowsStopsTheConnector() throws Exception {
+        client.sql("CREATE TABLE serials (serial VARCHAR PRIMARY KEY)");
+        createTopics(1, "serials");
+        send("serials", 0, "Struct{serial=A7}", "{\"serial\": \"A7\"}", null);
+        send("serials", 0, "meter-B8", "{\"serial\": \"B8\"}");
+        connector("in", "serials", "--topic=serials");
+        await(() -> Logs.sizeOf(client, "serials") == 3);
+        stopConnectors();
+        send("serials", 0, "meter-B8", new String[] {null});
+
+        assertFails(run("in", "serials", "--topic=serials"), "the topic's keys are not the table's");
+        List<Object> left = new ArrayList<>();
+        client.readTable("serials", row -> left.add(Logs.parse(row).get("serial")));
+        assertThat(left).containsExactly("B8");
+    }
+
+    /** The copy lacks the first message, so its offsets are not the original's. */
+    @Test
+    void aMirrorIsReadOnlyFromOffsetsThatAreGiven() throws Exception {
+        client.sql("CREATE STREAM mirrored (id BIGINT)");
+        createTopics(1, "mirrored", "east.mirrored");
+        send("mirrored", 0, null, "{\"id\": 1}", "{\"id\": 2}");
+        send("east.mirrored", 0, null, "{\"id\": 2}", "{\"id\": 3}");
+        connector("in", "mirrored", "--topic=mirrored");
+        await(() -> Logs.sizeOf(client, "mirrored") == 2);
+        stopConnectors();
+        String copy = "--topic=east.mirrored";
+        String continues = "--continues=" + idOf("mirrored");
+
+        assertFails(
+                run("in", "mirrored", copy, "--from-now", "--skip-lost"), idOf("mirrored") + " (read up to offsets 2)");
+        assertFails(run("in", "mirrored", copy, continues, "--offsets=3"), "go from 0 to its end at 2");
+        assertFails(run("in", "mirrored", copy, continues, "--offsets=1,1"), "one offset for each partition");
+        assertFails(run("in", "mirrored", copy, "--continues=typo", "--offsets=1"), "must name another topic");
+        ChildJvm in = connector("in", "mirrored", copy, continues, "--offsets=1");
+        await(() -> Logs.sizeOf(client, "mirrored") == 3);
+        restart(in);
+        send("east.mirrored", 0, null, "{\"id\": 4}");
+        await(() -> Logs.sizeOf(client, "mirrored") >= 4);
+
+        assertFails(
+                run("in", "mirrored", "--topic=mirrored"),
+                "To come back, start with --continues " + idOf("east.mirrored"));
+        assertThat(Logs.column(client, "mirrored", "id")).containsExactly(1L, 2L, 3L, 4L);
+    }
+
+    /** To the connector, a topic that has been deleted is as one in another cluster. */
+    @Test
+    void aFurtherTopicNeedsConsentOnlyIfAnEarlierOneIsOutOfSight() throws Exception {
+        client.sql("CREATE STREAM regions (id BIGINT)");
+        createTopics(1, "region_1", "region_2", "region_3");
+        for (int region = 1; region <= 3; region++) {
+            send("region_" + region, 0, null, "{\"id\": " + region + "}");
+        }
+        connector("in", "regions", "--topic=region_1");
+        await(() -> Logs.sizeOf(client, "regions") == 1);
+        connector("in", "regions", "--topic=region_2");
+        await(() -> Logs.sizeOf(client, "regions") == 2);
+        stopConnectors();
+        deleteTopic("region_1");
+
+        assertFails(
+                run("in", "regions", "--topic=region_3", "--separate=" + idOf("region_2")),
+                "--separate " + idOf("region_3"));
+        connector("in", "regions", "--topic=region_3", "--separate=" + idOf("region_3"));
+        await(() -> Logs.sizeOf(client, "regions") == 3);
+    }
+
+    /** The connector takes its names from a file, and so asks no name server. */
+    @Test
+    void aBrokerWhoseNameDoesNotResolveIsWaitedFor() throws Exception {
+        client.sql("CREATE STREAM unnamed (id BIGINT)");
+        createTopics(1, "unnamed");
+        send("unnamed", 0, null, "{\"id\": 1}");
+        Path hosts = Files.writeString(dir.resolve("hosts"), "127.0.0.1 localhost\n");
+        Path impatient = Files.writeString(
+                dir.resolve("unnamed.properties"), "default.api.timeout.ms=2000\nrequest.timeout.ms=2000");
+        ChildJvm in = new ChildJvm(
+                dir.resolve("unnamed.log"),
+                List.of("-Djdk.net.hosts.file=" + hosts, "-Dsun.net.inetaddr.negative.ttl=0"),
+                Millrace.class.getName(),
+                "kafka",
+                "in",
+                "unnamed",
+                "--topic=unnamed",
+                "--settings=" + impatient,
+                "--url=" + cluster.nodes().get(0).url(),
+                "--brokers=" + broker.address.replace("127.0.0.1", "broker.test"));
+        connectors.add(in);
+        in.awaitOutput("Trying again");
+
+        Files.writeString(hosts, "127.0.0.1 localhost broker.test\n");
+        await(() -> Logs.sizeOf(client, "unnamed") == 1);
+        assertFails(
+                CommandsTest.run(
+                        "kafka",
+                        "in",
+                        "unnamed",
+                        "--topic=unnamed",
+                        "--url=" + cluster.nodes().get(0).url(),
+                        "--brokers=127.0.0.1"),
+                "Invalid url");
+    }
+
     @Test
     void aLossGoesToATopicOfItsOwn() throws Exception {
         assertThat(export("holed", lossAt(8), windowAt(9)).code()).isZero();
@@ -996,12 +1102,16 @@ class KafkaTest {
 
     /** Of the first partition. */
     private static String sourceOf(String topic) throws Exception {
-        return "kafka:"
-                + admin.describeTopics(List.of(topic))
-                        .allTopicNames()
-                        .get()
-                        .get(topic)
-                        .topicId() + ":0";
+        return "kafka:" + idOf(topic) + ":0";
+    }
+
+    private static String idOf(String topic) throws Exception {
+        return admin.describeTopics(List.of(topic))
+                .allTopicNames()
+                .get()
+                .get(topic)
+                .topicId()
+                .toString();
     }
 
     private static void createTopics(int partitions, String... names) throws Exception {

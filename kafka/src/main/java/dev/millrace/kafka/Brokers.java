@@ -7,6 +7,7 @@ import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -17,11 +18,12 @@ import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
-import org.jspecify.annotations.Nullable;
 
 /** Makes Kafka's clients. The user's settings override the defaults, but not those that exactly once depends on. */
 public final class Brokers {
     private static final Map<String, Object> DEFAULTS = Map.of(
+            // Otherwise a name that does not resolve, as a container's while it is down, counts as a wrong setting.
+            CommonClientConfigs.BOOTSTRAP_RESOLVE_TIMEOUT_MS_CONFIG, 10_000,
             ConsumerConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, 15_000,
             ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG, 15_000,
             ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 500_000,
@@ -67,8 +69,7 @@ public final class Brokers {
         return new KafkaConsumer<>(all, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     }
 
-    /** Without an id, it writes outside any transaction. */
-    KafkaProducer<byte[], byte[]> producer(@Nullable String transactionalId) {
+    KafkaProducer<byte[], byte[]> producer(String transactionalId) {
         Map<String, Object> all = new HashMap<>(settings);
         all.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
         all.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, true);

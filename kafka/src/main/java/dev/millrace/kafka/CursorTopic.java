@@ -2,7 +2,6 @@ package dev.millrace.kafka;
 
 import dev.millrace.records.Name;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -12,10 +11,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -25,8 +22,6 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +51,6 @@ final class CursorTopic {
     private static final String ANCHORED = "anchored";
 
     private static final long PAUSE_MS = 100;
-    private static final long READ_NANOS = TimeUnit.SECONDS.toNanos(60);
     private static final Map<String, String> COMPACTED = Map.of(
             TopicConfig.CLEANUP_POLICY_CONFIG,
             TopicConfig.CLEANUP_POLICY_COMPACT,
@@ -90,11 +84,6 @@ final class CursorTopic {
         resultsId = Topics.describe(admin, resultsTopic).topicId();
         id = Topics.describe(admin, partition.topic()).topicId();
         check();
-    }
-
-    static boolean eitherExists(Admin admin, String resultsTopic) {
-        Set<String> existing = Brokers.await(admin.listTopics().names());
-        return existing.contains(resultsTopic) || existing.contains(resultsTopic + SUFFIX);
     }
 
     /** A cluster takes a query's name in any case, so a cursor must too. */
@@ -159,7 +148,7 @@ final class CursorTopic {
     Map<String, Long> read(KafkaConsumer<byte[], byte[]> consumer, boolean fromStart) {
         Map<String, Long> cursors = new HashMap<>();
         // Asked first, since a rival may write its first cursors and results while this reads.
-        boolean hadResults = hasResults();
+        boolean wasBegun = hasResults();
         String anchor = null;
         boolean predatesAnchors = false;
         long end = endOffset();
@@ -167,10 +156,7 @@ final class CursorTopic {
         consumer.assign(List.of(partition));
         consumer.seekToBeginning(List.of(partition));
         while (consumer.position(partition) < end) {
-            if (System.nanoTime() - startedAtNanos > READ_NANOS) {
-                throw new TimeoutException(partition.topic() + " could not be read to its end");
-            }
-            for (ConsumerRecord<byte[], byte[]> entry : consumer.poll(Duration.ofMillis(100))) {
+            for (ConsumerRecord<byte[], byte[]> entry : Topics.readOn(consumer, startedAtNanos)) {
                 String key = new String(entry.key(), StandardCharsets.UTF_8);
                 if (key.startsWith(QUERY)) {
                     cursors.compute(key, (name, old) -> entry.value() == null ? null : cursorIn(entry));
@@ -186,11 +172,12 @@ final class CursorTopic {
                 predatesAnchors |= entry.headers().lastHeader(ANCHORED) == null;
             }
         }
-        if (anchor == null && !predatesAnchors && hadResults) {
+        boolean areLost = anchor == null && !predatesAnchors && wasBegun;
+        if (areLost && mayHaveHadRows(consumer)) {
             throw lost(resultsTopic + " has had messages, but " + partition.topic()
                     + " does not say which. If it was deleted, going on would skip or repeat results");
         }
-        if (anchor == null && !predatesAnchors && !fromStart) {
+        if (areLost && !fromStart) {
             throw lost(
                     "an export to " + resultsTopic + " has been started before, but " + partition.topic()
                             + " does not say where it began. If it was deleted, beginning now would skip the results since then");
@@ -239,16 +226,22 @@ final class CursorTopic {
         return new KafkaException(new TopicPartition(resultsTopic, cut) + " has gone back to an earlier offset");
     }
 
-    /** Whether neither topic has ever had a message. */
-    boolean isUnused() {
-        return endOffset() == 0 && !hasResults();
+    /** Whether no message has ever been written among the results, even in a transaction that was aborted. */
+    boolean lacksProofOfStart() {
+        return !hasResults();
+    }
+
+    /** To be aborted. The offset that it takes shows for good that an export has begun, and so that there should be cursors. */
+    ProducerRecord<byte[], byte[]> proofOfStart() {
+        return new ProducerRecord<>(
+                resultsTopic, 0, null, utf8("{\"aborted\":\"read with isolation.level=read_committed\"}"));
     }
 
     /** Names the topic that tells of lost results, and creates it if need be. Consumers of results expect only rows. */
     String lossTopic() {
         String topic = nameOfLosses();
         if (!hasLossTopic()) {
-            create(Copies.forNewTopic(brokerCount(), copiesOfResults()).topic(topic, Optional.of(1), NOT_COMPACTED));
+            copies(copiesOfResults()).create(admin, topic, Optional.of(1), NOT_COMPACTED);
         }
         currentLosses();
         return topic;
@@ -370,6 +363,22 @@ final class CursorTopic {
                 .anyMatch(end -> end > 0);
     }
 
+    /** Messages that have expired may have been rows. */
+    private boolean mayHaveHadRows(KafkaConsumer<byte[], byte[]> consumer) {
+        if (consumer.beginningOffsets(settled.keySet()).values().stream().anyMatch(first -> first > 0)) {
+            return true;
+        }
+        consumer.assign(settled.keySet());
+        consumer.seekToBeginning(settled.keySet());
+        long startedAtNanos = System.nanoTime();
+        while (settled.entrySet().stream().anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
+            if (!Topics.readOn(consumer, startedAtNanos).isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private List<TopicPartition> resultPartitions() {
         return partitionsOf(resultsTopic);
     }
@@ -384,11 +393,10 @@ final class CursorTopic {
         Set<String> existing = Brokers.await(admin.listTopics().names());
         boolean resultsExist = existing.contains(resultsTopic);
         if (!resultsExist) {
-            create(Copies.forNewTopic(brokerCount(), 1).topic(resultsTopic, Optional.empty(), NOT_COMPACTED));
+            copies(1).create(admin, resultsTopic, Optional.empty(), NOT_COMPACTED);
         }
         if (!existing.contains(partition.topic())) {
-            create(Copies.forNewTopic(brokerCount(), resultsExist ? copiesOfResults() : 1)
-                    .topic(partition.topic(), Optional.of(1), COMPACTED));
+            copies(resultsExist ? copiesOfResults() : 1).create(admin, partition.topic(), Optional.of(1), COMPACTED);
         }
     }
 
@@ -400,8 +408,8 @@ final class CursorTopic {
         }
     }
 
-    private int brokerCount() {
-        return Brokers.await(admin.describeCluster().nodes()).size();
+    private Copies copies(int atLeast) {
+        return Copies.forNewTopic(Copies.brokerCount(admin), atLeast);
     }
 
     private int copiesOfResults() {
@@ -410,14 +418,6 @@ final class CursorTopic {
                 .get(0)
                 .replicas()
                 .size();
-    }
-
-    private void create(NewTopic topic) {
-        try {
-            Brokers.await(admin.createTopics(List.of(topic)).all());
-        } catch (TopicExistsException e) {
-            // Another copy has just made it.
-        }
     }
 
     private static byte[] utf8(String text) {

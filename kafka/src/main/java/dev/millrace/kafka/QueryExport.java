@@ -28,8 +28,6 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
-import org.apache.kafka.common.errors.TransactionalIdNotFoundException;
-import org.apache.kafka.common.errors.UnsupportedVersionException;
 
 /**
  * Writes queries' results to a topic, exactly once for consumers that read only what is committed. Each transaction holds
@@ -49,7 +47,6 @@ public final class QueryExport {
     /** The queries that have been written to their ends, and had no successor. */
     private Set<String> finished = Set.of();
 
-    private boolean foundNoTopics;
     private boolean hasWritten;
     private boolean hasStoredCursors;
 
@@ -86,6 +83,11 @@ public final class QueryExport {
     private boolean export(
             List<Cursor> now, boolean fromStart, CursorTopic cursors, KafkaProducer<byte[], byte[]> producer) {
         List<Cursor> resumed = resume(now, recoverCursors(cursors, producer, fromStart), fromStart);
+        if (cursors.lacksProofOfStart()) {
+            // In this order, a start that is cut short never looks like one whose cursors were deleted.
+            new Transaction(producer).commitWith(Stream.of(cursors.anchor()));
+            new Transaction(producer).abortWith(Stream.of(cursors.proofOfStart()));
+        }
         new Transaction(producer)
                 .commitWith(Stream.concat(
                         Stream.of(cursors.anchor(), cursors.endsAfter(List.of())),
@@ -117,12 +119,9 @@ public final class QueryExport {
         Attempts.untilDone(
                 () -> {
                     try (Admin admin = brokers.admin()) {
-                        foundNoTopics |= !CursorTopic.eitherExists(admin, topic);
                         CursorTopic cursors = new CursorTopic(admin, topic);
                         if (hasWritten) {
                             standBy(cursors);
-                        } else {
-                            anchorIfFirst(admin, cursors);
                         }
                         KafkaProducer<byte[], byte[]> producer = brokers.producer(transactionalId());
                         try {
@@ -136,31 +135,6 @@ public final class QueryExport {
                     }
                 },
                 log);
-    }
-
-    /**
-     * Until there is a result, only the transactional id tells deleted cursors from a first start. So the first writer of all anchors
-     * them before it takes that id, and cursors that are found without an anchor have been lost.
-     */
-    private void anchorIfFirst(Admin admin, CursorTopic cursors) {
-        if (cursors.isUnused() && (foundNoTopics || !hasHadWriter(admin))) {
-            KafkaProducer<byte[], byte[]> producer = brokers.producer(null);
-            try {
-                Brokers.await(producer.send(cursors.anchor()));
-            } finally {
-                producer.close(Duration.ZERO);
-            }
-        }
-    }
-
-    /** Brokers before Kafka 3.0 cannot say. */
-    private boolean hasHadWriter(Admin admin) {
-        try {
-            Brokers.await(admin.describeTransactions(List.of(transactionalId())).description(transactionalId()));
-            return true;
-        } catch (TransactionalIdNotFoundException | UnsupportedVersionException e) {
-            return false;
-        }
     }
 
     private String transactionalId() {

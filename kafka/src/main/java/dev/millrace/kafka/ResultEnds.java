@@ -1,11 +1,9 @@
 package dev.millrace.kafka;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -13,7 +11,6 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TimeoutException;
 
 /**
  * Where the rows that the cursors speak for end, in each partition of the results. A transaction can come to be committed in one topic
@@ -23,7 +20,6 @@ import org.apache.kafka.common.errors.TimeoutException;
  */
 final class ResultEnds {
     private static final Pattern ENTRY = Pattern.compile("(\\d{1,9})([@>])(\\d{1,18})");
-    private static final long READ_NANOS = TimeUnit.SECONDS.toNanos(60);
 
     private static final End OF_ADDED_PARTITION = new End(0, false);
 
@@ -88,10 +84,7 @@ final class ResultEnds {
         consumer.seek(partition, Math.max(first, end.offset));
         boolean lacksRow = end.isRow && end.offset >= first && end.offset < settled;
         for (long startedAt = System.nanoTime(); consumer.position(partition) < settled; ) {
-            if (System.nanoTime() - startedAt > READ_NANOS) {
-                throw new TimeoutException(partition + " could not be read to its end");
-            }
-            for (ConsumerRecord<byte[], byte[]> row : consumer.poll(Duration.ofMillis(100))) {
+            for (ConsumerRecord<byte[], byte[]> row : Topics.readOn(consumer, startedAt)) {
                 if (end.isRow && row.offset() == end.offset) {
                     lacksRow = false;
                 } else if (row.offset() < settled) {

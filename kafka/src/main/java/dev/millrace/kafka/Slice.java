@@ -10,6 +10,7 @@ import dev.millrace.records.text.RejectedRows;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,11 @@ final class Slice {
     private final boolean skipsLost;
     private final Map<Integer, RejectedRows> rejected = new TreeMap<>();
 
+    /** Null unless it is for a table. */
+    private final @Nullable StrayKeys strayKeys;
+
+    private @Nullable String newStrayKeys;
+
     /** The first message decides how many columns judge them all. */
     private int width;
 
@@ -39,7 +45,8 @@ final class Slice {
     private @Nullable ConnectorFailure failure;
 
     /** @param judged by partition, the positions in the stream of rejected rows */
-    Slice(Schema stream, List<Mark> judged, boolean skipsLost) {
+    Slice(Schema stream, List<Mark> judged, String storedStrayKeys, boolean skipsLost) {
+        strayKeys = stream.isTable() ? new StrayKeys(stream, storedStrayKeys) : null;
         this.stream = stream;
         this.judged = judged;
         this.skipsLost = skipsLost;
@@ -56,7 +63,7 @@ final class Slice {
             width = columns;
             rows = new JsonMessages(firstColumns());
         }
-        isFull = bytes >= BYTES || columns != width;
+        isFull = bytes >= BYTES || columns != width || showsStrayKey(message);
         if (isFull) {
             return false;
         }
@@ -67,7 +74,7 @@ final class Slice {
         } else if (!again) {
             if (isDeletion(message) && !skipsLost) {
                 failure = new ConnectorFailure("the tombstone at " + placeOf(message) + " names no row of the table: "
-                        + fault + ". To reject it and leave its row, start with --skip-lost");
+                        + fault + ". To reject it and leave its row, start with --skip-lost, and then DELETE the row");
                 return false;
             }
             bytes += rejected.computeIfAbsent(message.partition(), partition -> new RejectedRows())
@@ -78,6 +85,11 @@ final class Slice {
 
     boolean isFull() {
         return isFull;
+    }
+
+    /** What to store after this slice and before the next, if it ended at a message with a new stray key. */
+    Optional<String> newStrayKeys() {
+        return Optional.ofNullable(newStrayKeys);
     }
 
     int width() {
@@ -110,12 +122,25 @@ final class Slice {
         if ((value == null ? message.key() : value).length > MOST_MESSAGE_BYTES) {
             return "the message is over the limit of " + MOST_MESSAGE_BYTES + " bytes";
         }
+        if (value == null && strayKeys != null && strayKeys.has(message.key())) {
+            return "such a key has come with a row whose own key is another, so the topic's keys are not the table's";
+        }
         try {
             into.add(value == null ? Tombstones.deletion(message.key(), stream) : Bytes.of(value));
             return null;
         } catch (MillraceException fault) {
             return fault.getMessage();
         }
+    }
+
+    /** Such a message begins a slice, so that the tombstones before it are judged alike if they are read again. */
+    private boolean showsStrayKey(ConsumerRecord<byte[], byte[]> message) {
+        byte[] key = message.key();
+        if (strayKeys == null || key == null || message.value() == null || !strayKeys.isShownBy(key, message.value())) {
+            return false;
+        }
+        newStrayKeys = strayKeys.textWith(key);
+        return true;
     }
 
     private boolean isDeletion(ConsumerRecord<byte[], byte[]> message) {

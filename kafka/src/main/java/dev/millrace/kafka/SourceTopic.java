@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeProducersOptions;
 import org.apache.kafka.common.KafkaException;
@@ -23,6 +24,12 @@ record SourceTopic(Admin admin, String name, Uuid id) implements Outages.Questio
 
     int partitionCount() {
         return partitions().size();
+    }
+
+    List<TopicPartition> firstPartitions(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(partition -> new TopicPartition(name, partition))
+                .toList();
     }
 
     /** Throws once the name stands for another topic, so that the next attempt meets that one. */

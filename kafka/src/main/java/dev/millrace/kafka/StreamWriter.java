@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** Writes one topic's messages to a stream and its companion, and keeps the topic's positions in both. */
 final class StreamWriter {
@@ -22,6 +23,9 @@ final class StreamWriter {
 
     private final String topicId;
 
+    /** Holds a table's {@link StrayKeys}. */
+    private final Source strayKeys;
+
     /** By partition. */
     private final List<Source> rejected = new ArrayList<>();
 
@@ -32,9 +36,10 @@ final class StreamWriter {
         this.rejectedRows = rejectedRows;
         this.skipsLost = skipsLost;
         topicId = topic.id().toString();
-        source = "kafka:" + topicId;
+        source = TopicPositions.PREFIX + topicId;
         streamCreatedAt = rows.client().describe(rows.stream()).createdAt();
-        positions = new TopicPositions(rows, source);
+        positions = new TopicPositions(rows, topicId);
+        strayKeys = new Source(rows, source + ":stray-keys");
         lineage = new Source(rows, "kafka-name:" + topic.lineage());
     }
 
@@ -46,12 +51,20 @@ final class StreamWriter {
             rejected.add(new Source(rejectedRows, source + ":" + rejected.size() + ":" + streamCreatedAt));
         }
         Brokers.awaitAll(rejected.stream().map(Source::load).toList());
-        Brokers.await(lineage.load());
+        Brokers.awaitAll(List.of(lineage.load(), strayKeys.load()));
     }
 
     /** Whether the stream was last fed by another topic of this name. */
     boolean topicWasReplaced() {
         return !lineage.position().isEmpty() && !lineage.position().equals(topicId);
+    }
+
+    String idOfReplacedTopic() {
+        return lineage.position();
+    }
+
+    Succession succession(SourceTopic topic, Consumer<String> log) {
+        return new Succession(topic, rows, this, log);
     }
 
     void adoptTopic() {
@@ -86,10 +99,11 @@ final class StreamWriter {
         do {
             List<Mark> judged =
                     rejected.stream().map(at -> Mark.parse(at.position())).toList();
-            Slice filling = new Slice(schema, judged, skipsLost);
+            Slice filling = new Slice(schema, judged, strayKeys.position(), skipsLost);
             merge.drain(feed -> filling.offer(feed.head()));
             slice = filling;
             moved |= write(slice, feeds);
+            slice.newStrayKeys().ifPresent(text -> Brokers.await(strayKeys.move(Source.NO_ROWS, text)));
             slice.checkWayIsClear();
         } while (slice.isFull());
         return moved;

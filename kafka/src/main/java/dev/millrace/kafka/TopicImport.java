@@ -12,7 +12,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
  * @param fromNow whether the first start passes over what the topic already has
  * @param skipsLost whether to go on, and not stop, where messages may have been lost or a tombstone names no row
  */
-public record TopicImport(String topic, String stream, boolean fromNow, boolean skipsLost) {
+public record TopicImport(String topic, String stream, boolean fromNow, boolean skipsLost, Kinship kinship) {
     /** Runs until it meets a failure that waiting cannot mend. The log gets sentences for an operator. */
     public void run(MillraceClient client, Brokers brokers, Consumer<String> log) {
         Source.Destination rows = new Source.Destination(client, stream);

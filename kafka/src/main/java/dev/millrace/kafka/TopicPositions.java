@@ -27,6 +27,9 @@ import java.util.function.Function;
  * has moved a position, go on with {@link #standBy} and {@link #takeOver}.
  */
 final class TopicPositions {
+    /** Before a topic's id, it names the topic's position. Its other positions add a colon and more. */
+    static final String PREFIX = "kafka:";
+
     private static final String SEPARATOR = "/";
     private static final long SIGN_OF_LIFE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long LOOK_MS = 100;
@@ -48,7 +51,8 @@ final class TopicPositions {
     private String tried = "";
     private long writtenAtNanos;
 
-    TopicPositions(Source.Destination stream, String name) {
+    TopicPositions(Source.Destination stream, String topicId) {
+        String name = PREFIX + topicId;
         topic = new Source(stream, name);
         sourceOfPartition = partition -> new Source(stream, name + ":" + partition);
     }
@@ -89,6 +93,18 @@ final class TopicPositions {
      * over at once, one fails.
      */
     void takeOver(int partitionCount) {
+        loadMarks(partitionCount);
+        write(Source.NO_ROWS, Map.of());
+    }
+
+    /** Reads the partitions' positions, and disturbs no writer. */
+    List<Mark> look() {
+        Brokers.await(topic.load());
+        loadMarks(0);
+        return List.copyOf(marks);
+    }
+
+    private void loadMarks(int partitionCount) {
         int count = partitionCount;
         if (!topic.position().isEmpty()) {
             String[] parts = topic.position().split(SEPARATOR, -1);
@@ -105,7 +121,6 @@ final class TopicPositions {
         Brokers.awaitAll(partitions.stream().map(Source::load).toList());
         marks.clear();
         partitions.forEach(partition -> marks.add(markIn(partition.position())));
-        write(Source.NO_ROWS, Map.of());
     }
 
     /** Writes the rows and moves the partitions, all or nothing. */

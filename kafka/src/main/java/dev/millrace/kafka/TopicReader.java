@@ -129,10 +129,12 @@ final class TopicReader {
         }
         consumer.assign(feeds.stream().map(feed -> feed.partition).toList());
         writer.takeOver(feeds.size());
+        writer.succession(topic, log).settle(job.kinship(), feeds.size());
         if (writer.topicWasReplaced()) {
             onLoss(
                     "The topic " + job.topic()
-                            + " was deleted and created again, and the old one may have had unread messages",
+                            + " was deleted and created again, and the old one may have had unread messages. If the new one is a copy, "
+                            + Succession.howToContinue(writer.idOfReplacedTopic()),
                     "the start of the new one");
         }
         markNewPartitions();

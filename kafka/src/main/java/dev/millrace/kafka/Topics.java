@@ -1,24 +1,41 @@
 package dev.millrace.kafka;
 
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.admin.TopicListing;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /** Questions to the brokers about topics. */
 final class Topics {
+    private static final long READ_NANOS = TimeUnit.SECONDS.toNanos(60);
+
     private Topics() {}
+
+    /** One step in reading to a known end. Throws if that reading has taken too long. */
+    static ConsumerRecords<byte[], byte[]> readOn(KafkaConsumer<byte[], byte[]> consumer, long startedAtNanos) {
+        if (System.nanoTime() - startedAtNanos > READ_NANOS) {
+            throw new TimeoutException(consumer.assignment() + " could not be read to its end");
+        }
+        return consumer.poll(Duration.ofMillis(100));
+    }
 
     static TopicDescription describe(Admin admin, String topic) {
         try {
@@ -28,6 +45,14 @@ final class Topics {
         } catch (UnknownTopicOrPartitionException e) {
             throw new KafkaException("there is no topic " + topic);
         }
+    }
+
+    /** Empty if this Kafka cluster has no topic with the id, or does not show it. */
+    static Optional<String> nameOf(Admin admin, String topicId) {
+        return Brokers.await(admin.listTopics().listings()).stream()
+                .filter(topic -> topic.topicId().toString().equals(topicId))
+                .map(TopicListing::name)
+                .findFirst();
     }
 
     static String cleanupPolicy(Admin admin, String topic) {

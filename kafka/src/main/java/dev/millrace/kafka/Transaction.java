@@ -28,6 +28,11 @@ final class Transaction {
         return sent.stream().map(Brokers::await).toList();
     }
 
+    void abortWith(Stream<ProducerRecord<byte[], byte[]>> messages) {
+        write(messages);
+        producer.abortTransaction();
+    }
+
     void commitWith(Stream<ProducerRecord<byte[], byte[]>> messages) {
         write(messages);
         producer.commitTransaction();

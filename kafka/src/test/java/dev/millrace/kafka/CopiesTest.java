@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class CopiesTest {
     /** Kafka reads -1 as its own default. */
     @ParameterizedTest
-    @CsvSource({"1, 1, -1,", "2, 1, -1,", "2, 2, 2,", "2, 3, 3, 2", "3, 1, 3, 2", "9, 1, 3, 2", "9, 5, 5, 2"})
+    @CsvSource({"1, 1, -1,", "2, 1, 2,", "2, 2, 2,", "2, 3, 3, 2", "3, 1, 3, 2", "9, 1, 3, 2", "9, 5, 5, 2"})
     void cursorsAreAsSafeAsTheResultsAndTheBrokersAllow(int brokers, int ofResults, short copies, String inSync) {
         NewTopic topic =
                 Copies.forNewTopic(brokers, ofResults).topic("t", Optional.of(1), Map.of("cleanup.policy", "compact"));

@@ -11,6 +11,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TombstonesTest {
     @Test
@@ -31,6 +33,19 @@ class TombstonesTest {
     @Test
     void aBinaryKeyIsNotTakenForText() {
         assertThatThrownBy(() -> deletion("\0\0\0A", ColumnType.VARCHAR)).hasMessageContaining("not text");
+    }
+
+    @Test
+    void aStructGivesItsFields() {
+        assertThat(deletion("Struct{k0=A7}", ColumnType.VARCHAR)).isEqualTo("{'_deleted':true,'k0':'A7'}");
+        assertThat(deletion("Struct{K1=\"x\",k0=4}", ColumnType.INT, ColumnType.VARCHAR))
+                .isEqualTo("{'_deleted':true,'k1':'\\'x\\'','k0':4}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Struct{k0=A,7}", "Struct{k0=A=7}", "Struct{k0=A7,site=4}", "Struct{}", "Struct{k0=A7"})
+    void aStructThatIsInDoubtIsRefused(String key) {
+        assertThatThrownBy(() -> deletion(key, ColumnType.VARCHAR)).hasMessageContaining("the key's Struct");
     }
 
     private static String deletion(String key, ColumnType... types) {

@@ -3,6 +3,7 @@ package dev.millrace.cli.client;
 import dev.millrace.cli.output.Terminal;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.kafka.Brokers;
+import dev.millrace.kafka.Kinship;
 import dev.millrace.kafka.QueryExport;
 import dev.millrace.kafka.TopicImport;
 import java.io.FileInputStream;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -94,9 +96,50 @@ public final class KafkaCommand {
                         "Go on past messages that Kafka has lost, a replaced topic, or a tombstone that names no row.")
         private boolean skipLost;
 
+        @ArgGroup
+        private @Nullable Origin origin;
+
+        /** Without either, a topic that may be a copy of one that has fed the stream is refused. */
+        static final class Origin {
+            @Option(
+                    names = "--separate",
+                    paramLabel = "ID",
+                    description = "This topic, which has this id, is no copy of another that has fed the stream.")
+            private String topicId = "";
+
+            @ArgGroup(exclusive = false)
+            private @Nullable Copy copy;
+        }
+
+        static final class Copy {
+            @Option(
+                    names = "--continues",
+                    required = true,
+                    paramLabel = "ID",
+                    description = "This topic is a copy of the one with this id, and takes its place.")
+            private String earlierId = "";
+
+            @Option(
+                    names = "--offsets",
+                    required = true,
+                    split = ",",
+                    paramLabel = "N",
+                    description = "The copy's first unread offset in each partition.")
+            private List<Long> offsets = new ArrayList<>();
+        }
+
         @Override
         void connect(MillraceClient client, Properties settings) {
-            new TopicImport(topic, stream, fromNow, skipLost).run(client, new Brokers(settings), this::log);
+            new TopicImport(topic, stream, fromNow, skipLost, kinship()).run(client, new Brokers(settings), this::log);
+        }
+
+        private Kinship kinship() {
+            if (origin == null) {
+                return new Kinship.Unstated();
+            }
+            return origin.copy == null
+                    ? new Kinship.Separate(origin.topicId)
+                    : new Kinship.Continues(origin.copy.earlierId, origin.copy.offsets);
         }
     }
 
