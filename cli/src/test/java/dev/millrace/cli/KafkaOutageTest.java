@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.cli.local.LocalCluster;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.server.runtime.FreePorts;
-import dev.millrace.testkit.KnownBug;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,9 +39,32 @@ class KafkaOutageTest {
 
     /** Each of its fetches takes 8 s. */
     @Test
-    @KnownBug("E12")
     void soIsOneWhoseFollowerAnswersButDoesNotFetch() throws Exception {
         assertNoRowIsLate(follower -> {}, "replica.fetch.wait.max.ms=8000", "replica.fetch.min.bytes=1000000");
+    }
+
+    @Test
+    void topicsThatAreCreatedWhileABrokerIsDownHaveACopyOnIt() throws Exception {
+        int port = FreePorts.inARow(5);
+        LocalCluster cluster = new LocalCluster(dir.resolve("cluster"), 1, port, null, List.of());
+        cluster.start();
+        URI url = cluster.nodes().get(0).url();
+        try (KafkaBroker broker = new KafkaBroker(dir, port + 2);
+                Admin admin = broker.admin();
+                MillraceClient client = MillraceClient.connect(List.of(url))) {
+            broker.addSecond(Files.createDirectory(dir.resolve("second")), port + 4).close();
+            while (admin.describeCluster().nodes().get().size() > 1) {
+                Thread.sleep(50);
+            }
+            client.sql("CREATE STREAM s (id BIGINT); CREATE QUERY q AS SELECT id FROM s; DROP QUERY q");
+
+            CommandsTest.succeed("kafka", "out", "q", "--topic=o", "--url=" + url, "--brokers=" + broker.address);
+
+            assertThat(admin.describeTopics(List.of("o", "o.millrace-cursors")).allTopicNames().get().values())
+                    .allSatisfy(topic -> assertThat(topic.partitions().get(0).replicas()).hasSize(2));
+        } finally {
+            cluster.stop();
+        }
     }
 
     private void assertNoRowIsLate(Consumer<ChildJvm> fault, String... followerSettings) throws Exception {

@@ -374,6 +374,42 @@ class KafkaTest {
         assertThat(rows).hasSize(2).allMatch(row -> row.contains("18"));
     }
 
+    /** Each key has moved to the other partition. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', value = {"moved_plain | ts TIMESTAMP", "moved_live | ts TIMESTAMP, WATERMARK FOR ts AS accepted_at"})
+    void soDoAKeysRows(String name, String time) throws Exception {
+        client.sql("CREATE STREAM " + name + " (id BIGINT, " + time + ")");
+        createTopics(2, name);
+        try (KafkaProducer<String, String> producer = broker.producer(Map.of())) {
+            for (int id = 0; id < 4; id++) {
+                int partition = id == 0 || id == 3 ? 0 : 1;
+                producer.send(new ProducerRecord<>(name, partition, YEAR_2020 + id, "meter " + id / 2, "{\"id\": " + id + "}"));
+            }
+        }
+        connector("in", name, "--topic=" + name);
+        await(() -> Logs.sizeOf(client, name) == 4);
+        assertThat(Logs.column(client, name, "id")).containsExactly(0L, 1L, 2L, 3L);
+    }
+
+    /** The row is older than the delay when the connector is back. */
+    @Test
+    void aWatermarkOnTheClockWaitsForAConnectorThatIsStartedAgain() throws Exception {
+        client.sql("CREATE STREAM awaited (ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '1' SECOND)");
+        createTopics(2, "awaited");
+        send("awaited", 0, null, "{}");
+        ChildJvm in = connector("in", "awaited", "--topic=awaited");
+        await(() -> Logs.sizeOf(client, "awaited") == 1);
+        in.close();
+        long stamp = System.currentTimeMillis();
+        send("awaited", 1, null, "{\"ts\": " + stamp + "}");
+        pause(1500);
+
+        in.start();
+        await(() -> Objects.requireNonNull(client.describe("awaited").onTime()).from() > stamp);
+        assertThat(Logs.column(client, "awaited", "ts")).hasSize(2).contains(stamp);
+        assertThat(Logs.column(client, "awaited_late", "ts")).doesNotContain(stamp);
+    }
+
     @Test
     void aSecondCopyStandsByUntilTheFirstIsGone() throws Exception {
         client.sql("CREATE STREAM watched (id BIGINT)");

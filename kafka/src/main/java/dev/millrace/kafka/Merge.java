@@ -5,116 +5,80 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes the partitions' messages in the order of their stamps, so that none moves the watermark past another's rows.
+ * Takes the partitions' messages in the order of their {@link MessageStamps}. That keeps a key's rows in order even where they lie
+ * in two partitions, as they do once one has been added.
  *
- * <p>A message waits while some partition may yet give an earlier one. Only an <em>idle</em> partition is passed over: it
- * has given no stamp in {@link #IDLE_NANOS} while others had messages, or its {@link Lag} shows a wrong clock, and has been read to where a broker said it ended after the
- * message was fetched.
+ * <p>A message passes a partition that has not reached its stamp only if that has been read to where it ended after the message was
+ * fetched. Whatever was written before the message has then gone before it.
  */
 final class Merge {
-    static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
+    /** A further limit to passing a partition. */
+    interface Horizon {
+        Horizon UNLIMITED = (passed, hasKey) -> Long.MAX_VALUE;
 
-    /** A broker's word that a partition ended at this offset, asked for at this time. */
-    private record End(long offset, long askedAtNanos) {}
+        /** The highest stamp with which a message may pass it. */
+        long beyond(PartitionFeed passed, boolean hasKey);
+    }
+
+    /** At equal stamps, a waiting message goes ahead of a partition that has none. */
+    private static final Comparator<PartitionFeed> ORDER = (one, other) -> one.stamp() != other.stamp()
+            ? Long.compare(one.stamp(), other.stamp())
+            : Boolean.compare(other.isWaiting(), one.isWaiting());
 
     private final List<PartitionFeed> feeds;
-    private final Function<List<TopicPartition>, Map<TopicPartition, Long>> endOffsets;
+    private final Horizon horizon;
 
-    /** Silence counts from here at the earliest, since a burst after a lull reaches some partition first. */
-    private long busySinceNanos;
+    /** A busy partition is never at its present end, but it does reach an earlier one. */
+    private final Map<PartitionFeed, Ends> endsToReach = new HashMap<>();
 
-    private long lastBusyNanos;
-    private final Map<PartitionFeed, End> endsToReach = new HashMap<>();
-
-    /** Each may be passed by the messages that were fetched by this time. */
-    private final Map<PartitionFeed, Long> idle = new HashMap<>();
-
+    private final Map<PartitionFeed, Long> readAsOfNanos = new HashMap<>();
+    private @Nullable Ends latest;
     private @Nullable PartitionFeed awaited;
 
-    /** The list may grow. */
-    Merge(
-            List<PartitionFeed> feeds,
-            Function<List<TopicPartition>, Map<TopicPartition, Long>> endOffsets,
-            long nowNanos) {
+    Merge(List<PartitionFeed> feeds, Horizon horizon) {
         this.feeds = feeds;
-        this.endOffsets = endOffsets;
-        busySinceNanos = nowNanos;
-        lastBusyNanos = nowNanos;
+        this.horizon = horizon;
     }
 
-    /**
-     * Call it after each fetch, since a partition must be known to be empty later than what passes it was read.
-     *
-     * @param patienceNanos how long a partition must have been silent
-     */
-    void findIdle(long patienceNanos, long nowNanos) {
-        idle.clear();
-        feeds.forEach(feed -> feed.settleAfter(IDLE_NANOS, nowNanos));
-        if (feeds.stream().noneMatch(feed -> feed.isWaiting() && feed.stamp() != MessageStamps.NONE)) {
-            return;
-        }
-        if (nowNanos - lastBusyNanos >= IDLE_NANOS) {
-            busySinceNanos = nowNanos;
-        }
-        lastBusyNanos = nowNanos;
-        PartitionFeed furthest = feeds.stream()
-                .filter(PartitionFeed::isWaiting)
-                .max(Comparator.comparingLong(PartitionFeed::stamp))
-                .orElseThrow();
-        List<PartitionFeed> silent = feeds.stream()
-                .filter(feed -> feed.isWrongClockTo(furthest, nowNanos)
-                        || ((!feed.isWaiting() || feed.stamp() == MessageStamps.NONE)
-                                && nowNanos - feed.heardAtNanos() >= patienceNanos))
-                .toList();
-        endsToReach.keySet().retainAll(silent);
-        if (feeds.size() > 1 && !silent.isEmpty() && nowNanos - busySinceNanos >= patienceNanos) {
-            silent.forEach(this::noteIfReadToItsEnd);
-            Map<TopicPartition, Long> ends =
-                    endOffsets.apply(silent.stream().map(feed -> feed.partition).toList());
-            for (PartitionFeed feed : silent) {
-                Long end = ends.get(feed.partition);
-                if (end != null) {
-                    endsToReach.merge(
-                            feed, new End(end, nowNanos), (old, latest) -> latest.offset <= old.offset ? latest : old);
-                    noteIfReadToItsEnd(feed);
-                }
-            }
-        }
+    /** Whether to call {@link #onEnds} between a fetch and {@link #drain}. */
+    boolean needsEnds() {
+        return feeds.size() > 1 && feeds.stream().anyMatch(PartitionFeed::isWaiting);
     }
 
-    /** A partition that keeps getting messages with no stamp is never at its present end, but it does reach an earlier one. */
-    private void noteIfReadToItsEnd(PartitionFeed feed) {
-        End end = endsToReach.get(feed);
-        if (end != null && feed.fetchedUpTo() >= end.offset) {
-            idle.put(feed, end.askedAtNanos);
-            endsToReach.remove(feed);
+    void onEnds(Ends ends) {
+        for (PartitionFeed feed : feeds) {
+            readAsOfNanos(feed);
+            endsToReach.putIfAbsent(feed, ends);
         }
+        latest = ends;
     }
 
     /** Offers each feed whose first message is due, and passes that message, until the taker declines one. */
     void drain(Predicate<PartitionFeed> taker) {
-        // At equal stamps, a waiting message goes ahead of a partition that has none.
-        Comparator<PartitionFeed> order =
-                Comparator.comparingLong(PartitionFeed::stamp).thenComparing(feed -> !feed.isWaiting());
-        PriorityQueue<PartitionFeed> queue = new PriorityQueue<>(order);
+        PriorityQueue<PartitionFeed> queue = new PriorityQueue<>(ORDER);
         queue.addAll(feeds);
-        long passedAsOfNanos = Long.MAX_VALUE;
+        long mostFetchedAt = Long.MAX_VALUE;
+        long mostWithKey = Long.MAX_VALUE;
+        long mostWithout = Long.MAX_VALUE;
+        PartitionFeed hindmost = null;
         PartitionFeed first = queue.poll();
         while (first != null) {
-            Long emptyAtNanos = idle.get(first);
-            if (!first.isWaiting() && emptyAtNanos != null && !first.holdsAny()) {
-                passedAsOfNanos = Math.min(passedAsOfNanos, emptyAtNanos);
+            if (!first.isWaiting()
+                    || first.fetchedAtNanos() > mostFetchedAt
+                    || first.stamp() > (first.head().key() != null ? mostWithKey : mostWithout)) {
+                hindmost = hindmost == null ? first : hindmost;
+                mostFetchedAt = Math.min(mostFetchedAt, readAsOfNanos(first));
+                mostWithKey = Math.min(mostWithKey, horizon.beyond(first, true));
+                mostWithout = Math.min(mostWithout, horizon.beyond(first, false));
                 first = queue.poll();
-            } else if (first.isWaiting() && first.fetchedAtNanos() <= passedAsOfNanos && taker.test(first)) {
+            } else if (taker.test(first)) {
                 first.pass();
-                if (!queue.isEmpty() && order.compare(first, queue.element()) > 0) {
+                if (!queue.isEmpty() && ORDER.compare(first, queue.element()) > 0) {
                     queue.add(first);
                     first = queue.remove();
                 }
@@ -122,12 +86,22 @@ final class Merge {
                 break;
             }
         }
-        awaited = queue.stream().anyMatch(PartitionFeed::isWaiting) ? first : null;
+        awaited = feeds.stream().anyMatch(PartitionFeed::isWaiting) ? hindmost : null;
     }
 
     /** The partition that messages were left waiting for. */
     @Nullable
     TopicPartition awaited() {
         return awaited == null ? null : awaited.partition;
+    }
+
+    /** The last time by which all that the partition had has been passed. */
+    private long readAsOfNanos(PartitionFeed feed) {
+        Ends ends = latest != null && latest.isReachedBy(feed) ? latest : endsToReach.get(feed);
+        if (ends != null && ends.isReachedBy(feed)) {
+            readAsOfNanos.put(feed, ends.askedAtNanos());
+            endsToReach.remove(feed);
+        }
+        return readAsOfNanos.getOrDefault(feed, Long.MIN_VALUE);
     }
 }

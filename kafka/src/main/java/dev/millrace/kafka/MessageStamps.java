@@ -12,9 +12,9 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
-/** Finds how far each of a partition's messages would move a stream's watermark. */
+/** Gives the times by which a topic's messages are merged: their stamps if the watermark follows the data, and otherwise Kafka's timestamps. */
 final class MessageStamps {
-    /** Of a message that cannot move it, and so may be written at any time. */
+    /** Of a message that cannot move the watermark, and so may be written at any time. */
     static final long NONE = Long.MIN_VALUE;
 
     /** How many of the following messages are searched for proof that a jump was one wrong clock. */
@@ -23,27 +23,22 @@ final class MessageStamps {
     private MessageStamps() {}
 
     /**
-     * A table has no watermark, but a key's changes may lie in two partitions once one has been added. So they go by Kafka's times.
-     *
      * @param before the highest stamp of the partition's earlier messages, or {@link #NONE}
      * @param watermark the stream's. No waiting saves a row that is behind it
      */
     static long[] of(
             List<ConsumerRecord<byte[], byte[]>> messages, Schema stream, long before, long watermark, long now) {
-        if (stream.isTable()) {
+        Watermark rule = stream.watermark();
+        if (rule == null || !rule.followsData()) {
             return messages.stream().mapToLong(ConsumerRecord::timestamp).toArray();
         }
         long[] stamps = new long[messages.size()];
         Arrays.fill(stamps, NONE);
-        Watermark rule = stream.watermark();
-        if (rule == null || !rule.followsData()) {
-            return stamps;
-        }
         read(messages, new Schema(List.of(stream.columns().get(rule.column())), true), stamps);
         Arrays.setAll(stamps, at -> rule.isLate(stamps[at], now, watermark) ? NONE : Math.min(stamps[at], now));
         long highest = Math.max(watermark, before);
         for (int at = 0; at < stamps.length; at++) {
-            if (stamps[at] > highest + rule.maxJumpMs() && comesBack(stamps, at, highest, rule)) {
+            if (stamps[at] > highest + usualJumpMs(rule) && comesBack(stamps, at, highest, rule)) {
                 stamps[at] = NONE;
             }
             highest = Math.max(highest, stamps[at]);
@@ -54,21 +49,31 @@ final class MessageStamps {
     /** The place of the last stamp, if it is a jump that no later message has yet shown to be right or wrong. Otherwise -1. */
     static int unsettledJump(long[] stamps, Schema stream, long before, long watermark) {
         Watermark rule = stream.watermark();
-        int last = stamps.length - 1;
-        while (last >= 0 && stamps[last] == NONE) {
-            last--;
-        }
-        if (rule == null || last < 0 || stamps.length - last > LOOKAHEAD) {
+        int last = lastIn(stamps);
+        if (rule == null || !rule.followsData() || last < 0 || stamps.length - last > LOOKAHEAD) {
             return -1;
         }
         long highest = Arrays.stream(stamps, 0, last).reduce(Math.max(watermark, before), Math::max);
         return highest > 0 && stamps[last] > highest + rule.maxJumpMs() ? last : -1;
     }
 
+    /** The place of the last stamp, or -1. */
+    static int lastIn(long[] stamps) {
+        int last = stamps.length - 1;
+        while (last >= 0 && stamps[last] == NONE) {
+            last--;
+        }
+        return last;
+    }
+
+    private static long usualJumpMs(Watermark rule) {
+        return Math.min(rule.maxJumpMs(), rule.delayMs() + DataProgress.AHEAD_MS);
+    }
+
     /** The stream would not believe such a stamp. Waiting for it would make the rows behind it late. */
     private static boolean comesBack(long[] stamps, int jump, long highest, Watermark rule) {
         return Arrays.stream(stamps, jump + 1, Math.min(stamps.length, jump + 1 + LOOKAHEAD))
-                .anyMatch(later -> later > rule.behind(highest) && later < stamps[jump] - rule.maxJumpMs());
+                .anyMatch(later -> later > rule.behind(highest) && later < stamps[jump] - usualJumpMs(rule));
     }
 
     private static void read(List<ConsumerRecord<byte[], byte[]>> messages, Schema stampAlone, long[] stamps) {

@@ -1,23 +1,30 @@
 package dev.millrace.kafka;
 
 import dev.millrace.records.Schema;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 
 /** One partition's messages that have been fetched and wait for their turn. */
 final class PartitionFeed {
+    /** A jump that nothing has followed for so long is taken as it is. */
+    private static final long DOUBT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     final TopicPartition partition;
 
-    private final Lag lag = new Lag();
     private List<ConsumerRecord<byte[], byte[]>> messages = List.of();
     private long[] stamps = {};
     private int next;
 
     /** The messages from here on begin with a jump, and wait for a later one to show whether it was a wrong clock. */
     private int settled;
+
+    /** Of the messages before {@link #settled}. */
+    private long highestSettled = MessageStamps.NONE;
 
     private long doubtedSinceNanos;
     private long fetchedAtNanos;
@@ -62,27 +69,20 @@ final class PartitionFeed {
         end = after;
         fetchedAtNanos = nowNanos;
         int jump = MessageStamps.unsettledJump(stamps, stream, highestPassed, watermark);
-        settled = jump < 0 ? messages.size() : jump;
+        settle(jump < 0 ? messages.size() : jump);
         if (jump >= 0 && messages.get(jump).offset() != doubted) {
             doubtedSinceNanos = nowNanos;
         }
-        for (int at = 0; at < stamps.length; at++) {
-            if (stamps[at] != MessageStamps.NONE) {
-                hear(messages.get(at).offset() + 1, nowNanos);
-            }
+        int last = MessageStamps.lastIn(stamps);
+        if (last >= 0) {
+            hear(messages.get(last).offset() + 1, nowNanos);
         }
     }
 
-    /** A jump that nothing has followed for so long is taken as it is. */
-    void settleAfter(long patienceNanos, long nowNanos) {
-        if (settled < messages.size() && nowNanos - doubtedSinceNanos >= patienceNanos) {
-            settled = messages.size();
+    void endOverdueDoubt(long nowNanos) {
+        if (settled < messages.size() && nowNanos - doubtedSinceNanos >= DOUBT_NANOS) {
+            settle(messages.size());
         }
-    }
-
-    /** Whether waiting for it to reach the other's waiting message would never end. Call it whenever some message waits. */
-    boolean isWrongClockTo(PartitionFeed other, long nowNanos) {
-        return lag.showsWrongClock(highestPassed, other.stamp(), other.head().timestamp(), nowNanos);
     }
 
     long fetchedAtNanos() {
@@ -92,6 +92,32 @@ final class PartitionFeed {
     /** The first offset that has not been fetched. */
     long fetchedUpTo() {
         return end.offset();
+    }
+
+    /** The first offset that is unfetched or in doubt. */
+    long settledUpTo() {
+        return offsetAt(settled);
+    }
+
+    /** The first offset that has not been passed. */
+    long passedUpTo() {
+        return offsetAt(next);
+    }
+
+    long highestPassed() {
+        return highestPassed;
+    }
+
+    /** The highest stamp of the messages that have been passed, and of those that wait before this offset. */
+    long highestBefore(long offset) {
+        if (settledUpTo() <= offset) {
+            return Math.max(highestPassed, highestSettled);
+        }
+        long highest = highestPassed;
+        for (int at = next; at < settled && messages.get(at).offset() < offset; at++) {
+            highest = Math.max(highest, stamps[at]);
+        }
+        return highest;
     }
 
     boolean holdsAny() {
@@ -146,6 +172,15 @@ final class PartitionFeed {
         return heardAtNanos;
     }
 
+    private long offsetAt(int place) {
+        return place < messages.size() ? messages.get(place).offset() : end.offset();
+    }
+
+    private void settle(int count) {
+        settled = count;
+        highestSettled = Arrays.stream(stamps, 0, count).max().orElse(MessageStamps.NONE);
+    }
+
     private void hear(long upTo, long nowNanos) {
         if (upTo > heardUpTo) {
             heardUpTo = upTo;
@@ -156,7 +191,7 @@ final class PartitionFeed {
     private void release() {
         messages = List.of();
         stamps = new long[0];
-        settled = 0;
+        settle(0);
         next = 0;
     }
 }

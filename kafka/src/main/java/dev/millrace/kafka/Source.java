@@ -2,19 +2,24 @@ package dev.millrace.kafka;
 
 import dev.millrace.client.MillraceClient;
 import dev.millrace.client.Producer;
+import dev.millrace.client.ProducerOptions;
 import dev.millrace.records.Ack;
 import dev.millrace.records.Condition;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Limits;
+import dev.millrace.records.SentThrough;
 import dev.millrace.records.wire.Bytes;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** One position in one stream, as this process last knew it. */
 final class Source {
     /** A stream, and the way to it. */
     record Destination(MillraceClient client, String stream, Producer producer) {
+        /** Only moves of different positions are ever under way together, so their order does not matter. */
         Destination(MillraceClient client, String stream) {
-            this(client, stream, client.producer(stream));
+            this(client, stream, client.producer(stream, ProducerOptions.DEFAULTS.withMaxInFlight(Limits.REMEMBERED_SEQUENCES)));
         }
     }
 
@@ -39,9 +44,14 @@ final class Source {
 
     /** Fails with {@link ErrorCode#POSITION_MOVED}, and writes nothing, if another process has moved it meanwhile. */
     CompletableFuture<Ack> move(EncodedRows rows, String to) {
-        return destination
-                .producer()
-                .send(rows, new Condition.Move(name, position, to))
+        return move(rows, to, null);
+    }
+
+    /** The same, and states how far the source has been sent, unless that is null. */
+    CompletableFuture<Ack> move(EncodedRows rows, String to, @Nullable SentThrough through) {
+        Producer producer = destination.producer();
+        Condition.Move move = new Condition.Move(name, position, to);
+        return (through == null ? producer.send(rows, move) : producer.send(rows, move, through))
                 .thenApply(ack -> {
                     position = to;
                     return ack;

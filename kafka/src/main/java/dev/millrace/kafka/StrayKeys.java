@@ -8,6 +8,7 @@ import dev.millrace.records.wire.Bytes;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -38,9 +39,9 @@ final class StrayKeys {
         List<Column> columns = table.key().stream().map(table.columns()::get).toList();
         keys = new JsonMessages(new Schema(
                 columns, true, 0, IntStream.range(0, columns.size()).boxed().toList(), null));
-        String[] parts = stored.split("/", -1);
+        Iterator<String> parts = List.of(stored.split("/", -1)).iterator();
         for (Tombstones.Form form : Tombstones.Form.values()) {
-            byForm.put(form, stored.isEmpty() ? "" : parts[form.ordinal()]);
+            byForm.put(form, stored.isEmpty() ? "" : parts.next());
         }
     }
 

@@ -2,12 +2,14 @@ package dev.millrace.kafka;
 
 import dev.millrace.client.StreamDescription;
 import dev.millrace.records.Schema;
+import dev.millrace.records.SentThrough;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Writes one topic's messages to a stream and its companion, and keeps the topic's positions in both. */
 final class StreamWriter {
@@ -93,7 +95,7 @@ final class StreamWriter {
     }
 
     /** Writes all the messages that are due, and returns whether any partition moved. */
-    boolean write(Merge merge, List<PartitionFeed> feeds, Schema schema) {
+    boolean write(Merge merge, List<PartitionFeed> feeds, Schema schema, @Nullable Progress progress) {
         boolean moved = false;
         Slice slice;
         do {
@@ -102,7 +104,7 @@ final class StreamWriter {
             Slice filling = new Slice(schema, judged, strayKeys.position(), skipsLost);
             merge.drain(feed -> filling.offer(feed.head()));
             slice = filling;
-            moved |= write(slice, feeds);
+            moved |= write(slice, feeds, progress);
             slice.newStrayKeys().ifPresent(text -> Brokers.await(strayKeys.move(Source.NO_ROWS, text)));
             slice.checkWayIsClear();
         } while (slice.isFull());
@@ -121,8 +123,17 @@ final class StreamWriter {
         positions.standBy(onRival);
     }
 
-    void showSignOfLife() {
-        positions.showSignOfLife();
+    void showSignOfLife(@Nullable Progress progress) {
+        positions.showSignOfLife(statementOf(progress));
+    }
+
+    /** See {@link TopicPositions#restate}. */
+    void restate() {
+        positions.restate();
+    }
+
+    long clusterTimeMs() {
+        return positions.clusterTimeMs();
     }
 
     StreamDescription stream() {
@@ -134,7 +145,11 @@ final class StreamWriter {
         return stream;
     }
 
-    private boolean write(Slice slice, List<PartitionFeed> feeds) {
+    private static @Nullable SentThrough statementOf(@Nullable Progress progress) {
+        return progress == null ? null : progress.through();
+    }
+
+    private boolean write(Slice slice, List<PartitionFeed> feeds, @Nullable Progress progress) {
         Map<Integer, Mark> targets = new TreeMap<>();
         for (PartitionFeed feed : feeds) {
             int partition = feed.partition.partition();
@@ -152,7 +167,7 @@ final class StreamWriter {
                 })
                 .toList());
         lateRows += Objects.requireNonNullElse(
-                positions.write(slice.rows(), targets).late(), 0);
+                positions.write(slice.rows(), targets, statementOf(progress)).late(), 0);
         return true;
     }
 }

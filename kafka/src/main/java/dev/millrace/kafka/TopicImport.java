@@ -1,6 +1,8 @@
 package dev.millrace.kafka;
 
 import dev.millrace.client.MillraceClient;
+import dev.millrace.records.MillraceException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -18,17 +20,30 @@ public record TopicImport(String topic, String stream, boolean fromNow, boolean 
         Source.Destination rows = new Source.Destination(client, stream);
         Source.Destination rejected =
                 new Source.Destination(client, client.rejectedOf(stream).name());
-        Outages outages = new Outages(System.nanoTime());
+        AtomicReference<StreamWriter> last = new AtomicReference<>();
         Attempts.untilDone(
                 () -> {
+                    restate(last);
                     try (Admin admin = brokers.admin()) {
                         SourceTopic source = SourceTopic.find(admin, topic);
                         StreamWriter writer = new StreamWriter(source, rows, rejected, skipsLost);
                         try (KafkaConsumer<byte[], byte[]> consumer = brokers.consumer(source.partitionCount())) {
-                            new TopicReader(this, source, consumer, writer, outages, log).run(brokers.hasGroup());
+                            new TopicReader(this, source, consumer, writer, log).run(brokers.hasGroup(), () -> last.set(writer));
                         }
                     }
                 },
                 log);
+    }
+
+    /** The stream would give up a source that is silent for a minute, although Kafka may have rows for it. */
+    private static void restate(AtomicReference<StreamWriter> last) {
+        StreamWriter writer = last.get();
+        try {
+            if (writer != null) {
+                writer.restate();
+            }
+        } catch (MillraceException anyFailure) {
+            last.set(null); // Another copy has taken over, or the attempt will meet the same failure.
+        }
     }
 }

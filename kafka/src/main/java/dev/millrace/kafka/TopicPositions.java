@@ -2,13 +2,16 @@ package dev.millrace.kafka;
 
 import dev.millrace.records.Ack;
 import dev.millrace.records.EncodedRows;
+import dev.millrace.records.SentThrough;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves any number of a topic's partitions on together with one request of rows, although a request moves one position.
@@ -32,6 +35,7 @@ final class TopicPositions {
 
     private static final String SEPARATOR = "/";
     private static final long SIGN_OF_LIFE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long RESTATE_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long LOOK_MS = 100;
 
     /** They are counted, and not timed, so that a stall of the cluster does not look like the writer's. */
@@ -50,6 +54,12 @@ final class TopicPositions {
 
     private String tried = "";
     private long writtenAtNanos;
+
+    /** By the cluster's clock. */
+    private long writtenAtMs;
+
+    /** The last statement of progress that was acknowledged. */
+    private @Nullable SentThrough stated;
 
     TopicPositions(Source.Destination stream, String topicId) {
         String name = PREFIX + topicId;
@@ -81,11 +91,23 @@ final class TopicPositions {
         return !position.isEmpty() && !position.equals(written) && !position.equals(tried);
     }
 
-    /** Writes an empty round, unless one was written lately. */
-    void showSignOfLife() {
-        if (System.nanoTime() - writtenAtNanos > SIGN_OF_LIFE_NANOS) {
+    /** Writes an empty round, unless one was written lately with the same progress. */
+    void showSignOfLife(@Nullable SentThrough through) {
+        if (System.nanoTime() - writtenAtNanos > SIGN_OF_LIFE_NANOS || !Objects.equals(through, stated)) {
+            write(Source.NO_ROWS, Map.of(), through);
+        }
+    }
+
+    /** Keeps the stream waiting while nothing can be read. It is done so seldom that a copy which can read takes over. */
+    void restate() {
+        if (stated != null && System.nanoTime() - writtenAtNanos > RESTATE_NANOS) {
             write(Source.NO_ROWS, Map.of());
         }
+    }
+
+    /** It is never ahead, whatever this machine's clock says. Call it after a write. */
+    long clusterTimeMs() {
+        return writtenAtMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - writtenAtNanos);
     }
 
     /**
@@ -125,6 +147,11 @@ final class TopicPositions {
 
     /** Writes the rows and moves the partitions, all or nothing. */
     Ack write(EncodedRows rows, Map<Integer, Mark> targets) {
+        return write(rows, targets, stated);
+    }
+
+    /** The same, with a new statement of progress. */
+    Ack write(EncodedRows rows, Map<Integer, Mark> targets, @Nullable SentThrough through) {
         String next = UUID.randomUUID().toString();
         List<CompletableFuture<Ack>> notes = new ArrayList<>();
         for (int index = 0; index < partitions.size(); index++) {
@@ -139,7 +166,9 @@ final class TopicPositions {
         }
         Brokers.awaitAll(notes);
         tried = partitions.size() + SEPARATOR + next;
-        Ack ack = Brokers.await(topic.move(rows, tried));
+        Ack ack = Brokers.await(topic.move(rows, tried, through));
+        stated = through;
+        writtenAtMs = ack.acceptedAt();
         written = tried;
         round = next;
         writtenAtNanos = System.nanoTime();

@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -27,22 +26,26 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt of a {@link TopicImport}. It ends only by throwing. */
 final class TopicReader {
-    private static final Duration POLL = Duration.ofMillis(250);
+    private static final long POLL_MS = 250;
     private static final long RETRY_MS = 200;
     private static final long RECHECK_NANOS = TimeUnit.SECONDS.toNanos(2);
-    private static final long REPORT_WAIT_NANOS = 6 * Merge.IDLE_NANOS;
+    private static final long REPORT_WAIT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final TopicImport job;
     private final SourceTopic topic;
     private final KafkaConsumer<byte[], byte[]> consumer;
     private final StreamWriter writer;
-    private final Outages outages;
     private final Consumer<String> log;
 
     /** By partition. */
     private final List<PartitionFeed> feeds = new ArrayList<>();
 
-    private final Merge merge;
+    private Merge merge = new Merge(feeds, Merge.Horizon.UNLIMITED);
+
+    /** Null unless the stream has a watermark. */
+    private @Nullable Progress progress;
+
+    private long nextLookNanos;
 
     /** Null unless a compacted topic fills a table. */
     private @Nullable TombstoneWatch tombstones;
@@ -53,48 +56,33 @@ final class TopicReader {
     private long recheckedAtNanos = System.nanoTime();
     private long unhinderedAtNanos = System.nanoTime();
     private boolean hasBegun;
-    private boolean mergesByStamp;
 
     TopicReader(
             TopicImport job,
             SourceTopic topic,
             KafkaConsumer<byte[], byte[]> consumer,
             StreamWriter writer,
-            Outages outages,
             Consumer<String> log) {
         this.job = job;
         this.topic = topic;
         this.consumer = consumer;
         this.writer = writer;
         this.log = log;
-        this.outages = outages;
-        merge = new Merge(feeds, this::provenEnds, System.nanoTime());
-    }
-
-    /** It leaves out the partitions that Kafka may be holding up. That may show only while it waits for the answer. */
-    private Map<TopicPartition, Long> provenEnds(List<TopicPartition> partitions) {
-        Set<Integer> before = outages.heldUp(System.nanoTime());
-        Map<TopicPartition, Long> ends = new HashMap<>(Topics.endOffsets(
-                topic.admin(),
-                partitions.stream()
-                        .filter(each -> !before.contains(each.partition()))
-                        .toList(),
-                IsolationLevel.READ_UNCOMMITTED));
-        Set<Integer> after = outages.heldUp(System.nanoTime());
-        ends.keySet().removeIf(each -> after.contains(each.partition()));
-        return ends;
     }
 
     /**
      * A stalled cluster holds its watermarks for only about 3 s more. That is too short for new connections to Kafka, so these are kept
      * through any failure of the cluster's that may pass.
+     *
+     * @param onTakenOver called each time that this copy has become the writer
      */
-    void run(boolean showsProgress) {
+    void run(boolean showsProgress, Runnable onTakenOver) {
         while (true) {
             try {
                 writer.stream(); // After a failure, it may have been replaced.
                 standBy();
                 takeOver();
+                onTakenOver.run();
                 announce();
                 followUntilPartitionsAreAdded(showsProgress);
             } catch (MillraceException failure) {
@@ -141,7 +129,9 @@ final class TopicReader {
         writer.adoptTopic();
         Schema schema = writer.stream().schema();
         Watermark rule = schema.watermark();
-        mergesByStamp = feeds.size() > 1 && rule != null && rule.followsData();
+        progress = rule == null ? null : Progress.of(rule, feeds);
+        merge = new Merge(feeds, progress == null ? Merge.Horizon.UNLIMITED : progress);
+        nextLookNanos = System.nanoTime();
         boolean isTable = schema.isTable();
         tombstones = isTable && Topics.isCompacted(topic.admin(), topic.name())
                 ? TombstoneWatch.load(topic, writer.readThrough())
@@ -174,22 +164,21 @@ final class TopicReader {
     private void followUntilPartitionsAreAdded(boolean showsProgress) {
         boolean moved = false;
         while (true) {
-            // The partition that has just run dry may be idle already.
-            ConsumerRecords<byte[], byte[]> polled = poll(moved ? Duration.ZERO : POLL);
+            // What waits for the partition that has just run dry may be able to pass it.
+            ConsumerRecords<byte[], byte[]> polled = poll(moved ? 0 : Math.min(POLL_MS, untilLookMs()));
             boolean hasWork = !polled.nextOffsets().isEmpty() || feeds.stream().anyMatch(PartitionFeed::holdsAny);
             boolean isDue = System.nanoTime() - recheckedAtNanos > RECHECK_NANOS;
+            boolean looks = untilLookMs() == 0;
             // Only now is it known that the messages are this topic's, and that no new partition has earlier ones.
-            if (hasWork || isDue) {
-                List<TopicPartitionInfo> partitions = topic.partitions();
-                if (partitions.size() > feeds.size()) {
-                    return;
-                }
-                if (mergesByStamp) {
-                    outages.watch(partitions, topic, System.nanoTime());
-                }
+            List<TopicPartitionInfo> partitions = hasWork || isDue || looks ? topic.partitions() : List.of();
+            if (partitions.size() > feeds.size()) {
+                return;
             }
-            moved = hasWork && write(polled);
-            writer.showSignOfLife();
+            if (looks && progress != null) {
+                look(progress, partitions);
+            }
+            moved = hasWork && write(polled, partitions);
+            writer.showSignOfLife(progress);
             if (!hasWork || moved || merge.awaited() == null) {
                 unhinderedAtNanos = System.nanoTime();
             }
@@ -203,15 +192,51 @@ final class TopicReader {
         }
     }
 
+    private long untilLookMs() {
+        return progress == null ? Long.MAX_VALUE : Math.max(0, TimeUnit.NANOSECONDS.toMillis(nextLookNanos - System.nanoTime()));
+    }
+
+    /** A partition with no leader has no known end, so the topic makes no progress meanwhile. */
+    private void look(Progress progress, List<TopicPartitionInfo> partitions) {
+        long clusterTimeMs = writer.clusterTimeMs();
+        long nowNanos = System.nanoTime();
+        nextLookNanos = nowNanos + progress.lookEveryNanos();
+        if (partitions.stream().allMatch(TopicReader::hasLeader)) {
+            Map<TopicPartition, Long> ends = Topics.endOffsets(
+                    topic.admin(), topic.firstPartitions(feeds.size()), IsolationLevel.READ_UNCOMMITTED);
+            progress.onEnds(new Ends(ends, nowNanos), clusterTimeMs);
+        }
+    }
+
+    /**
+     * A table would keep an older change for good, so it waits for every message. A stream's rows do not wait for an open transaction
+     * in another partition, nor for a partition that has no leader.
+     */
+    private Ends endsToMergeBy(List<TopicPartitionInfo> partitions, boolean isTable) {
+        long nowNanos = System.nanoTime();
+        List<TopicPartition> asked = partitions.stream()
+                .filter(partition -> isTable || hasLeader(partition))
+                .map(partition -> feeds.get(partition.partition()).partition)
+                .toList();
+        Map<TopicPartition, Long> ends = new HashMap<>(Topics.endOffsets(
+                topic.admin(), asked, isTable ? IsolationLevel.READ_UNCOMMITTED : IsolationLevel.READ_COMMITTED));
+        feeds.forEach(feed -> ends.putIfAbsent(feed.partition, feed.fetchedUpTo()));
+        return new Ends(ends, nowNanos);
+    }
+
+    private static boolean hasLeader(TopicPartitionInfo partition) {
+        return partition.leader() != null && !partition.leader().isEmpty();
+    }
+
     /** A partition is fetched only when none of its messages wait, which bounds the memory that it takes. */
-    private ConsumerRecords<byte[], byte[]> poll(Duration wait) {
+    private ConsumerRecords<byte[], byte[]> poll(long waitMs) {
         Map<Boolean, List<TopicPartition>> byWaiting = feeds.stream()
                 .collect(Collectors.partitioningBy(
                         PartitionFeed::isWaiting, Collectors.mapping(feed -> feed.partition, Collectors.toList())));
         consumer.pause(byWaiting.get(true));
         consumer.resume(byWaiting.get(false));
         try {
-            return consumer.poll(wait);
+            return consumer.poll(Duration.ofMillis(waitMs));
         } catch (OffsetOutOfRangeException gone) {
             topic.partitionCount();
             writer.jumpTo(Map.of()); // It fails if another copy has read on.
@@ -220,7 +245,7 @@ final class TopicReader {
         }
     }
 
-    private boolean write(ConsumerRecords<byte[], byte[]> polled) {
+    private boolean write(ConsumerRecords<byte[], byte[]> polled, List<TopicPartitionInfo> partitions) {
         StreamDescription stream = writer.stream();
         Schema schema = stream.schema();
         long watermark = stream.onTime() == null ? 0 : stream.onTime().from();
@@ -231,9 +256,14 @@ final class TopicReader {
             feed.firstHole(polled.records(partition), Mark.of(next)).ifPresent(offset -> onHole(feed, offset));
             feed.take(polled.records(partition), Mark.of(next), schema, watermark, nowMs, nowNanos);
         });
-        // A key's earlier change was in Kafka before its later one, so a table need not wait for more to come.
-        merge.findIdle(schema.isTable() ? 0 : Merge.IDLE_NANOS, nowNanos);
-        return writer.write(merge, feeds, schema);
+        feeds.forEach(feed -> feed.endOverdueDoubt(nowNanos));
+        if (progress != null) {
+            progress.onFetched(watermark, nowNanos);
+        }
+        if (merge.needsEnds()) {
+            merge.onEnds(endsToMergeBy(partitions, schema.isTable()));
+        }
+        return writer.write(merge, feeds, schema, progress);
     }
 
     private void onHole(PartitionFeed feed, long offset) {

@@ -6,15 +6,16 @@ import dev.millrace.records.Column;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
+import dev.millrace.records.SentThrough;
 import dev.millrace.records.Watermark;
-import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -25,349 +26,380 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Two partitions under a clock that the test moves. Stamps are given in seconds from the start of 2020. */
+/**
+ * Two partitions under a clock that the test moves, and a stream with no delay whose watermark goes as far as the statements let it.
+ * Stamps are given in seconds from the start of 2020.
+ */
 class MergeTest {
     private static final long START_MS = 1_577_836_800_000L;
     private static final int DAY = 86_400;
     private static final int NOW = 1000 * DAY;
     private static final int NO_STAMP = Integer.MIN_VALUE;
-
-    /** As the time at which a waiting message was written, it makes that no history. */
-    private static final long LIVE = START_MS;
+    private static final int PATIENCE = 45;
 
     private final List<PartitionFeed> feeds = IntStream.range(0, 2)
             .mapToObj(partition -> new PartitionFeed(new TopicPartition("t", partition), 0))
             .toList();
-    private final Map<TopicPartition, Long> ends = new HashMap<>();
-    private final Merge merge = new Merge(feeds, asked -> ends, 0);
-    private boolean followsData = true;
-    private long writtenAt = LIVE;
+
+    /** By partition, all that Kafka has. */
+    private final List<List<Integer>> logs = List.of(new ArrayList<>(), new ArrayList<>());
+
+    private final List<Integer> passed = new ArrayList<>();
+    private final List<Integer> late = new ArrayList<>();
+    private Watermark rule = new Watermark(0, true, 0, 60_000, 1000L * DAY);
+    private Progress progress = Progress.of(rule, feeds);
+    private Merge merge = new Merge(feeds, progress);
+    private boolean hasKeys;
+    private boolean answers = true;
+    private int mostInAFetch = Integer.MAX_VALUE;
+    private int unfetchable = -1;
+    private long highestWritten;
     private long watermark;
     private long nowNanos;
+    private long lookedAtNanos = -1;
 
     MergeTest() {
-        for (PartitionFeed feed : feeds) {
-            feed.restartAt(Mark.at(0), 0);
-            ends.put(feed.partition, 0L);
-        }
+        feeds.forEach(feed -> feed.restartAt(Mark.at(0), 0));
     }
 
     @Test
     void aQuietPartitionDoesNotRaceAhead() {
-        fetch(0, 1, 50, 90);
-        fetch(1, 2, 3);
+        send(0, 1, 50, 90);
+        send(1, 2, 3);
         assertThat(due()).containsExactly(1, 2, 3);
-        fetch(1, 4, 50, 60);
+        send(1, 4, 50, 60);
         assertThat(due()).containsExactly(4, 50, 50, 60);
         assertThat(merge.awaited()).isEqualTo(feeds.get(1).partition);
+        assertThat(through()).isEqualTo(60);
     }
 
     @Test
-    void anEmptyPartitionIsPassedOnlyOnceItIsIdle() {
-        fetch(0, 1);
+    void messagesWithKeysGoAheadAtOnceByAMinuteAndOneLeap() {
+        hasKeys = true;
+        send(0, 1, 50, 900, 950, 970);
+        send(1, 2, 3);
+        assertThat(due()).containsExactly(1, 2, 3, 50, 900, 950);
+        assertThat(through()).isEqualTo(3);
+    }
+
+    @Test
+    void norDoesASparseTopicsNextMessageWait() {
+        hasKeys = true;
+        for (int round = 1; round < 5; round++) {
+            send(0, 900 * round);
+            assertThat(due()).containsExactly(900 * round);
+            assertThat(through()).isLessThan(900 * round);
+            dueAfter(900);
+        }
+    }
+
+    @Test
+    void rowsPassAnEmptyPartitionSoonAndTheWatermarkLater() {
+        send(0, 1);
         assertThat(dueAfter(4)).isEmpty();
         assertThat(dueAfter(1)).containsExactly(1);
-        fetch(0, 2);
-        assertThat(due()).containsExactly(2);
+        for (int second = 6; second < 100; second++) {
+            nowNanos += TimeUnit.SECONDS.toNanos(1);
+            send(0, second);
+            assertThat(due()).containsExactly(second);
+            assertThat(through()).isLessThanOrEqualTo(Math.max(1, second - PATIENCE));
+        }
+        assertThat(through()).isEqualTo(99 - PATIENCE);
     }
 
     @Test
-    void aPartitionWithUnreadMessagesIsNeverIdle() {
-        fetch(0, 9);
-        ends.put(feeds.get(1).partition, 1L);
+    void historyBesideAnEmptyPartitionWaitsOnlyOnce() {
+        mostInAFetch = 10;
+        send(0, IntStream.range(0, 1000).map(hour -> 3600 * hour).toArray());
+        assertThat(dueAfter(PATIENCE - 1)).containsExactly(0);
+        assertThat(dueAfter(1)).hasSize(999);
+    }
+
+    @Test
+    void aTopicWithNothingNewHoldsNoOtherProducerUp() {
+        send(0, 9);
+        send(1, 1);
+        dueAfter(PATIENCE - 1);
+        assertThat(through()).isOne();
+        dueAfter(3);
+        assertThat(progress.through()).isEqualTo(SentThrough.END);
+        send(0, 20);
+        dueAfter(6);
+        assertThat(through()).isEqualTo(9);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPartitionWithUnreadMessagesIsNeverPassed(boolean withKeys) {
+        hasKeys = withKeys;
+        unfetchable = 1;
+        send(0, 9);
+        send(1, 1, 10);
         assertThat(dueAfter(600)).isEmpty();
-        fetch(1, 1, 10);
-        assertThat(due()).containsExactly(1, 9);
+        assertThat(progress.through()).isEqualTo(new SentThrough(0));
+        unfetchable = -1;
+        assertThat(due()).startsWith(1, 9);
+    }
+
+    @Test
+    void anOutageOfKafkaIsNoPartOfTheWait() {
+        send(0, 9);
+        send(1, 1);
+        dueAfter(10);
+        answers = false;
+        dueAfter(600);
+        answers = true;
+        dueAfter(30);
+        assertThat(through()).isOne();
     }
 
     @Test
     void aLullInTheWholeTopicMakesNoPartitionIdle() {
         assertThat(dueAfter(600)).isEmpty();
-        fetch(0, 9);
+        send(0, 9);
         assertThat(dueAfter(1)).isEmpty();
-        fetch(1, 1);
+        send(1, 1);
         assertThat(due()).containsExactly(1);
     }
 
     @Test
     void aPartitionThatWakesHoldsTheOthersAgain() {
-        fetch(0, 1);
+        send(0, 1);
         assertThat(dueAfter(5)).containsExactly(1);
-        fetch(1, 2);
-        fetch(0, 9);
+        send(1, 2);
+        send(0, 9);
         assertThat(dueAfter(4)).containsExactly(2);
     }
 
     @Test
     void messagesThatAreFetchedAgainDoNotRenewTheWait() {
-        fetch(0, 9);
-        fetch(1, 1);
+        send(0, 9);
+        send(1, 1);
         assertThat(dueAfter(4)).containsExactly(1);
         feeds.get(1).restartAt(Mark.at(0), nowNanos);
-        fetch(1, 1);
         assertThat(dueAfter(1)).containsExactly(1, 9);
     }
 
     @Test
     void aPartitionThatAnotherCopyHasReadIsNotIdle() {
-        fetch(0, 1);
+        send(0, 1);
         assertThat(dueAfter(5)).containsExactly(1);
-        feeds.get(1).restartAt(Mark.at(7), nowNanos);
-        fetch(0, 9);
+        send(1, 2, 3);
+        feeds.get(1).restartAt(Mark.at(2), nowNanos);
+        send(0, 9);
         assertThat(dueAfter(4)).isEmpty();
     }
 
-    @Test
-    void aMissingOrWildStampHoldsNothingUp() {
-        fetch(0, 1, NO_STAMP, 500 * DAY, 3, NOW + DAY, 5);
-        fetch(1, 2, 4, 6);
-        assertThat(due()).containsExactly(1, NO_STAMP, 500 * DAY, 2, 3, NOW + DAY, 4, 5);
+    @ParameterizedTest
+    @ValueSource(ints = {3600, 500 * DAY})
+    void aMissingOrWildStampHoldsNothingUp(int wild) {
+        send(0, 1, NO_STAMP, wild, 3, NOW + DAY, 5);
+        send(1, 2, 4, 6);
+        assertThat(due()).containsExactly(1, NO_STAMP, wild, 2, 3, NOW + DAY, 4, 5);
+        assertThat(through()).isEqualTo(5);
     }
 
     @Test
     void aHoleInOnePartitionsHistoryIsWaitedOut() {
-        fetch(0, 1, 500 * DAY, 500 * DAY + 1);
-        fetch(1, 2, 3);
+        send(0, 1, 500 * DAY, 500 * DAY + 1);
+        send(1, 2, 3);
         assertThat(due()).containsExactly(1, 2, 3);
-    }
-
-    @Test
-    void nothingWaitsForAWatermarkOnTheClock() {
-        followsData = false;
-        fetch(0, 9, 10);
-        assertThat(due()).containsExactly(9, 10);
     }
 
     @Test
     void aPartitionWhoseRowsAreAllLateHoldsNothingUp() {
         watermark = START_MS;
-        fetch(0, 9);
-        List<Integer> passed = new ArrayList<>();
-        for (int second = 0; second < 7; second++) {
-            fetch(1, -DAY + second);
-            passed.addAll(dueAfter(1));
-        }
-        assertThat(passed).contains(9);
+        send(0, 9);
+        assertThat(secondsUntil(() -> passed.contains(9), second -> send(1, -DAY + second))).isLessThan(7);
+        assertThat(secondsUntil(() -> through() >= 9, second -> send(1, -DAY + second))).isLessThan(PATIENCE);
     }
 
     @Test
     void aPartitionThatIsNeverAtItsEndIsIdleIfItGivesNoStamps() {
-        fetch(0, 9);
-        List<Integer> passed = new ArrayList<>();
-        for (int second = 0; second < 8; second++) {
-            fetch(1, NO_STAMP);
-            ends.merge(feeds.get(1).partition, 1L, Long::sum);
-            passed.addAll(due());
-            nowNanos += TimeUnit.SECONDS.toNanos(1);
-        }
-        assertThat(passed).contains(9);
+        mostInAFetch = 1;
+        send(0, 9);
+        send(1, NO_STAMP);
+        assertThat(secondsUntil(() -> through() >= 9, second -> {
+                    send(1, NO_STAMP);
+                    step();
+                    send(1, NO_STAMP);
+                }))
+                .isLessThan(PATIENCE + 2);
     }
 
     @Test
     void aWildStampAtTheEndOfAFetchLetsNoRowsPassThoseBehindIt() {
-        fetch(0, 1, 500 * DAY);
-        fetch(1, 2, 4, 6);
+        send(0, 1, 500 * DAY);
+        send(1, 2, 4, 6);
         assertThat(dueAfter(2)).containsExactly(1);
-        fetch(0, 3, 5);
+        send(0, 3, 5);
         assertThat(due()).containsExactly(500 * DAY, 2, 3, 4, 5);
     }
 
     @Test
     void aJumpThatNothingFollowsGoesInAfterAll() {
-        fetch(0, 1, 500 * DAY);
-        fetch(1, 2);
+        send(0, 1, 500 * DAY);
+        send(1, 2);
         assertThat(dueAfter(11)).containsExactly(1, 2, 500 * DAY);
     }
 
     @ParameterizedTest
-    @CsvSource({"1, true", "60, false"})
-    void aSlowClockIsPassedFromTheFirstStartButAReplayIsWaitedFor(int secondsInASecond, boolean isPassed) {
-        fetch(0, 3600);
-        List<Integer> passed = new ArrayList<>();
-        for (int second = 0; second < 35; second++) {
-            fetch(1, second * secondsInASecond);
-            passed.addAll(dueAfter(1));
+    @CsvSource({"3600, 1", "40000000, 1", "3600, 60"})
+    void aSlowClockIsPassedFromTheFirstStart(int secondsAhead, int secondsInAStep) {
+        send(0, secondsAhead, secondsAhead);
+        assertThat(secondsUntil(
+                        () -> through() >= secondsAhead, second -> send(1, second / secondsInAStep * secondsInAStep)))
+                .isBetween(PATIENCE - 1, 61);
+    }
+
+    @Test
+    void aPartitionThatStaysAMinuteBehindIsWaitedFor() {
+        for (int second = 0; second < 300; second++) {
+            send(0, second + 60);
+            send(1, second);
+            dueAfter(1);
         }
-        assertThat(passed.contains(3600)).isEqualTo(isPassed);
+        assertThat(late).isEmpty();
+        assertThat(through()).isEqualTo(299);
     }
 
+    /** One partition is at noon, and the other starts at midnight. Its pace is a multiple of a clock's. */
     @ParameterizedTest
-    @CsvSource({"false, 8, 1", "false, 28, 1.5", "true, 8, 1", "true, 600, 0.5", "true, 3000, 1.9"})
-    void aReplayThatStartsSlowlyIsWaitedFor(boolean isAllHistory, int slowSeconds, double pace) {
-        writtenAt = isAllHistory ? START_MS + 1000L * NOW : LIVE;
-        assertThat(passedBesideAReplay(slowSeconds, pace)).isSorted().contains(DAY / 2);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"43200, 3600", "40000000, 30"})
-    void aSlowClockBesideHistoryIsPassedInTheEnd(int secondsAhead, int secondsWaited) {
-        writtenAt = START_MS + 1000L * NOW;
-        fetch(0, secondsAhead, secondsAhead);
-        int second = 0;
-        do {
-            fetch(1, second);
-        } while (!dueAfter(1).contains(secondsAhead) && ++second < DAY);
-        assertThat(second).isBetween(secondsWaited - 1, secondsWaited + 1);
-    }
-
-    /** So far it has given what a slow clock gives, and that must not hold up live results. */
-    @Test
-    @KnownBug("E12")
-    void aReplayThatIsSlowForLongBesideLiveMessagesIsWaitedFor() {
-        assertThat(passedBesideAReplay(40, 1)).isSorted();
-    }
-
-    /** So far it has given what an unused partition gives. */
-    @Test
-    @KnownBug("E12")
-    void aPartitionThatPausesIsWaitedFor() {
-        fetch(0, 600);
-        fetch(1, 1);
-        List<Integer> passed = dueAfter(6);
-        fetch(1, 2);
-        passed.addAll(due());
-        assertThat(passed).isSorted();
-    }
-
-    /** One partition is at noon, and the other starts at midnight. */
-    private List<Integer> passedBesideAReplay(int slowSeconds, double pace) {
-        fetch(0, DAY / 2);
-        List<Integer> passed = new ArrayList<>();
+    @CsvSource({"8, 1", "28, 1.5", "40, 1", "40, 0", "3000, 2.5"})
+    void aReplayThatIsSlowForLongBesideLiveMessagesIsWaitedFor(int slowSeconds, double pace) {
+        send(0, DAY / 2);
         double stamp = 0;
         for (int second = 0; stamp < DAY; second++) {
-            fetch(1, (int) stamp);
-            passed.addAll(dueAfter(1));
+            send(1, (int) stamp);
+            dueAfter(1);
             stamp += second < slowSeconds ? pace : 600;
         }
-        return passed;
+        assertThat(late).isEmpty();
+        assertThat(passed).contains(DAY / 2);
+    }
+
+    @Test
+    void soIsOneThatStumbles() {
+        send(0, 3600);
+        int stamp = 0;
+        for (int second = 0; stamp < 3600; second++) {
+            stamp += second < 10 || second >= 35 || second % 5 == 4 ? 5 : 0;
+            send(1, stamp);
+            dueAfter(1);
+        }
+        assertThat(late).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6, false", "44, false", "44, true"})
+    void aPartitionThatPausesIsWaitedFor(int seconds, boolean withKeys) {
+        hasKeys = withKeys;
+        send(0, 600);
+        send(1, 1);
+        assertThat(dueAfter(seconds)).containsExactly(1, 600);
+        send(1, 2);
+        assertThat(due()).containsExactly(2);
+        assertThat(late).isEmpty();
     }
 
     /** Each round of readings has one stamp, or stamps that run for as long as it takes to arrive. */
     @ParameterizedTest
     @CsvSource({"11, 1, 0", "11, 8, 0", "900, 120, 0", "11, 3, 1"})
     void roundsOfReadingsAreWaitedFor(int secondsInARound, int secondsBehind, int pace) {
-        List<List<Integer>> unfetched = List.of(new ArrayList<>(), new ArrayList<>());
-        List<Integer> passed = new ArrayList<>();
         for (int second = 0; second < 4 * secondsInARound; second++) {
             for (int partition = 0; partition < 2; partition++) {
                 int at = second - partition * secondsBehind;
                 if (at >= 0) {
-                    unfetched.get(partition).add(at / secondsInARound * 900 + at % secondsInARound * pace);
-                }
-                if (at >= 0 && !feeds.get(partition).isWaiting()) {
-                    fetch(
-                            partition,
-                            unfetched.get(partition).stream()
-                                    .mapToInt(stamp -> stamp)
-                                    .toArray());
-                    unfetched.get(partition).clear();
+                    send(partition, at / secondsInARound * 900 + at % secondsInARound * pace);
                 }
             }
-            passed.addAll(dueAfter(1));
+            dueAfter(1);
         }
-        assertThat(passed.subList(passed.indexOf(900), passed.size()))
-                .isSorted()
-                .contains(2700);
+        assertThat(passed).contains(2700);
+        assertThat(late).isEmpty();
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 60", "900, 900", "86400, 3600", "40000000, 5"})
+    @CsvSource({"1, 45", "900, 900", "86400, 3600", "40000000, 45"})
     void aClockThatHasStoppedIsPassedInTheEnd(int secondsAhead, int secondsWaited) {
-        fetch(0, secondsAhead, secondsAhead);
-        int second = 0;
-        do {
-            fetch(1, 0);
-        } while (!dueAfter(1).contains(secondsAhead) && ++second < DAY);
-        assertThat(second).isBetween(secondsWaited - 1, secondsWaited + 1);
+        send(0, secondsAhead, secondsAhead);
+        assertThat(secondsUntil(() -> through() >= secondsAhead, second -> send(1, 0)))
+                .isBetween(secondsWaited - 1, secondsWaited + 1);
     }
 
     @Test
     void stampsThatCreepWithinARoundAreNoSlowClock() {
-        Lag lag = new Lag();
-        assertThat(IntStream.range(0, 1000)
-                        .filter(second -> lag.showsWrongClock(
-                                START_MS + 5L * second, START_MS + 900_000, LIVE, TimeUnit.SECONDS.toNanos(second)))
-                        .findFirst())
-                .hasValue(896);
+        send(0, 900, 900);
+        assertThat(secondsUntil(() -> through() >= 900, second -> send(1, second / 200))).isBetween(894, 897);
     }
 
     @Test
     void aBacklogBeforeAClockStopsDoesNotLengthenTheWait() {
-        Lag lag = new Lag();
-        long stoppedAt = START_MS + TimeUnit.DAYS.toMillis(1);
-        assertThat(IntStream.range(0, 1000)
-                        .filter(second -> lag.showsWrongClock(
-                                second == 0 ? START_MS : stoppedAt,
-                                stoppedAt + 70_000,
-                                LIVE,
-                                TimeUnit.SECONDS.toNanos(second)))
-                        .findFirst())
-                .hasValue(75);
+        send(0, DAY + 70, DAY + 70);
+        assertThat(secondsUntil(() -> through() > DAY, second -> send(1, second == 0 ? 0 : DAY)))
+                .isBetween(69, 75);
+    }
+
+    /** The key moved from partition 1 to 0, and the stamps here are Kafka's. */
+    @Test
+    void onTheClockAMessageWaitsOnlyForThoseThatWereWrittenBeforeIt() {
+        followTheClock();
+        unfetchable = 1;
+        send(1, 1, 2);
+        send(0, 3, 4);
+        assertThat(due()).isEmpty();
+        unfetchable = -1;
+        assertThat(due()).containsExactly(1, 2, 3, 4);
     }
 
     @Test
-    void aReplayThatStumblesIsNoSlowClockButOneThatEndsInASlowClockIs() {
-        Lag lag = new Lag();
-        long reached = START_MS;
-        for (int second = 0; second < 100; second++) {
-            reached += second < 10 || second >= 35 || second % 5 == 4 ? 5000 : 0;
-            assertThat(lag.showsWrongClock(reached, START_MS + 3_600_000, LIVE, TimeUnit.SECONDS.toNanos(second)))
-                    .isFalse();
+    void aProducersFastClockDoesNotStarveItsPartition() {
+        followTheClock();
+        mostInAFetch = 1;
+        send(0, DAY);
+        send(1, 0, 0, 0);
+        for (int round = 1; round < 6; round++) {
+            send(1, round);
+            step();
         }
-        long replayed = reached;
-        assertThat(IntStream.range(0, 70))
-                .anyMatch(second -> lag.showsWrongClock(
-                        replayed + 1000L * second, START_MS + 3_600_000, LIVE, TimeUnit.SECONDS.toNanos(100 + second)));
-    }
-
-    @ParameterizedTest
-    @ValueSource(longs = {15_000, 60_000})
-    void norIsOneThatStumblesJustAfterItHasPassedARound(long roundMs) {
-        Lag lag = new Lag();
-        long reached = START_MS;
-        for (int second = 0; second < 30; second++) {
-            long waiting = second < 12 ? reached + roundMs - (reached - START_MS) % roundMs : START_MS + 3_600_000;
-            assertThat(lag.showsWrongClock(reached, waiting, LIVE, TimeUnit.SECONDS.toNanos(second)))
-                    .isFalse();
-            reached += second < 12 || second == 15 || second > 19 ? 5000 : 0;
-        }
+        assertThat(passed).contains(DAY);
     }
 
     @Test
-    void aSlowClockThatShowsOnlyMinutesIsPassed() {
-        fetch(0, 3600);
-        List<Integer> passed = new ArrayList<>();
-        for (int second = 0; second < 70; second++) {
-            fetch(1, second / 60 * 60);
-            passed.addAll(dueAfter(1));
-        }
-        assertThat(passed).contains(3600);
+    void onTheClockProgressIsWhenAllHadBeenSentLessHalfTheDelay() {
+        followTheClock();
+        dueAfter(10);
+        assertThat(through()).isEqualTo(10 - 2);
+        unfetchable = 1;
+        send(1, 1);
+        dueAfter(200);
+        assertThat(through()).isEqualTo(10 - 2);
+        unfetchable = -1;
+        due();
+        assertThat(through()).isEqualTo(210 - 2);
     }
 
-    private void fetch(int partition, int... seconds) {
-        PartitionFeed feed = feeds.get(partition);
-        long offset = feed.fetchedUpTo();
-        List<ConsumerRecord<byte[], byte[]>> messages = new ArrayList<>();
-        for (int second : seconds) {
-            String value = second == NO_STAMP ? "{" : "{\"ts\": " + (START_MS + 1000L * second) + "}";
-            messages.add(new ConsumerRecord<>(
-                    "t",
-                    partition,
-                    offset++,
-                    writtenAt,
-                    TimestampType.CREATE_TIME,
-                    0,
-                    0,
-                    utf8("" + second),
-                    utf8(value),
-                    new RecordHeaders(),
-                    Optional.empty()));
-        }
-        Watermark rule = new Watermark(0, followsData, 0, 60_000, 1000L * DAY);
-        Schema schema =
-                new Schema(List.of(new Column(Name.unquoted("ts"), ColumnType.TIMESTAMP)), false, 0, List.of(), rule);
-        feed.take(messages, Mark.at(offset), schema, watermark, START_MS + 1000L * NOW, nowNanos);
-        ends.put(feed.partition, offset);
+    private void followTheClock() {
+        rule = new Watermark(0, false, 4000, 60_000, 1000L * DAY);
+        progress = Progress.of(rule, feeds);
+        merge = new Merge(feeds, progress);
+    }
+
+    private void send(int partition, int... seconds) {
+        IntStream.of(seconds).forEach(logs.get(partition)::add);
+    }
+
+    private long through() {
+        return (progress.through().epochMs() - START_MS) / 1000;
+    }
+
+    private int secondsUntil(BooleanSupplier condition, IntConsumer eachSecond) {
+        int second = 0;
+        do {
+            eachSecond.accept(second);
+            dueAfter(1);
+        } while (!condition.getAsBoolean() && ++second < DAY);
+        return second;
     }
 
     private List<Integer> dueAfter(int seconds) {
@@ -380,10 +412,72 @@ class MergeTest {
     }
 
     private List<Integer> due() {
-        List<Integer> seconds = new ArrayList<>();
-        merge.findIdle(Merge.IDLE_NANOS, nowNanos);
-        merge.drain(feed -> seconds.add(Integer.valueOf(new String(feed.head().key(), StandardCharsets.UTF_8))));
-        return seconds;
+        int before = passed.size();
+        for (int seen = -1; seen < passed.size(); step()) {
+            seen = passed.size();
+        }
+        return new ArrayList<>(passed.subList(before, passed.size()));
+    }
+
+    /** One turn of the connector, and what the stream makes of its request. */
+    private void step() {
+        nowNanos++;
+        if (answers && (lookedAtNanos < 0 || nowNanos - lookedAtNanos >= progress.lookEveryNanos())) {
+            lookedAtNanos = nowNanos;
+            progress.onEnds(ends(), START_MS + TimeUnit.NANOSECONDS.toMillis(nowNanos));
+        }
+        feeds.forEach(this::fetch);
+        progress.onFetched(watermark, nowNanos);
+        if (merge.needsEnds()) {
+            merge.onEnds(ends());
+        }
+        merge.drain(feed -> {
+            int second = logs.get(feed.partition.partition()).get((int) feed.head().offset());
+            if (feed.head().timestamp() < watermark) {
+                late.add(second);
+            } else if (feed.stamp() != MessageStamps.NONE) {
+                highestWritten = Math.max(highestWritten, feed.stamp());
+            }
+            return passed.add(second);
+        });
+        watermark = Math.max(watermark, Math.min(highestWritten, progress.through().epochMs()));
+    }
+
+    private Ends ends() {
+        return new Ends(
+                feeds.stream().collect(Collectors.toMap(feed -> feed.partition, feed -> (long) logs.get(feed.partition.partition()).size())),
+                nowNanos);
+    }
+
+    private void fetch(PartitionFeed feed) {
+        int partition = feed.partition.partition();
+        int from = (int) feed.fetchedUpTo();
+        int to = from + Math.min(mostInAFetch, logs.get(partition).size() - from);
+        if (!feed.isWaiting() && partition != unfetchable && to > from) {
+            Schema schema =
+                    new Schema(List.of(new Column(Name.unquoted("ts"), ColumnType.TIMESTAMP)), false, 0, List.of(), rule);
+            List<ConsumerRecord<byte[], byte[]>> messages =
+                    IntStream.range(from, to).mapToObj(offset -> messageAt(partition, offset)).toList();
+            feed.take(messages, Mark.at(to), schema, watermark, START_MS + 1000L * NOW, nowNanos);
+        }
+        feed.endOverdueDoubt(nowNanos);
+    }
+
+    private ConsumerRecord<byte[], byte[]> messageAt(int partition, int offset) {
+        int second = logs.get(partition).get(offset);
+        long stamp = second == NO_STAMP ? 0 : START_MS + 1000L * second;
+        return new ConsumerRecord<>(
+                "t",
+                partition,
+                offset,
+                stamp,
+                TimestampType.CREATE_TIME,
+                0,
+                0,
+                hasKeys ? utf8("meter") : null,
+                utf8(second == NO_STAMP ? "{" : "{\"ts\": " + stamp + "}"),
+                new RecordHeaders(),
+                Optional.empty());
     }
 
     private static byte[] utf8(String text) {
