@@ -52,7 +52,8 @@ class KafkaOutageTest {
         try (KafkaBroker broker = new KafkaBroker(dir, port + 2);
                 Admin admin = broker.admin();
                 MillraceClient client = MillraceClient.connect(List.of(url))) {
-            broker.addSecond(Files.createDirectory(dir.resolve("second")), port + 4).close();
+            broker.addSecond(Files.createDirectory(dir.resolve("second")), port + 4)
+                    .close();
             while (admin.describeCluster().nodes().get().size() > 1) {
                 Thread.sleep(50);
             }
@@ -60,8 +61,12 @@ class KafkaOutageTest {
 
             CommandsTest.succeed("kafka", "out", "q", "--topic=o", "--url=" + url, "--brokers=" + broker.address);
 
-            assertThat(admin.describeTopics(List.of("o", "o.millrace-cursors")).allTopicNames().get().values())
-                    .allSatisfy(topic -> assertThat(topic.partitions().get(0).replicas()).hasSize(2));
+            assertThat(admin.describeTopics(List.of("o", "o.millrace-cursors"))
+                            .allTopicNames()
+                            .get()
+                            .values())
+                    .allSatisfy(topic ->
+                            assertThat(topic.partitions().get(0).replicas()).hasSize(2));
         } finally {
             cluster.stop();
         }

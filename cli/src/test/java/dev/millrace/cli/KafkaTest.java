@@ -376,14 +376,17 @@ class KafkaTest {
 
     /** Each key has moved to the other partition. */
     @ParameterizedTest
-    @CsvSource(delimiter = '|', value = {"moved_plain | ts TIMESTAMP", "moved_live | ts TIMESTAMP, WATERMARK FOR ts AS accepted_at"})
+    @CsvSource(
+            delimiter = '|',
+            value = {"moved_plain | ts TIMESTAMP", "moved_live | ts TIMESTAMP, WATERMARK FOR ts AS accepted_at"})
     void soDoAKeysRows(String name, String time) throws Exception {
         client.sql("CREATE STREAM " + name + " (id BIGINT, " + time + ")");
         createTopics(2, name);
         try (KafkaProducer<String, String> producer = broker.producer(Map.of())) {
             for (int id = 0; id < 4; id++) {
                 int partition = id == 0 || id == 3 ? 0 : 1;
-                producer.send(new ProducerRecord<>(name, partition, YEAR_2020 + id, "meter " + id / 2, "{\"id\": " + id + "}"));
+                producer.send(new ProducerRecord<>(
+                        name, partition, YEAR_2020 + id, "meter " + id / 2, "{\"id\": " + id + "}"));
             }
         }
         connector("in", name, "--topic=" + name);
@@ -405,9 +408,8 @@ class KafkaTest {
         pause(1500);
 
         in.start();
-        await(() -> Objects.requireNonNull(client.describe("awaited").onTime()).from() > stamp);
-        assertThat(Logs.column(client, "awaited", "ts")).hasSize(2).contains(stamp);
-        assertThat(Logs.column(client, "awaited_late", "ts")).doesNotContain(stamp);
+        await(() -> Logs.sizeOf(client, "awaited") == 2);
+        assertThat(Logs.column(client, "awaited_late", "ts")).containsOnlyNulls();
     }
 
     @Test

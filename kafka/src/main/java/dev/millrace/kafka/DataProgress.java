@@ -35,7 +35,8 @@ final class DataProgress implements Progress {
     private final class Look {
         final Ends ends;
         final long atMs = watchedMs;
-        final long[] reached = feeds.stream().mapToLong(PartitionFeed::highestPassed).toArray();
+        final long[] reached =
+                feeds.stream().mapToLong(PartitionFeed::highestPassed).toArray();
 
         /** The partitions that have yet to be fetched up to these ends. */
         final BitSet unfetched = new BitSet();

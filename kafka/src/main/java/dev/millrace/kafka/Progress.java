@@ -15,6 +15,8 @@ sealed interface Progress extends Merge.Horizon permits ClockProgress, DataProgr
     long lookEveryNanos();
 
     /**
+     * Takes one look at the topic.
+     *
      * @param ends they count open transactions too
      * @param clusterTimeMs not later than the cluster's time when they were asked for
      */

@@ -19,7 +19,10 @@ final class Source {
     record Destination(MillraceClient client, String stream, Producer producer) {
         /** Only moves of different positions are ever under way together, so their order does not matter. */
         Destination(MillraceClient client, String stream) {
-            this(client, stream, client.producer(stream, ProducerOptions.DEFAULTS.withMaxInFlight(Limits.REMEMBERED_SEQUENCES)));
+            this(
+                    client,
+                    stream,
+                    client.producer(stream, ProducerOptions.DEFAULTS.withMaxInFlight(Limits.REMEMBERED_SEQUENCES)));
         }
     }
 
@@ -51,10 +54,9 @@ final class Source {
     CompletableFuture<Ack> move(EncodedRows rows, String to, @Nullable SentThrough through) {
         Producer producer = destination.producer();
         Condition.Move move = new Condition.Move(name, position, to);
-        return (through == null ? producer.send(rows, move) : producer.send(rows, move, through))
-                .thenApply(ack -> {
-                    position = to;
-                    return ack;
-                });
+        return (through == null ? producer.send(rows, move) : producer.send(rows, move, through)).thenApply(ack -> {
+            position = to;
+            return ack;
+        });
     }
 }

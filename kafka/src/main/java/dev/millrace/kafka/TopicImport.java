@@ -28,7 +28,8 @@ public record TopicImport(String topic, String stream, boolean fromNow, boolean 
                         SourceTopic source = SourceTopic.find(admin, topic);
                         StreamWriter writer = new StreamWriter(source, rows, rejected, skipsLost);
                         try (KafkaConsumer<byte[], byte[]> consumer = brokers.consumer(source.partitionCount())) {
-                            new TopicReader(this, source, consumer, writer, log).run(brokers.hasGroup(), () -> last.set(writer));
+                            new TopicReader(this, source, consumer, writer, log)
+                                    .run(brokers.hasGroup(), () -> last.set(writer));
                         }
                     }
                 },

@@ -193,7 +193,9 @@ final class TopicReader {
     }
 
     private long untilLookMs() {
-        return progress == null ? Long.MAX_VALUE : Math.max(0, TimeUnit.NANOSECONDS.toMillis(nextLookNanos - System.nanoTime()));
+        return progress == null
+                ? Long.MAX_VALUE
+                : Math.max(0, TimeUnit.NANOSECONDS.toMillis(nextLookNanos - System.nanoTime()));
     }
 
     /** A partition with no leader has no known end, so the topic makes no progress meanwhile. */

@@ -88,7 +88,7 @@ class MergeTest {
         for (int round = 1; round < 5; round++) {
             send(0, 900 * round);
             assertThat(due()).containsExactly(900 * round);
-            assertThat(through()).isLessThan(900 * round);
+            assertThat(through()).isLessThan(900L * round);
             dueAfter(900);
         }
     }
@@ -210,8 +210,10 @@ class MergeTest {
     void aPartitionWhoseRowsAreAllLateHoldsNothingUp() {
         watermark = START_MS;
         send(0, 9);
-        assertThat(secondsUntil(() -> passed.contains(9), second -> send(1, -DAY + second))).isLessThan(7);
-        assertThat(secondsUntil(() -> through() >= 9, second -> send(1, -DAY + second))).isLessThan(PATIENCE);
+        assertThat(secondsUntil(() -> passed.contains(9), second -> send(1, -DAY + second)))
+                .isLessThan(7);
+        assertThat(secondsUntil(() -> through() >= 9, second -> send(1, -DAY + second)))
+                .isLessThan(PATIENCE);
     }
 
     @Test
@@ -330,7 +332,8 @@ class MergeTest {
     @Test
     void stampsThatCreepWithinARoundAreNoSlowClock() {
         send(0, 900, 900);
-        assertThat(secondsUntil(() -> through() >= 900, second -> send(1, second / 200))).isBetween(894, 897);
+        assertThat(secondsUntil(() -> through() >= 900, second -> send(1, second / 200)))
+                .isBetween(894, 897);
     }
 
     @Test
@@ -432,7 +435,8 @@ class MergeTest {
             merge.onEnds(ends());
         }
         merge.drain(feed -> {
-            int second = logs.get(feed.partition.partition()).get((int) feed.head().offset());
+            int second =
+                    logs.get(feed.partition.partition()).get((int) feed.head().offset());
             if (feed.head().timestamp() < watermark) {
                 late.add(second);
             } else if (feed.stamp() != MessageStamps.NONE) {
@@ -440,12 +444,14 @@ class MergeTest {
             }
             return passed.add(second);
         });
-        watermark = Math.max(watermark, Math.min(highestWritten, progress.through().epochMs()));
+        watermark =
+                Math.max(watermark, Math.min(highestWritten, progress.through().epochMs()));
     }
 
     private Ends ends() {
         return new Ends(
-                feeds.stream().collect(Collectors.toMap(feed -> feed.partition, feed -> (long) logs.get(feed.partition.partition()).size())),
+                feeds.stream().collect(Collectors.toMap(feed -> feed.partition, feed ->
+                        (long) logs.get(feed.partition.partition()).size())),
                 nowNanos);
     }
 
@@ -454,10 +460,11 @@ class MergeTest {
         int from = (int) feed.fetchedUpTo();
         int to = from + Math.min(mostInAFetch, logs.get(partition).size() - from);
         if (!feed.isWaiting() && partition != unfetchable && to > from) {
-            Schema schema =
-                    new Schema(List.of(new Column(Name.unquoted("ts"), ColumnType.TIMESTAMP)), false, 0, List.of(), rule);
-            List<ConsumerRecord<byte[], byte[]>> messages =
-                    IntStream.range(from, to).mapToObj(offset -> messageAt(partition, offset)).toList();
+            Schema schema = new Schema(
+                    List.of(new Column(Name.unquoted("ts"), ColumnType.TIMESTAMP)), false, 0, List.of(), rule);
+            List<ConsumerRecord<byte[], byte[]>> messages = IntStream.range(from, to)
+                    .mapToObj(offset -> messageAt(partition, offset))
+                    .toList();
             feed.take(messages, Mark.at(to), schema, watermark, START_MS + 1000L * NOW, nowNanos);
         }
         feed.endOverdueDoubt(nowNanos);

@@ -130,16 +130,13 @@ public final class KafkaCommand {
 
         @Override
         void connect(MillraceClient client, Properties settings) {
-            new TopicImport(topic, stream, fromNow, skipLost, kinship()).run(client, new Brokers(settings), this::log);
-        }
-
-        private Kinship kinship() {
-            if (origin == null) {
-                return new Kinship.Unstated();
+            Kinship kinship = Kinship.unstated();
+            if (origin != null) {
+                kinship = origin.copy == null
+                        ? Kinship.separate(origin.topicId)
+                        : Kinship.continuing(origin.copy.earlierId, origin.copy.offsets);
             }
-            return origin.copy == null
-                    ? new Kinship.Separate(origin.topicId)
-                    : new Kinship.Continues(origin.copy.earlierId, origin.copy.offsets);
+            new TopicImport(topic, stream, fromNow, skipLost, kinship).run(client, new Brokers(settings), this::log);
         }
     }
 
