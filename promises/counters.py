@@ -17,32 +17,61 @@ class Counter:
     total: int = 0
     leapt: bool = False
     falls: list = field(default_factory=list)
+    usual: int = 0
+    fallen: int = 0
+    # Of its rises, as (size, ms): the last, and the largest before it.
+    latest: tuple = (0, 0)
+    record: tuple = (0, 0)
+    climbs: bool = False
+    stuck: bool = False
+    rested: bool = False
 
-    def step_to(self, reading):
-        """None if it cannot be known, and negated if it is unproven."""
-        is_vouched_for = 100 * self.largest > reading
+    def step(self, previous, reading, ms):
+        """The step, which is None if it cannot be known and negated if it is unproven, and whether it gives the mark."""
+        largest, deepest_dip = self.largest, 0 if self.climbs and reading > previous else max(1, self.usual)
         if reading >= self.peak:
-            step = self._rise(reading)
+            step, event = self._rise(reading, deepest_dip)
         else:
-            step = 0 if _is_dip(self.peak, reading) else self._fall(reading)
+            step, event = (0, None) if self.peak - reading <= deepest_dip else self._fall(reading)
         self.total += step or 0
-        if step and step >= 1000 and not is_vouched_for and 100 * (reading - step) <= reading:
-            self.largest = 0
-            return -step
-        return step
+        if step and 100 * (reading - step) <= reading and (100 * largest <= reading if step >= 1000 else not largest):
+            event = event or "first"
+            if step >= 1000:
+                self.largest, step = 0, -step
+        if not event and not step:
+            self.climbs = not self.stuck and reading < self.peak and (self.climbs or reading > previous)
+            self.rested = self.rested or (ms > 0 and not self.stuck)
+            return step, self.stuck
+        self.fallen = max(0, previous - reading) if event else self.fallen
+        return step, self._judge(event, step, ms)
 
-    def _rise(self, reading):
+    def _judge(self, event, step, ms):
+        if self.latest[0] > self.record[0] and (event != "fall" or not self.record[0]):
+            self.record = self.latest
+        self.climbs, self.stuck = False, event in ("reset", "leap")
+        if event:
+            self.latest = (0, 0)
+            return True
+        self.usual, self.latest = max(self.usual, min(self.latest[0], step)), (step, ms)
+        if 0 < self.fallen <= step and step > self.record[0]:
+            self.fallen = 0
+            return True
+        if self.rested and 11 * step <= self.peak:
+            return False
+        return 0 < 100 * self.record[0] * max(1, ms / max(1, self.record[1])) < step
+
+    def _rise(self, reading, deepest_dip):
         rise, self.peak = reading - self.peak, reading
         for index, fall in enumerate(self.falls):
-            if 2 * rise > fall.top - fall.lowest and _is_dip(fall.top, reading):
+            if 2 * rise > fall.top - fall.lowest and fall.top - reading <= deepest_dip:
                 del self.falls[index:]
-                return self._end_dropout(fall, reading, rise)
+                return self._end_dropout(fall, reading, rise), "return"
         if 2 * rise > reading and rise > 1000 * (self.largest or reading - rise) > 0:
             self.leapt = True
-            return None
+            return None, "leap"
         self.largest = max(self.largest, rise)
         self.falls = [fall for fall in self.falls if 2 * reading < fall.top + fall.lowest]
-        return rise
+        return rise, None
 
     def _end_dropout(self, fall, reading, jump):
         if jump <= 2 * self.largest and 2 * fall.lowest < fall.top:
@@ -56,13 +85,15 @@ class Counter:
         top, self.peak = self.peak, reading
         if self.leapt:
             self.leapt = False
-            return None
+            return None, "fall"
         if len(self.falls) == 4:
             del self.falls[1]
         for fall in self.falls:
             fall.lowest = min(fall.lowest, reading)
         self.falls.append(_Fall(top, reading, self.total))
-        return reading if 2 * reading < top and (100 * reading <= top or reading <= 2 * self.largest) else None
+        if 2 * reading < top and (100 * reading <= top or reading <= 2 * self.largest):
+            return reading, "reset"
+        return 0 if 10 * (top - reading) <= top else None, "fall"
 
 
 def total_of(steps):
@@ -70,7 +101,3 @@ def total_of(steps):
     if not steps or None in steps or -min(steps) > 10 * max(steps):
         return None
     return sum(map(abs, steps))
-
-
-def _is_dip(peak, reading):
-    return 10 * (peak - reading) <= peak

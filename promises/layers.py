@@ -157,26 +157,39 @@ def _swings(known):
     return _only(_windows(swings, 1000), "feeder", "swing")
 
 
+def _steps(rows):
+    """Each counts at the instant before its later reading."""
+    counters = {}
+    for row in _with_previous(rows, "meter"):
+        counter, before = counters.setdefault(row["meter"], Counter(row["reg"])), row["previous"]
+        if before:
+            step, marks = counter.step(before["reg"], row["reg"], row["time"] - before["time"])
+            yield {"meter": row["meter"], "time": row["time"] - 1, "step": step, "marks": marks}
+
+
+def doubtful_ends(name, rows):
+    """Of the query's windows that its counters mark."""
+    return set(_windows((step for step in _steps(rows) if step["marks"]), 2000)) if name == "energy" else set()
+
+
 def _energy(known):
-    def increase(rows):
-        return total_of([row["step"] for row in rows if row["previous"]])
-
-    def with_steps(rows):
-        counters = {}
-        for row in rows:
-            yield row | {"step": counters.setdefault(row["meter"], Counter(row["reg"])).step_to(row["reg"])}
-
     def weighted(rows, end):
+        if not rows:
+            return None
         points = [(end - 2000, rows[0]["previous"]["reg"])] if rows[0]["previous"] else []
         points += [(row["time"], row["reg"]) for row in rows] + [(end, None)]
         return sum(value * (stop - start) for (start, value), (stop, _) in pairwise(points)) / (end - points[0][0])
 
     return {
         end: [
-            {"meter": meter, "used": increase(group), "mean": weighted(group, end)}
+            {
+                "meter": meter,
+                "used": total_of([row["step"] for row in group if "step" in row]),
+                "mean": weighted([row for row in group if "reg" in row], end),
+            }
             for (meter,), group in _groups(rows, ["meter"])
         ]
-        for end, rows in _windows(with_steps(_with_previous(known.rows, "meter")), 2000).items()
+        for end, rows in _windows([*_steps(known.rows), *_with_previous(known.rows, "meter")], 2000).items()
     }
 
 

@@ -67,14 +67,17 @@ def a_new_reader_sees_later_windows(evidence):
 
 
 def marks_reach_readers(evidence):
-    """History has no marks at all, and every node gives the same."""
+    """History has only the marks of its counters, and every node gives the same."""
     for story in evidence.events["story"]:
         lines, again = (_by_query(story, reading) for reading in story.readings)
         for name, layer in layers.on_clock(story.clock).items():
             for mark in ("gap", "partial"):
                 what, marked = f"{mark} in {story.prefix}{name} on {story.clock}", _marked(lines[name], mark)
                 yield unless(marked == _marked(again[name], mark), lambda: f"{what} came both ways")
-                yield unless(story.clock != "history" or not marked, lambda: f"{what} at {marked}")
+                doubtful = layers.doubtful_ends(name, story.rows) if mark == "gap" else set()
+                due = {end for end in doubtful if end <= story.until}
+                is_right = marked == due if story.clock == "history" else marked >= due
+                yield unless(is_right, lambda: f"{what} at {marked}, with doubtful steps at {due}")
                 below = set().union(*(_marked(lines[source], mark) for source in layer.inputs))
                 for end in (line.get("window_end", 0) for line in lines[name]):
                     if any(end - layer.size < other <= end for other in below):

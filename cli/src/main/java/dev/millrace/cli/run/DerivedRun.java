@@ -17,6 +17,7 @@ import dev.millrace.records.Condition.Derived.Place;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.sql.plan.Cadence;
 import dev.millrace.sql.plan.Derivation;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -44,6 +45,7 @@ final class DerivedRun {
 
     final List<RegisteredQuery> readers = new ArrayList<>();
     private final Schema schema;
+    private final Derivation plan;
     private final Supplier<Tables> tables;
     private final LongUnaryOperator joinTimeOfEnd;
     private final MegaGraph graph = Engine.newGraph(1);
@@ -52,6 +54,9 @@ final class DerivedRun {
 
     /** The ends of the windows still to be written in which an input had a gap. */
     private final Set<Long> gapEnds = new HashSet<>();
+
+    /** Whether an INCREASE lies under it. A marked window is then told of even if it has no rows. */
+    boolean hasCounters;
 
     private long time;
     private long offset;
@@ -70,6 +75,7 @@ final class DerivedRun {
             Consumer<ResultBlock> results) {
         this.streamId = streamId;
         this.schema = schema;
+        this.plan = plan;
         this.inputs = inputs;
         this.tables = tables;
         this.joinTimeOfEnd = joinTimeOfEnd;
@@ -87,7 +93,8 @@ final class DerivedRun {
     /** A reader's window that starts before this is partial. */
     long completeFrom() {
         return inputs.stream()
-                .mapToLong(input -> WindowGrid.of(input.wholePlan()).lastPartialEnd(input.completeFrom()))
+                .mapToLong(input ->
+                        WindowGrid.of(Cadence.of(input.wholePlan()).asRead()).lastPartialEnd(input.completeFrom()))
                 .max()
                 .orElseThrow();
     }
@@ -112,20 +119,41 @@ final class DerivedRun {
     }
 
     void take(long queryId, WindowNote bounds, int rowCount, Bytes windowRows) {
-        if (bounds.gap()) {
-            gapEnds.add(bounds.end());
-        }
         for (int input = 0; input < inputs.size(); input++) {
             if (inputs.get(input).id() == queryId) {
-                alignment.add(new InputWindow(input, bounds.start(), bounds.end(), rowCount, windowRows));
+                long trailMs = plan.inputs().get(input).trailMs();
+                if (rowCount == 0) {
+                    addEmptyWindows(input, bounds);
+                    continue;
+                }
+                if (bounds.gap()) {
+                    gapEnds.add(bounds.end() - trailMs);
+                }
+                alignment.add(
+                        new InputWindow(input, bounds.start() - trailMs, bounds.end() - trailMs, rowCount, windowRows));
             }
         }
         writeReady();
     }
 
+    /** A result with no rows stands for one or more marked windows. */
+    private void addEmptyWindows(int input, WindowNote span) {
+        WindowGrid grid = WindowGrid.of(inputs.get(input).wholePlan());
+        for (long end = grid.firstEndAfter(grid.lastEndHolding(span.start() - 1));
+                end <= span.end();
+                end = grid.firstEndAfter(end)) {
+            if (end > alignment.through()) {
+                gapEnds.add(end);
+                alignment.add(new InputWindow(input, grid.startOf(end), end, 0, Bytes.EMPTY));
+            }
+        }
+    }
+
     /** No later window of each input ends at or before its place here. */
     void reach(long[] places) {
-        IntStream.range(0, inputs.size()).forEach(input -> alignment.reach(input, places[input]));
+        IntStream.range(0, inputs.size())
+                .forEach(
+                        input -> alignment.reach(input, plan.inputs().get(input).asRead(places[input])));
         writeReady();
     }
 
@@ -157,7 +185,11 @@ final class DerivedRun {
         time = Math.max(time, Math.max(end, joinTime));
         rows.noteClosed(Map.of(end, Math.max(joinTime, time - JoinTimes.MOST_LAG_MS)));
         if (gapEnds.remove(end)) {
-            lane.shard.markOpenWindows(streamId, time, end);
+            if (hasCounters) {
+                lane.shard.markOpenWindowsLost(streamId, time, end);
+            } else {
+                lane.shard.markOpenWindows(streamId, time, end);
+            }
         }
         for (List<InputWindow> unread = windows; failure == null && watermark < end; unread = List.of()) {
             DerivedRows.Piece piece = rows.cut(unread, end, PIECE_BYTES);

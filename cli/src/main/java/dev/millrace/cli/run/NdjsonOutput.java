@@ -17,6 +17,13 @@ final class NdjsonOutput implements Output {
 
     @Override
     public void write(ResultWindow window) {
+        if (window.isLoss()) {
+            out.print(JsonText.of(json -> {
+                WindowJson.writeLoss(window.shape().name(), window.start(), window.end(), json);
+                json.writeRaw('\n');
+            }));
+            return;
+        }
         SerializableString[] names =
                 JsonValues.fieldNames(window.shape().query().columnNames());
         out.print(JsonText.of(json -> {

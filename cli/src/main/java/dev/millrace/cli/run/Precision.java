@@ -40,12 +40,12 @@ final class Precision {
         if (query.derived() != null) {
             // The rows of an alert are read window by window, and each of those is an instant.
             return query.derived().derivation().inputs().stream()
-                    .mapToLong(input -> input.cadence().grainMs())
+                    .mapToLong(input -> input.cadence().asRead().grainMs())
                     .reduce(COARSEST_MS, Cadence::commonGrain);
         } else if (readsArrival(query) || ordersByArrival(query)) {
             return 1;
         } else if (plan.source() instanceof QueryPlan.Windowed) {
-            return Cadence.of(plan).grainMs();
+            return Cadence.of(plan).asRead().grainMs();
         } else if (plan instanceof QueryPlan.Alarm alarm) {
             AlarmRule.Measured measured = alarm.rule().measured();
             return measured != null && measured.watermark().followsData() ? COARSEST_MS : 1;

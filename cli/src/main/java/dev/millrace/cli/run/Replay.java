@@ -156,11 +156,12 @@ final class Replay {
             return joinTimeOf(Objects.requireNonNull(derived.get(create.stream().key())).inputs, end, tables);
         }
         Watermark rule = Timing.of(create.plan()).watermark();
+        long ownEnd = end + Timing.of(create.plan()).trailMs();
         return rule == null
                 ? end
                 : rule.followsData()
-                        ? streams.get(query.streamId()).tablesTimeAt(end) + tables.delayMs
-                        : end + rule.delayMs();
+                        ? streams.get(query.streamId()).tablesTimeAt(ownEnd) + tables.delayMs
+                        : ownEnd + rule.delayMs();
     }
 
     /** Queries give their open windows. Alarms stop where the files do, or else every key would fall silent there. */
@@ -283,6 +284,8 @@ final class Replay {
                     tables::now,
                     end -> joinTimeOf(inputs, end, tables),
                     this::give);
+            run.hasCounters = script.withInputs(List.of(reader)).stream()
+                    .anyMatch(query -> query.plan() instanceof QueryPlan.Sequence sequence && sequence.checksSteps());
             derived.put(reader.stream().key(), run);
             for (RegisteredQuery input : inputs) {
                 readers.computeIfAbsent(input.id(), id -> new LinkedHashSet<>()).add(run);
@@ -302,9 +305,13 @@ final class Replay {
         if (create.derived() != null) {
             return Objects.requireNonNull(derived.get(create.stream().key())).completeUntil();
         }
-        return Timing.of(create.plan()).watermark() == null
-                ? endsAt
-                : streams.get(query.streamId()).completeUntil();
+        Timing timing = Timing.of(create.plan());
+        if (timing.watermark() == null) {
+            return endsAt;
+        }
+        // A file that goes by its stamps has every reading at the time that it runs until. A log may have more to come.
+        StreamClock stream = streams.get(query.streamId());
+        return stream.completeUntil() - (stream.isInStampOrder() ? 0 : timing.trailMs());
     }
 
     private LaneRun laneOf(Lane lane) {

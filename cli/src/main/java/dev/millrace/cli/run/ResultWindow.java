@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** @param rows in the encoding of {@link ResultValues} */
 record ResultWindow(ResultShape shape, long start, long end, boolean partial, boolean gap, int rowCount, Bytes rows) {
+    /** Whether it only tells of marked windows that gave nothing, as a {@code lost} line does. */
+    boolean isLoss() {
+        return rowCount == 0;
+    }
+
     /** Gives each row under its shape's headings, as Boolean, Long, Double, String, Instant or null. */
     void forEachRow(Consumer<List<@Nullable Object>> action) {
         ByteReader in = new ByteReader(rows);

@@ -85,9 +85,11 @@ final class Trial {
     /** Returns why any queries stopped, and gives the other things that the user should know to {@code notes}. */
     List<String> run(Output output, BooleanSupplier readerHasGone, Progress progress, Consumer<String> notes)
             throws IOException {
+        MarkedResults marked = new MarkedResults();
         Replay replay = new Replay(script, shapes, streams, startsAt, endsAt, window -> {
             if (shown.containsKey(window.shape().query().name().key())) {
                 resultRows += window.rowCount();
+                marked.add(window);
                 output.write(window);
             }
         });
@@ -118,6 +120,7 @@ final class Trial {
         replay.finish(notes, stops::add);
         progress.close();
         output.finish();
+        marked.tell(notes);
         noteLateRows(notes);
         notes.accept(String.format(Locale.ROOT, "records: %,d; result rows: %,d", rowCount, resultRows));
         return stops;

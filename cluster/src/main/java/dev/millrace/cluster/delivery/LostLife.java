@@ -20,7 +20,8 @@ record LostLife(long from, long to) {
         // The time at which the slowest clock under it would have come to the cursor. Live data keeps to the log's.
         long place = new RootClocks.Finder(view)
                 .of(life).all().stream()
-                        .mapToLong(clock -> clock instanceof WindowClock.OfData ? cursor : clock.placeOf(cursor, view))
+                        .mapToLong(clock ->
+                                clock.leader() instanceof WindowClock.OfData ? cursor : clock.placeOf(cursor, view))
                         .max()
                         .orElse(cursor);
         long lostAfter = view.losses().outsideLostEnds(place);

@@ -53,15 +53,21 @@ final class CloseTimes {
         long earliest = 0;
         boolean isExact = true;
         for (WindowClock clock : roots.all()) {
-            Time own =
-                    clock instanceof WindowClock.OfData data ? of(end, data) : new Time(clock.placeOf(end, view), true);
+            Time own = of(end, clock);
             earliest = Math.max(earliest, own.earliest);
             isExact &= own.isExact;
         }
         return new Time(earliest, isExact);
     }
 
-    private Time of(long end, WindowClock.OfData clock) {
+    private Time of(long end, WindowClock clock) {
+        if (clock instanceof WindowClock.Trailing trailing) {
+            return of(end + trailing.ms(), trailing.ahead());
+        }
+        return clock instanceof WindowClock.OfData data ? ofData(end, data) : new Time(clock.placeOf(end, view), true);
+    }
+
+    private Time ofData(long end, WindowClock.OfData clock) {
         NavigableMap<Long, Long> own = moves.getOrDefault(clock.streamId(), new TreeMap<>());
         Map.Entry<Long, Long> move = own.lowerKey(end) == null ? null : own.ceilingEntry(end);
         long earliest = move != null ? move.getValue() : Math.min(view.time(), clock.placeOf(end - 1, view) + 1);

@@ -168,7 +168,9 @@ public final class Derivers implements Ticks.Listener {
                 .boxed()
                 .flatMap(input -> Stream.ofNullable(stream.input(input, view.catalog())))
                 .toList();
-        return inputs.stream().allMatch(query -> query.clock().endAt(view.time(), view) > place.through())
+        // An input that trails is its stream's only one.
+        long through = place.through() + stream.plan().inputs().get(0).trailMs();
+        return inputs.stream().allMatch(query -> query.clock().endAt(view.time(), view) > through)
                 || inputs.stream().anyMatch(query -> view.catalog().stop(query.id()) != null);
     }
 

@@ -17,6 +17,7 @@ import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.sql.plan.Derivation;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +32,7 @@ final class InputReader implements Subscriber {
     private final Deriver deriver;
     private final Derivers.Host host;
     private final int input;
+    private final Derivation.Input plan;
     private final Name name;
     private final long life;
     private final WindowGrid grid;
@@ -50,14 +52,18 @@ final class InputReader implements Subscriber {
     private long wholeBytes;
     private boolean ended;
 
+    /** Found at the first marked window. */
+    private @Nullable Boolean hasCounters;
+
     InputReader(Deriver deriver, Derivers.Host host, DerivedStream stream, int input, Alignment alignment) {
         this.deriver = deriver;
         this.host = host;
         this.input = input;
         this.alignment = alignment;
-        name = stream.plan().inputs().get(input).query();
+        plan = stream.plan().inputs().get(input);
+        name = plan.query();
         life = stream.lives()[input];
-        grid = WindowGrid.of(stream.plan().inputs().get(input).cadence());
+        grid = WindowGrid.of(plan.cadence().asRead());
         memory = host.environment().memory().share(MemoryUse.WINDOWS).newHolding();
     }
 
@@ -73,7 +79,8 @@ final class InputReader implements Subscriber {
                 opened.start();
             }
         });
-        host.delivery().subscribe(List.of(new Cursor(name.key(), after)), this, reply);
+        host.delivery()
+                .subscribe(List.of(new Cursor(name.key(), after == 0 ? 0 : after + plan.trailMs())), this, reply);
     }
 
     long firstEndAfter(long time) {
@@ -130,11 +137,15 @@ final class InputReader implements Subscriber {
         if (!(line instanceof ResultLine.Window window && isOurs(window.query()))) {
             return true;
         }
-        alignment.reach(input, window.end() - 1);
+        alignment.reach(input, endOf(window) - 1);
         long bytes = bytesOf(window);
         return bytes <= READ_AHEAD_BYTES
                 || windowsShare().usedBytes() + bytes <= windowsShare().limitBytes() / 2
-                || deriver.isNext(window.end());
+                || deriver.isNext(endOf(window));
+    }
+
+    private long endOf(ResultLine.Window window) {
+        return plan.asRead(window.end());
     }
 
     private static long bytesOf(ResultLine.Window window) {
@@ -159,9 +170,10 @@ final class InputReader implements Subscriber {
                 finish(begun, begunRows.view());
             }
         } else if (line instanceof ResultLine.Progress progress && begun == null) {
-            alignment.reach(input, progress.time());
+            alignment.reach(input, plan.asRead(progress.time()));
         } else if (line instanceof ResultLine.Lost lost && isOurs(lost.query())) {
-            deriver.mark(new Mark(grid.firstEndAfter(grid.lastEndHolding(lost.from() - 1)) - 1, lost.to(), true));
+            deriver.mark(new Mark(
+                    grid.firstEndAfter(grid.lastEndHolding(lost.from() - plan.trailMs() - 1)) - 1, lost.to(), true));
         } else if (line instanceof ResultLine.Stopped stopped && isOurs(stopped.query())) {
             fail("has stopped: " + stopped.message());
         } else if (line instanceof ResultLine.Failed failed) {
@@ -178,7 +190,7 @@ final class InputReader implements Subscriber {
                     + " KiB that another query can read");
         } else if (bytes > READ_AHEAD_BYTES && windowsShare().isFull()) {
             long mostTogether = Math.max(mostBytes, windowsShare().limitBytes() / 2);
-            if (deriver.heldAt(window.end()) + bytes > mostTogether) {
+            if (deriver.heldAt(endOf(window)) + bytes > mostTogether) {
                 ended = true;
                 deriver.fail("its inputs' windows of one end are together past the limit of " + (mostTogether >> 10)
                         + " KiB that a query can read");
@@ -188,7 +200,7 @@ final class InputReader implements Subscriber {
             }
         } else {
             memory.resize(memory.bytes() + bytes);
-            deriver.hold(window.end(), bytes);
+            deriver.hold(endOf(window), bytes);
             begun = window;
             // A copy, since the line's bytes may be part of a much larger block.
             begunRows = new ByteWriter((int) length).putRaw(window.rows());
@@ -199,12 +211,15 @@ final class InputReader implements Subscriber {
     }
 
     private void finish(ResultLine.Window head, Bytes rows) {
-        InputWindow window = new InputWindow(input, head.start(), head.end(), head.rowCount(), rows);
+        InputWindow window = new InputWindow(input, head.start() - plan.trailMs(), endOf(head), head.rowCount(), rows);
         begun = null;
         begunRows = new ByteWriter(0);
         wholeBytes += window.bytes();
         if (head.gap()) {
-            deriver.mark(new Mark(head.end() - 1, head.end(), false));
+            if (hasCounters == null) {
+                hasCounters = CheckedCounters.lieUnder(head.query(), host.view());
+            }
+            deriver.mark(new Mark(window.end() - 1, window.end(), hasCounters));
         }
         alignment.add(window);
     }

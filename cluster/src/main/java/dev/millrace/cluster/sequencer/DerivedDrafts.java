@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,15 +76,20 @@ final class DerivedDrafts {
                     "past the limit of " + Limits.LAYERS + " layers of queries");
         }
         checkRoomForInputs(inputs.size(), create.line());
-        long[] starts =
-                inputs.stream().mapToLong(query -> query.passedEnd(view)).toArray();
+        long[] starts = IntStream.range(0, inputs.size())
+                .mapToLong(input -> create.plan()
+                        .inputs()
+                        .get(input)
+                        .asRead(inputs.get(input).passedEnd(view)))
+                .toArray();
         boolean beginApart =
                 view.follows(Edition.THIRD) && Arrays.stream(starts).distinct().count() > 1;
         long start =
                 Arrays.stream(starts).reduce(beginApart ? Math::min : Math::max).orElseThrow();
         long completeFrom = 0;
         for (int input = 0; input < inputs.size(); input++) {
-            WindowGrid grid = WindowGrid.of(create.plan().inputs().get(input).cadence());
+            WindowGrid grid =
+                    WindowGrid.of(create.plan().inputs().get(input).cadence().asRead());
             completeFrom =
                     Math.max(completeFrom, grid.lastPartialEnd(inputs.get(input).completeFrom()));
             if (beginApart) {

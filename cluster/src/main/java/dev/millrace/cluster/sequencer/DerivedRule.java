@@ -18,6 +18,7 @@ import dev.millrace.records.Condition;
 import dev.millrace.records.Condition.Derived.Mark;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Name;
+import dev.millrace.sql.plan.Derivation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -356,8 +357,12 @@ final class DerivedRule {
 
     /** For the stamps of the input's windows that overlap the span. Null if it has none. */
     private static @Nullable Mark markOf(DerivedStream stream, int input, long from, long to, boolean lost) {
-        WindowGrid grid = WindowGrid.of(stream.plan().inputs().get(input).cadence());
-        Mark mark = new Mark(grid.firstEndAfter(from) - 1, grid.lastEndHolding(to - 1), lost);
+        Derivation.Input read = stream.plan().inputs().get(input);
+        WindowGrid grid = WindowGrid.of(read.cadence().asRead());
+        Mark mark = new Mark(
+                grid.firstEndAfter(read.trailMs() == 0 ? from : read.asRead(from)) - 1,
+                grid.lastEndHolding(to - 1),
+                lost);
         return mark.from() < mark.to() ? mark : null;
     }
 

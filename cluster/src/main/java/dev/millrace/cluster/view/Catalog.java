@@ -316,9 +316,9 @@ public final class Catalog {
                 .forEach(query -> unused.remove(query.registration().streamId()));
         for (Change.ReaderEnded ended : readerEnds.values()) {
             for (WindowClock clock : ended.roots().all()) {
-                if (clock instanceof WindowClock.OfData data) {
+                if (clock.leader() instanceof WindowClock.OfData data) {
                     unused.remove(data.streamId());
-                } else if (clock instanceof WindowClock.Held held) {
+                } else if (clock.leader() instanceof WindowClock.Held held) {
                     unused.remove(held.streamId());
                 }
             }

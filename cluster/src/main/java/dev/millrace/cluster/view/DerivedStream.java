@@ -26,7 +26,7 @@ public record DerivedStream(int streamId, Derivation plan, long[] lives, long co
     public long completeFrom(Place place) {
         long begunThrough = place.through() + (place.rows() > 0 ? 1 : 0);
         return plan.inputs().stream()
-                .mapToLong(input -> WindowGrid.of(input.cadence()).lastEndAtOrBefore(begunThrough))
+                .mapToLong(input -> WindowGrid.of(input.cadence().asRead()).lastEndAtOrBefore(begunThrough))
                 .reduce(completeFrom, Math::max);
     }
 

@@ -77,7 +77,9 @@ public final class DerivedStreams {
                                 .query()
                                 .key()
                                 .equals(query.name().key())) {
-                    through = Math.min(through, Math.max(state.place().through(), startOf(stream.streamId(), input)));
+                    long read = Math.max(state.place().through(), startOf(stream.streamId(), input));
+                    through = Math.min(
+                            through, read + stream.plan().inputs().get(input).trailMs());
                 }
             }
         }

@@ -37,7 +37,12 @@ public record RootClocks(List<WindowClock> all) {
                 for (int position = 0; position < stream.lives().length; position++) {
                     QueryInfo input = stream.input(position, view.catalog());
                     // An input that has expired brings the stream no further.
-                    clocks.addAll(input == null ? List.of(new WindowClock.OfData(stream.streamId())) : of(input).all);
+                    List<WindowClock> under =
+                            input == null ? List.of(new WindowClock.OfData(stream.streamId())) : of(input).all;
+                    long trailMs = input == null
+                            ? 0
+                            : stream.plan().inputs().get(position).trailMs();
+                    under.forEach(clock -> clocks.add(clock.trailingBy(trailMs)));
                 }
                 roots = new RootClocks(List.copyOf(clocks));
                 byStream.put(stream.streamId(), roots);
@@ -59,7 +64,7 @@ public record RootClocks(List<WindowClock> all) {
     public long lastTimeBefore(long end, long latest, ClusterView view) {
         long time = 0;
         for (WindowClock clock : all) {
-            boolean isShort = !(clock instanceof WindowClock.OfData) && clock.endAt(latest, view) < end;
+            boolean isShort = !(clock.leader() instanceof WindowClock.OfData) && clock.endAt(latest, view) < end;
             time = Math.max(time, isShort ? latest : clock.placeOf(end - 1, view));
         }
         return Math.min(time, latest);

@@ -6,7 +6,8 @@ import dev.millrace.records.Watermark;
  * What closes a query's windows. Results are stored and sent by their <em>place</em>, the log's time at which they closed,
  * but subscribers count in window ends. A clock turns each into the other. None is ever ahead of the log.
  */
-public sealed interface WindowClock permits WindowClock.Behind, WindowClock.OfData, WindowClock.Held {
+public sealed interface WindowClock
+        permits WindowClock.Behind, WindowClock.OfData, WindowClock.Held, WindowClock.Trailing {
     static WindowClock of(int streamId, Watermark rule) {
         return rule.followsData() ? new OfData(streamId) : new Behind(rule.delayMs());
     }
@@ -30,6 +31,16 @@ public sealed interface WindowClock permits WindowClock.Behind, WindowClock.OfDa
     /** This clock as it would run if no rows were ever held up. */
     default WindowClock unheld() {
         return this instanceof Held held ? held.behind : this;
+    }
+
+    /** This clock as it runs for a reader that takes its windows to end so much earlier. */
+    default WindowClock trailingBy(long ms) {
+        return ms == 0 ? this : new Trailing(this, ms);
+    }
+
+    /** The clock that this one trails, or else itself. */
+    default WindowClock leader() {
+        return this instanceof Trailing trailing ? trailing.ahead.leader() : this;
     }
 
     /** A fixed time behind the log's own. */
@@ -71,6 +82,19 @@ public sealed interface WindowClock permits WindowClock.Behind, WindowClock.OfDa
         @Override
         public long placeOf(long end, ClusterView view) {
             return view.watermarks(streamId).timeBefore(end, view.time());
+        }
+    }
+
+    /** See {@link dev.millrace.sql.plan.Timing#trailing}. Only {@link RootClocks} have it. */
+    record Trailing(WindowClock ahead, long ms) implements WindowClock {
+        @Override
+        public long endAt(long place, ClusterView view) {
+            return Math.max(0, ahead.endAt(place, view) - ms);
+        }
+
+        @Override
+        public long placeOf(long end, ClusterView view) {
+            return ahead.placeOf(Math.min(end, Long.MAX_VALUE - ms) + ms, view);
         }
     }
 }

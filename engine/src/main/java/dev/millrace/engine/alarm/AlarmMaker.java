@@ -43,6 +43,9 @@ public final class AlarmMaker {
             return new Lookbacks(plan, lookbacks, query.completeFrom(), keys, log.marksOf(query));
         } else if (plan.addition() instanceof QueryPlan.Sequence.Steps steps) {
             return new Steps(plan, steps, null, query.completeFrom(), keys, log.marksOf(query));
+        } else if (plan.addition() instanceof QueryPlan.Sequence.CheckedSteps checked) {
+            QueryPlan.Sequence.WarySteps wary = checked.wary();
+            return new Steps(plan, wary.steps(), wary.bare(), query.completeFrom(), keys, log.marksOf(query));
         } else if (plan.addition() instanceof QueryPlan.Sequence.WarySteps wary) {
             return new Steps(plan, wary.steps(), wary.bare(), query.completeFrom(), keys, log.marksOf(query));
         }

@@ -14,7 +14,7 @@ import java.util.List;
  * the reading's step is measured. Readings are held as a BIGINT, or as the bits of a DOUBLE, so that the step is exact.
  */
 final class Counter {
-    /** A fall by at most this share of the peak is a dip. */
+    /** A fall by at most this share of the peak has a step of 0. In plans from before data format 7 it is a dip, and the peak stays. */
     private static final double DIP = 0.1;
     /** A fall to at most this share of the peak is a reset, whatever the steps have been. */
     private static final double NEAR_ZERO = 0.01;
@@ -42,6 +42,19 @@ final class Counter {
         UNKNOWN
     }
 
+    /** What the last reading was taken for. */
+    enum Move {
+        /** It is at the peak, or above. */
+        RISE,
+        DIP,
+        RESET,
+        /** Any other fall. */
+        FALL,
+        LEAP,
+        /** It has undone a fall in one jump. */
+        RETURN
+    }
+
     private final boolean isDouble;
     /** The oldest, which is the deepest, comes first. */
     private final List<Fall> falls = new ArrayList<>();
@@ -53,6 +66,11 @@ final class Counter {
 
     /** Whether it has leapt, and has not fallen since. */
     private boolean hasLeapt;
+
+    private Move move = Move.RISE;
+
+    /** For the reading that it is taking. It is NaN if {@link #DIP} applies. */
+    private double deepestDip = Double.NaN;
 
     Counter(ColumnType type) {
         isDouble = type == ColumnType.DOUBLE;
@@ -71,8 +89,16 @@ final class Counter {
         return peak == 0 && largestStep == 0 && falls.isEmpty();
     }
 
+    /** Takes a later reading, which is a dip if it is at most so far below the peak. */
+    Step advance(ColumnVector readings, int row, double deepest) {
+        deepestDip = deepest;
+        Step step = advance(readings, row, true);
+        deepestDip = Double.NaN;
+        return step;
+    }
+
     /**
-     * Takes a later reading.
+     * Takes a later reading, for a plan from before data format 7.
      *
      * @param isWary steps that are next to nothing beside this one are none to judge it by. Plans of data format 4 went by any
      */
@@ -95,6 +121,10 @@ final class Counter {
     /** Of the last step, unless that was unknown. */
     double base() {
         return sizeOf(base);
+    }
+
+    Move move() {
+        return move;
     }
 
     double largestStep() {
@@ -152,6 +182,7 @@ final class Counter {
             Fall fall = falls.get(index);
             if (step > (sizeOf(fall.from) - fall.to) / 2 && isNear(level, fall.from)) {
                 falls.subList(index, falls.size()).clear();
+                move = Move.RETURN;
                 return comeBack(fall, reading, step);
             }
         }
@@ -159,8 +190,10 @@ final class Counter {
         if (usual > 0 && step > Math.abs(sizeOf(peak)) && step > LEAP_STEPS * usual) {
             peak = reading;
             hasLeapt = true;
+            move = Move.LEAP;
             return false;
         }
+        move = Move.RISE;
         base = peak;
         peak = reading;
 
@@ -189,9 +222,11 @@ final class Counter {
     private boolean fall(long reading) {
         double level = sizeOf(reading);
         if (isNear(level, peak)) {
+            move = Move.DIP;
             base = reading;
             return true;
         }
+        move = Move.FALL;
         if (hasLeapt) {
             // It may be back from a wrong reading, and not reset.
             peak = reading;
@@ -204,12 +239,14 @@ final class Counter {
         }
         falls.replaceAll(fall -> new Fall(fall.from, Math.min(fall.to, level), fall.counted));
         falls.add(new Fall(peak, level, 0));
+        boolean isShallow = isShallow(level, peak);
         peak = reading;
-        base = 0;
+        base = isShallow ? reading : 0;
         boolean isReset =
                 level >= 0 && level < before / 2 && level <= Math.max(NEAR_ZERO * before, USUAL_STEPS * largestStep);
+        move = isReset ? Move.RESET : Move.FALL;
         count(isReset ? level : 0);
-        return isReset;
+        return isReset || isShallow;
     }
 
     private void count(double step) {
@@ -218,6 +255,10 @@ final class Counter {
 
     /** Whether the level is at most a dip below the other. */
     private boolean isNear(double level, long other) {
+        return Double.isNaN(deepestDip) ? isShallow(level, other) : sizeOf(other) - level <= deepestDip;
+    }
+
+    private boolean isShallow(double level, long other) {
         return sizeOf(other) - level <= DIP * Math.abs(sizeOf(other));
     }
 

@@ -30,22 +30,22 @@ abstract class KeptByKey extends Sequence {
     }
 
     @Override
-    public final long nextEnd() {
+    public long nextEnd() {
         return NEVER;
     }
 
     @Override
-    public final int keyCount() {
+    public int keyCount() {
         return kept.size();
     }
 
     @Override
-    public final void write(ByteWriter out) {
+    public void write(ByteWriter out) {
         kept.forEach((key, values) -> out.putBytes(Bytes.of(key.bytes)).putBytes(Bytes.of(values)));
     }
 
     @Override
-    public final void read(ByteReader in) {
+    public void read(ByteReader in) {
         while (in.remaining() > 0) {
             keep(new Key(in.getBytes().toArray()), in.getBytes().toArray());
         }

@@ -31,6 +31,9 @@ class Lookbacks extends KeptByKey {
     /** The rows before this are of partial windows. */
     private final long wholeFrom;
 
+    /** Of the row that is being made. */
+    boolean isInDoubt;
+
     Lookbacks(
             QueryPlan.Sequence plan,
             QueryPlan.Sequence.Lookbacks addition,
@@ -72,7 +75,7 @@ class Lookbacks extends KeptByKey {
                 next.putRaw(before.slice(from, before.length() - in.remaining() - from));
             }
         }
-        given.addAgain(row.view());
+        give();
         if (!lookbacks.isEmpty()) {
             keep(key, next.view().toArray());
         }
@@ -117,9 +120,16 @@ class Lookbacks extends KeptByKey {
         counter.write(next);
     }
 
-    final void markIf(boolean isInDoubt) {
+    final void markIf(boolean hasCause) {
+        isInDoubt |= hasCause;
+    }
+
+    /** Adds the row that has been made to the line. */
+    void give() {
+        given.addAgain(row.view());
         if (isInDoubt) {
             given.markGap();
         }
+        isInDoubt = false;
     }
 }

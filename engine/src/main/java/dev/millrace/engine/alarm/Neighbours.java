@@ -3,6 +3,7 @@ package dev.millrace.engine.alarm;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,7 +23,7 @@ final class Neighbours {
     private static final double ORDINARY_STEPS = 10;
 
     /** @param owner a hash of its key */
-    record Reading(int owner, long stamp, double level, double largestStep) {}
+    record Reading(long owner, long stamp, double level, double largestStep) {}
 
     /** The rows of one window of results have one stamp, though they were measured at different times. */
     private final boolean stampsAreExact;
@@ -35,6 +36,15 @@ final class Neighbours {
 
     Neighbours(boolean stampsAreExact) {
         this.stampsAreExact = stampsAreExact;
+    }
+
+    /** It has 64 bits, since two keys with one hash are taken for one group. */
+    static long ownerOf(Key key) {
+        long hash = key.bytes.length;
+        for (byte each : key.bytes) {
+            hash = HashCommon.murmurHash3(hash + (each & 0xff) + 1);
+        }
+        return hash;
     }
 
     /** Whether a key's first reading looks like the next of another key's, so that the step between them is lost. */
@@ -87,7 +97,7 @@ final class Neighbours {
         belief = (int) in.getSigned();
         last.clear();
         for (long left = in.getUnsigned(); left > 0; left--) {
-            last.add(new Reading((int) in.getSigned(), in.getUnsigned(), in.getDouble(), in.getDouble()));
+            last.add(new Reading(in.getSigned(), in.getUnsigned(), in.getDouble(), in.getDouble()));
         }
     }
 

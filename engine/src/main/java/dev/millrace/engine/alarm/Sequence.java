@@ -52,7 +52,7 @@ abstract class Sequence implements Alarm {
     }
 
     @Override
-    public final long retainedBytes() {
+    public long retainedBytes() {
         return keptBytes + given.retainedBytes() + row.view().array().length;
     }
 

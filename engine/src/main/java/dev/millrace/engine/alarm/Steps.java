@@ -11,15 +11,16 @@ import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.QueryPlan.Sequence.Register;
+import dev.millrace.sql.plan.Timing;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each record that passes with the steps of its counters, and then as {@link Lookbacks} does. A line also has the mark if a step
- * that it gives is unproven or unknown, or seems to span use that belongs elsewhere.
+ * that it gives is unproven or unknown, fails its {@link CounterCheck}, or seems to span use that belongs elsewhere.
  *
  * <pre>
- * under 0 | register | key          1 + the stamp of its last reading | its shortest step in ms, or 0 | the counter
+ * under 0 | register | key          1 + the stamp of its last reading | its shortest step in ms, or 0 | the counter | its check, if any
  * under 1 | register | key          the readings that were left out, as neighbours
  * under 1 | count + register | key  those that had no factor, as {@link Unjoined}. The count is that of the registers
  * under 2 | 0 | key                 what the lookbacks keep
@@ -40,6 +41,17 @@ final class Steps extends Lookbacks {
     /** As in {@link QueryPlan.Sequence.WarySteps}. It is null for a plan of data format 4. */
     private final @Nullable List<Integer> bare;
 
+    /** Null for a plan from before data format 7. */
+    private final @Nullable CounterCheck check;
+
+    /** See {@link Timing#trailing}. */
+    private final boolean trails;
+
+    private final HeldRows held = new HeldRows();
+
+    /** The end of the line that the row being made must wait for, if it must. */
+    private long waitsFor = NEVER;
+
     private final int[][] meters;
     private final Neighbours neighbours;
     private final ByteWriter bytes = new ByteWriter();
@@ -54,6 +66,8 @@ final class Steps extends Lookbacks {
         super(whole, plan.lookbacks(), completeFrom, keys, gaps);
         this.plan = plan;
         this.bare = bare;
+        check = whole.checksSteps() ? new CounterCheck() : null;
+        trails = Timing.of(whole).trailMs() > 0;
         meters = plan.meters().stream()
                 .map(columns -> columns.stream().mapToInt(Integer::intValue).toArray())
                 .toArray(int[][]::new);
@@ -62,7 +76,86 @@ final class Steps extends Lookbacks {
 
     @Override
     void take(Key key, long stamp, Readings readings, int position) {
+        held.release(given, readings.end());
         boolean passes = holds(plan.passes(), readings, position);
+        boolean isAtEnd = trails && stamp == readings.end() - 1;
+        // No window ends at the first instant there is.
+        boolean stepsGoApart = isAtEnd && stamp > 0;
+        int recordBytes = row.size();
+        boolean hasSteps = addSteps(key, stamp, readings, position, passes || stepsGoApart);
+        if (stepsGoApart) {
+            if (hasSteps || isInDoubt) {
+                addNulls(plan.lookbacks().all().size());
+                give();
+            }
+            row.truncate(recordBytes);
+            addNulls(plan.registers().size());
+        }
+        if (passes) {
+            markIf(gaps.overlap(stamp, readings.end()));
+            waitsFor = isAtEnd ? grid.firstEndAfter(readings.end()) : NEVER;
+            super.take(entry(Bytes.of(key.bytes), 0, LOOKBACKS), stamp, readings, position);
+            waitsFor = NEVER;
+        }
+    }
+
+    @Override
+    void give() {
+        if (waitsFor == NEVER) {
+            super.give();
+        } else {
+            held.add(row.view(), isInDoubt, waitsFor);
+            isInDoubt = false;
+        }
+    }
+
+    @Override
+    public Changes close(long end) {
+        held.release(given, end);
+        return super.close(end);
+    }
+
+    @Override
+    public long nextEnd() {
+        return held.end();
+    }
+
+    /** Only what has keys is saved. */
+    @Override
+    public int keyCount() {
+        return Math.max(super.keyCount(), held.end() == NEVER ? 0 : 1);
+    }
+
+    @Override
+    public long retainedBytes() {
+        return super.retainedBytes() + held.retainedBytes();
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        if (trails) {
+            held.write(out);
+        }
+        super.write(out);
+    }
+
+    @Override
+    public void read(ByteReader in) {
+        if (trails) {
+            held.read(in);
+        }
+        super.read(in);
+    }
+
+    private void addNulls(int count) {
+        for (int left = count; left > 0; left--) {
+            row.putByte(ResultValues.NULL);
+        }
+    }
+
+    /** Adds a value for each register to the row. Returns whether any is a step. */
+    private boolean addSteps(Key key, long stamp, Readings readings, int position, boolean passes) {
+        boolean hasSteps = false;
         for (int index = 0; index < plan.registers().size(); index++) {
             Register register = plan.registers().get(index);
             ColumnVector values = readings.batch.column(register.column());
@@ -71,21 +164,19 @@ final class Steps extends Lookbacks {
             if (!values.isNull(position) && holds(register.isOwn(), readings, position)) {
                 step = takeOwn(key, index, stamp, readings, position, isGiven);
             } else if (!values.isNull(position)) {
-                leaveOut(key, index, new Reading(~key.hashCode(), stamp, levelOf(values, position), 0));
+                leaveOut(key, index, new Reading(~ownerOf(key), stamp, levelOf(values, position), 0));
             }
             if (bare != null && bare.get(index) >= 0) {
                 markIf(spansUnjoined(key, index, bare.get(index), readings, position) && isGiven);
             }
             if (step != null && isGiven) {
                 counterOf(values).writeStep(step, values, position, row);
+                hasSteps = true;
             } else {
                 row.putByte(ResultValues.NULL);
             }
         }
-        if (passes) {
-            markIf(gaps.overlap(stamp, readings.end()));
-            super.take(entry(Bytes.of(key.bytes), 0, LOOKBACKS), stamp, readings, position);
-        }
+        return hasSteps;
     }
 
     /** Null for the counter's first reading. */
@@ -100,25 +191,41 @@ final class Steps extends Lookbacks {
         long shortestMs = in.getUnsigned();
         long stepMs = since < 0 ? 0 : stamp - since;
         boolean isLong = plan.usualSlideMs() > 0 && stepMs > LONG_STEP * Math.max(shortestMs, plan.usualSlideMs());
+        double level = levelOf(values, position);
         Step step = null;
+        boolean hasCause;
         if (since < 0) {
             counter.begin(values, position);
-        } else {
+            // However long the query has run, this meter may have been read before it.
+            hasCause = check != null && plan.lookbacks().joinsLate();
+            if (check != null) {
+                check.begin(level);
+            }
+        } else if (check == null) {
             counter.read(in);
             step = counter.advance(values, position, bare != null);
+            // A key that may have had records before the query is less likely to be a new meter than to have dropped
+            // out.
+            hasCause = bare != null && step == Step.SMALL && mayLackPast(-1, stamp);
+        } else {
+            counter.read(in);
+            check.read(in);
+            step = counter.advance(values, position, check.deepestDipTo(level, values.type));
+            hasCause = !check.passes(counter, step, level, stepMs);
         }
         bytes.truncate(0);
         counter.write(bytes.putUnsigned(stamp + 1)
                 .putUnsigned(shortestMs == 0 || (stepMs > 0 && stepMs < shortestMs) ? stepMs : shortestMs));
+        if (check != null) {
+            check.write(bytes);
+        }
         keep(own, bytes.view().toArray());
 
-        Reading reading = new Reading(key.hashCode(), stamp, levelOf(values, position), counter.largestStep());
+        Reading reading = new Reading(ownerOf(key), stamp, level, counter.largestStep());
         boolean hasBase = step != null && step != Step.UNKNOWN;
-        boolean isInDoubt = mayLackPast(since, stamp) || (since >= 0 && gaps.overlap(since, readings.end()));
-        // A key that may have had records before the query is less likely to be a new meter than to have dropped out.
-        isInDoubt |= bare != null && step == Step.SMALL && mayLackPast(-1, stamp);
-        isInDoubt |= hasBase && isLong && reading.level() > counter.base();
-        isInDoubt |= hasBase && spansLeftOut(key, register, counter.base(), since, reading);
+        hasCause |= mayLackPast(since, stamp) || (since >= 0 && gaps.overlap(since, readings.end()));
+        hasCause |= hasBase && isLong && reading.level() > counter.base();
+        hasCause |= hasBase && spansLeftOut(key, register, counter.base(), since, reading);
         for (int meter = 0; meter < meters.length; meter++) {
             Key shared =
                     entry(readings.keys.encode(readings.batch, meters[meter], position), register, FIRST_METER + meter);
@@ -126,11 +233,11 @@ final class Steps extends Lookbacks {
             if (hasBase && neighbours.areWithin(counter.base(), since, reading)) {
                 step = Step.UNKNOWN;
             }
-            isInDoubt |= since < 0 && neighbours.goOnIn(reading);
+            hasCause |= since < 0 && neighbours.goOnIn(reading);
             neighbours.add(reading);
             keepNeighbours(shared);
         }
-        markIf(isGiven && (isInDoubt || step == Step.UNPROVEN || step == Step.UNKNOWN));
+        markIf(isGiven && (hasCause || step == Step.UNPROVEN || step == Step.UNKNOWN));
         return step;
     }
 
@@ -176,6 +283,10 @@ final class Steps extends Lookbacks {
             keep(entry, unjoined.with(level).encode());
         }
         return false;
+    }
+
+    private long ownerOf(Key key) {
+        return check == null ? key.hashCode() : Neighbours.ownerOf(key);
     }
 
     private void keepNeighbours(Key entry) {

@@ -13,6 +13,15 @@ final class SerialCounter {
         long totalBefore;
     }
 
+    private record Rise(long size, long ms) {}
+
+    private enum Event {
+        NONE,
+        FALL,
+        STICKS,
+        OTHER
+    }
+
     private final List<Fall> open = new ArrayList<>();
     private long peak;
 
@@ -20,25 +29,72 @@ final class SerialCounter {
     private long total;
     private boolean leapt;
 
+    private long last;
+    private long usual;
+    private long fallen;
+    private long deepestDip;
+    private boolean climbs;
+    private boolean stuck;
+    private boolean rested;
+    private boolean isPlain;
+    private Event event = Event.NONE;
+    private Rise largest = new Rise(0, 0);
+    private Rise latest = new Rise(0, 0);
+
     SerialCounter(long first) {
         peak = first;
+        last = first;
     }
 
-    boolean hasRisen() {
-        return largestRise > 0;
+    /** Whether its last step needs no mark. */
+    boolean isPlain() {
+        return isPlain;
     }
 
     /** Null if the step cannot be known, and negated if it is unproven. No whole number under 1,000 is over 1,000 times another. */
     @Nullable
-    Long stepTo(long reading) {
-        boolean isVouchedFor = 100 * largestRise > reading;
-        Long step = reading >= peak ? rise(reading) : 10 * (peak - reading) <= peak ? Long.valueOf(0) : fall(reading);
+    Long stepTo(long reading, long ms) {
+        long largestBefore = largestRise;
+        deepestDip = climbs && reading > last ? 0 : Math.max(1, usual);
+        event = Event.NONE;
+        Long step = reading >= peak ? rise(reading) : peak - reading <= deepestDip ? Long.valueOf(0) : fall(reading);
         total += step == null ? 0 : step;
-        if (step != null && step >= 1000 && !isVouchedFor && 100 * (reading - step) <= reading) {
-            largestRise = 0;
-            return -step;
+        if (step != null
+                && step > 0
+                && 100 * (reading - step) <= reading
+                && (step < 1000 ? largestBefore == 0 : 100 * largestBefore <= reading)) {
+            event = event == Event.NONE ? Event.OTHER : event;
+            largestRise = step < 1000 ? largestRise : 0;
+            step = step < 1000 ? step : -step;
         }
+        judge(reading, new Rise(step == null ? 0 : step, ms));
+        last = reading;
         return step;
+    }
+
+    private void judge(long reading, Rise rise) {
+        if (event == Event.NONE && rise.size == 0) {
+            climbs = !stuck && reading < peak && (climbs || reading > last);
+            isPlain = !stuck;
+            rested |= !stuck && rise.ms > 0;
+            return;
+        }
+        if (latest.size > largest.size && (event != Event.FALL || largest.size == 0)) {
+            largest = latest;
+        }
+        long most = 100 * largest.size;
+        boolean makesGood = fallen > 0 && rise.size >= fallen && rise.size > largest.size;
+        fallen = event != Event.NONE ? Math.max(0, last - reading) : makesGood ? 0 : fallen;
+        isPlain = event == Event.NONE
+                && !makesGood
+                && (most == 0
+                        || (rested && 11 * rise.size <= reading)
+                        || rise.size <= most
+                        || rise.size * Math.max(1, largest.ms) <= most * rise.ms);
+        usual = event == Event.NONE ? Math.max(usual, Math.min(latest.size, rise.size)) : usual;
+        latest = event == Event.NONE ? rise : new Rise(0, 0);
+        stuck = event == Event.STICKS;
+        climbs = false;
     }
 
     /** Of one window's known steps. It is 0 if an unproven one is out of proportion. */
@@ -52,12 +108,13 @@ final class SerialCounter {
         long rise = reading - peak;
         peak = reading;
         Fall undone = open.stream()
-                .filter(fall -> 2 * rise > fall.from - fall.lowest && 10 * (fall.from - reading) <= fall.from)
+                .filter(fall -> 2 * rise > fall.from - fall.lowest && fall.from - reading <= deepestDip)
                 .findFirst()
                 .orElse(null);
-        long usual = largestRise > 0 ? largestRise : reading - rise;
-        if (undone == null && usual > 0 && 2 * rise > reading && rise > 1000 * usual) {
+        long known = largestRise > 0 ? largestRise : reading - rise;
+        if (undone == null && known > 0 && 2 * rise > reading && rise > 1000 * known) {
             leapt = true;
+            event = Event.STICKS;
             return null;
         }
         if (undone == null) {
@@ -66,6 +123,7 @@ final class SerialCounter {
             open.removeIf(fall -> 2 * reading >= fall.from + fall.lowest);
             return rise;
         }
+        event = Event.OTHER;
         open.subList(open.indexOf(undone), open.size()).clear();
         if (rise <= 2 * largestRise && 2 * undone.lowest < undone.from) {
             return null;
@@ -77,6 +135,7 @@ final class SerialCounter {
     }
 
     private @Nullable Long fall(long reading) {
+        event = Event.FALL;
         if (leapt) {
             leapt = false;
             peak = reading;
@@ -92,6 +151,10 @@ final class SerialCounter {
         open.forEach(earlier -> earlier.lowest = Math.min(earlier.lowest, reading));
         open.add(fall);
         peak = reading;
-        return 2 * reading < fall.from && (100 * reading <= fall.from || reading <= 2 * largestRise) ? reading : null;
+        if (2 * reading < fall.from && (100 * reading <= fall.from || reading <= 2 * largestRise)) {
+            event = Event.STICKS;
+            return reading;
+        }
+        return 10 * (fall.from - reading) <= fall.from ? Long.valueOf(0) : null;
     }
 }

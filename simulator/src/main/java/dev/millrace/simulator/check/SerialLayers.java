@@ -37,8 +37,8 @@ final class SerialLayers {
     private final Reference reference;
     private final long startsAt;
 
-    /** The ends of the input's windows that hold a step which cannot be known. */
-    final NavigableSet<Long> unknownSteps = new TreeSet<>();
+    /** The ends of the input's windows that hold a step which is not plainly use. */
+    final NavigableSet<Long> doubtfulSteps = new TreeSet<>();
     /** Those that hold a step which may come from a partial window, or from before the tree began. */
     final NavigableSet<Long> earlySteps = new TreeSet<>();
     /** Those that hold a rise which took long. Every tree has a filter at its foot, so the key may have been left out meanwhile. */
@@ -143,14 +143,11 @@ final class SerialLayers {
         NavigableMap<Long, List<Tally>> rowsByEnd = new TreeMap<>();
         input.forEach((end, rows) -> rows.forEach(row -> {
             SerialCounter counter = counters.putIfAbsent(row.k, new SerialCounter(row.n));
-            boolean hadRisen = counter != null && counter.hasRisen();
-            Long step = counter == null ? Long.valueOf(0) : counter.stepTo(row.n);
             Pace pace = paces.getOrDefault(row.k, new Pace(end, 0));
+            Long step = counter == null ? Long.valueOf(0) : counter.stepTo(row.n, end - pace.lastEnd);
             paces.put(row.k, pace.next(end));
-            if (step == null || step < 0) {
-                unknownSteps.add(end);
-            } else if (step > 0 && !hadRisen && 100 * (row.n - step) <= row.n) {
-                earlySteps.add(end);
+            if (step == null || (counter != null && !counter.isPlain())) {
+                doubtfulSteps.add(end);
             } else if (step > 0 && pace.isLong(end, grainOf(layer.inputs().get(0)))) {
                 longSteps.add(end);
             }

@@ -80,11 +80,11 @@ final class Stacked implements Promise {
                                 || (window.gap()
                                         ? mayHaveMark(layer, end, history)
                                                 || wasOpenInADoubt(end, heard, history)
-                                                || holdsAny(layer, end, serial.unknownSteps)
+                                                || holdsAny(layer, end, serial.doubtfulSteps)
                                                 || holdsAny(layer, end, serial.earlySteps)
                                                 || holdsAny(layer, end, serial.longSteps)
                                         : !SerialLayers.drawsOn(layer, end, history::isMarkedIn)
-                                                && !holdsAny(layer, end, serial.unknownSteps)),
+                                                && !holdsAny(layer, end, serial.doubtfulSteps)),
                         () -> layer + " at " + end + (window.gap() ? " has" : " lacks") + " the mark");
             } else if (line instanceof ResultLine.Ended ended && history.droppedReaders.contains(layer.name())) {
                 long endsAt = ended.query().endsAt();

@@ -188,6 +188,15 @@ final class Desk {
         return lines.stream().filter(kind::isInstance).map(kind::cast).toList();
     }
 
+    /** Its values, with a ! if it has the mark. */
+    static String shown(ResultLine.Window window) {
+        List<String> values = new ArrayList<>();
+        for (ByteReader in = new ByteReader(window.rows()); in.remaining() > 0; ) {
+            values.add(String.valueOf(ResultValues.read(in)));
+        }
+        return String.join(" ", values) + (window.gap() ? "!" : "");
+    }
+
     static List<Long> valuesOf(ResultLine.Window window) {
         List<Long> values = new ArrayList<>();
         for (ByteReader in = new ByteReader(window.rows()); in.remaining() > 0; ) {

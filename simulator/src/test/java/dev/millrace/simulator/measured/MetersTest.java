@@ -5,11 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
-import dev.millrace.records.ResultValues;
-import dev.millrace.records.wire.ByteReader;
 import dev.millrace.simulator.fleet.Host;
-import dev.millrace.testkit.KnownBug;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -21,7 +17,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** LAG, INCREASE, TIME_WEIGHTED_AVG and SESSION on three nodes. A window is shown as its values, with a ! if it has the mark. */
 final class MetersTest {
-    private static final long T = Desk.at("2007-01-01T00:00:00Z");
+    /** Readings come just after each minute. {@link BoundaryReadingsTest} has those on it. */
+    private static final long T = Desk.at("2007-01-01T00:00:00.001Z");
+
     private static final long MINUTE = 60_000;
     private static final String STREAM = "CREATE STREAM s (ts TIMESTAMP, k INT, v %s, WATERMARK FOR ts AS ts);";
     private static final String INTEGERS = STREAM.formatted("BIGINT");
@@ -40,34 +38,50 @@ final class MetersTest {
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', textBlock = """
             a wobble                      | DOUBLE | 5210.5 5210.75 5210.749 5211 5210.875 5211 5211.5 | 0.5, 0.5
-            a reset                       | DOUBLE | 5210.5 5210.75 0.25 0.5 1                         | 0.75, 0.5
-            a reset of a young counter    | BIGINT | 10 20 30 8 18                                     | 28, 10
-            a dropout                     | BIGINT | 9100 9101 0 9102                                  | 2
-            a dropout over two windows    | BIGINT | 9100 9101 0 0 null 0 9103 9104                    | 1, 3
-            a dropout and a wobble        | BIGINT | 9100 9101 0 9100 9102                             | 1, 1
-            a dropout to a little         | BIGINT | 9100 9101 1 9105                                  | 5
-            a dropout after a reset       | BIGINT | 9100 9110 10 20 30 40 0 50                        | 30, 30
+            a reset                       | DOUBLE | 5210.5 5210.75 0.25 0.5 1                         | 0.75!, 0.5
+            a reset of a young counter    | BIGINT | 10 20 30 8 18                                     | 28!, 10
+            a dropout                     | BIGINT | 9100 9101 0 9102                                  | 2!
+            a dropout over two windows    | BIGINT | 9100 9101 0 0 null 0 9103 9104                    | 1!, 3!
+            a dropout and a wobble        | BIGINT | 9100 9101 0 9100 9102                             | 1!, 1
+            a dropout to a little         | BIGINT | 9100 9101 1 9105                                  | 5!
+            a dropout after a reset       | BIGINT | 9100 9110 10 20 30 40 0 50                        | 30!, 30!
             a fault value                 | BIGINT | 9100 9101 9102 4294967295 4294967295 9105 9106 9107 9108 9109 9110 9111 | null!, null!, 4
             a fault value while idle      | BIGINT | 9100 9100 4294967295 9100 9101 9102                | null!, 2
-            a wrong reading               | BIGINT | 9100 9101 9102 4000 9104                          | null!, 2
+            a wrong reading               | BIGINT | 9100 9101 9102 4000 9104                          | null!, 2!
             another meter in its place    | BIGINT | 9100 9101 4000 4001 4002 4003                     | null!, 2
-            a reset or a dropout          | BIGINT | 50 100 0 90 95                                    | null!, 5
-            a falling register            | BIGINT | -7000 -7001 -7002 -6999                           | 1
+            a reset or a dropout          | BIGINT | 50 100 0 90 95                                    | 140!, 5
+            a falling register            | BIGINT | -7000 -7001 -7002 -6999                           | 1!
             past a double's digits        | BIGINT | 9007199254740993 9007199254740992 9007199254740995 | 2
             the ends of an INT            | INT    | 2147483646 2147483647 1500000000 1500000001 1500000002 | null!, 1
-            a first reading of 0          | DOUBLE | 0 0 9100.5 9101 0 9102                            | null!, 1.0
+            a first reading of 0          | DOUBLE | 0 0 9100.5 9101 0 9102                            | null!, 1.0!
             a first reading near 0        | BIGINT | 20 9100 9101 9102 9103                            | null!, 1
             two first readings near 0     | BIGINT | 0 50 9100 9101 9102                               | null!, 1
-            and the return alone in its window | BIGINT | null 0 20 50 9100 null null null 9101        | 50, null!, 1
+            and the return alone in its window | BIGINT | null 0 20 50 9100 null null null 9101        | 50!, null!, 1
             a new meter that was idle at first | BIGINT | 0 10 2010 4010 6010                          | 4010!, 2000
-            a new meter that speeds up    | BIGINT | 0 100 2100 4100 6100                              | 4100, 2000
+            a new meter that speeds up    | BIGINT | 0 100 2100 4100 6100                              | 4100!, 2000
             a first fault value           | BIGINT | 4294967295 9100 9101 9102 9103                    | null!, 1
             a leap after a first 0        | BIGINT | 0 9100 9101 9102 9103 20000000                    | null!, null!
-            a new meter                   | BIGINT | 0 10 20 30 40                                     | 30, 10
-            a new meter that is seldom read | BIGINT | 0 null null 999 1001                            | 999, 2
+            a new meter                   | BIGINT | 0 10 20 30 40                                     | 30!, 10
+            a new meter that is seldom read | BIGINT | 0 null null 999 1001                            | 999!, 2
             a new meter in small units    | BIGINT | 0 1000 2000 3000 4000                             | 3000!, 1000
-            a small lifetime              | DOUBLE | 0 910 910.25 910.5 911                            | null, 0.5
-            a reset of an idle meter      | DOUBLE | 9100 9100 5 10 15                                 | 10.0, 5.0
+            a small lifetime              | DOUBLE | 0 910 910.25 910.5 911                            | null!, 0.5
+            a reset of an idle meter      | DOUBLE | 9100 9100 5 10 15                                 | 10.0!, 5.0
+            a misread digit               | BIGINT | 7310 7311 7312 7313 7314 7615 7316 7317 7318 7319 7320 7321 | 3, 303!, 4
+            one that ends its window      | BIGINT | 7310 7311 7312 7613 7314 7315 7316 7317 7318 7319 7320 7321 | 303!, 3!, 4
+            one that stays for a while    | BIGINT | 7310 7311 7312 7313 7614 7615 7616 7617 7318 7319 7320 7321 7322 | 3, 304!, 3!, 1
+            one that reads too low        | BIGINT | 7310 7311 7312 7013 7314 7315 7316 7317 7318              | 2!, 5!, 1
+            one as the first step         | BIGINT | 7310 7611 7312 7313 7314 7315                     | 302!, 2
+            a fall to a saved value       | BIGINT | 200 201 202 203 204 205 206 207 195 196 197 198 199 200 | 3, 4, 3!, 2
+            one of under a usual step     | BIGINT | 5000 5100 5200 5201 5150 5151 5152 5153 5154 5155 | 201, 1!, 2
+            a wrap                        | BIGINT | 55000 58000 61000 64000 1464 4464 7464 10464 13464 | 9000, 10464!, 3000
+            a swap for a new meter        | BIGINT | 9100 9110 9120 9130 0 10 20 30 40                 | 30, 30!, 10
+            a swap for an older one       | BIGINT | 9100 9110 9120 9130 17000 17010 17020 17030 17040 | 30, 7900!, 10
+            the same, after a rest        | BIGINT | 9100 9110 9110 9110 17000 17010 17020 17030 17040 | 10, 7920!, 10
+            a load that is switched on    | BIGINT | 9100 9100 9101 9101 9600 9600                     | 1, 499
+            zeros for whole windows       | BIGINT | 610 611 612 613 0 0 0 0 0 0 0 0 622 623 624 625 626 | 3, 0!, 0!, 12!, 1
+            a fault value for a whole window | BIGINT | 9100 9101 9102 4294967295 4294967295 4294967295 4294967295 4294967295 9108 | null!, 0!, null!
+            a wobble of one count         | DOUBLE | 12.341 12.342 12.343 12.342 12.343 12.342 12.343  | 0.002000000000000668, 0.0
+            a long silence                | BIGINT | 5000 5001 5002 null null null null null null null null 5500 | 2, null, 498
             """)
     void aCounterIsNeverBilledItsLifetime(String name, String type, String readings, String windows) {
         Desk desk = new Desk(STREAM.formatted(type) + "CREATE QUERY q" + USED);
@@ -79,12 +93,11 @@ final class MetersTest {
     void aFirstReadingThatIsADropoutIsNotBilledAsALifetime() {
         Desk desk = new Desk(INTEGERS + "CREATE QUERY q" + USED);
         send(desk, 0, "0 9100 9101 9102");
-        assertThat(shown(desk, "q")).isIn("2", "null!");
+        assertThat(shown(desk, "q")).isEqualTo("null!");
     }
 
     /** A new meter that used 910 gives the same readings, and its window is final before any other. */
     @Test
-    @KnownBug("E4")
     void aSmallLifetimeThatIsAloneInItsWindowIsNotBilled() {
         Desk desk = new Desk(INTEGERS + "CREATE QUERY q" + USED);
         send(desk, 2, "0 910 911 912");
@@ -135,7 +148,7 @@ final class MetersTest {
         desk.fleet.hosts().forEach(Host::release);
         desk.world.runFor(15_000);
         send(desk, 5, "9103");
-        assertThat(shown(desk, "q")).isEqualTo("1, 2");
+        assertThat(shown(desk, "q")).isEqualTo("1!, 2!");
     }
 
     @Test
@@ -354,7 +367,7 @@ final class MetersTest {
                 + ("CREATE QUERY tumbling" + mean + FOURS + "GROUP BY window_end, k;")
                 + ("CREATE QUERY hopping" + mean)
                 + " FROM HOP(s, ts, INTERVAL '2' MINUTE, INTERVAL '4' MINUTE) GROUP BY window_end, k");
-        send(desk, 3, "1.7e308 230 null 232 null 231");
+        sendFrom(desk, T - 1 + 3 * MINUTE, "1.7e308 230 null 232 null 231");
         assertThat(shown(desk, "tumbling")).isEqualTo("1.7E308, 231.0, 231.0");
         assertThat(shown(desk, "hopping")).endsWith(", 231.0, 231.5, 231.0");
     }
@@ -399,10 +412,40 @@ final class MetersTest {
         send(desk, 0, "100 101 102 103");
         desk.sql("CREATE QUERY q" + USED + "; CREATE QUERY mean AS SELECT TIME_WEIGHTED_AVG(v) AS v" + FOURS
                 + "GROUP BY window_end, k; CREATE QUERY total AS SELECT SUM(used) AS used FROM q GROUP BY window_end");
-        send(desk, 8, "null null null null null 113 114 115 116 117 118 119");
-        assertThat(shown(desk, "q")).isEqualTo("null, 2!, 4");
+        sendFrom(desk, T - 1 + 8 * MINUTE, "null null null null null 113 114 115 116 117 118 119");
+        assertThat(shown(desk, "q")).isEqualTo("null, 3!, 3");
         assertThat(shown(desk, "mean")).isEqualTo("null, 114.0!, 117.5");
-        assertThat(shown(desk, "total")).isEqualTo("null, 2!, 4");
+        assertThat(shown(desk, "total")).isEqualTo("null, 3!, 3");
+    }
+
+    @Test
+    void soHasOneOfAKeyThatIsFirstHeardMonthsLater() {
+        Desk desk = new Desk(INTEGERS.replace(";", " WITH (max_jump = '100 days');"));
+        send(desk, 0, "100 101 102 103");
+        desk.sql("CREATE QUERY q" + USED);
+        send(desk, 60 * 1_440, "900 901 902 903 904 905 906 907 908");
+        assertThat(shown(desk, "q")).isEqualTo("3!, 4");
+    }
+
+    @Test
+    void aMarkPassesThroughWindowsThatAConditionLeavesEmpty() {
+        String whole = " AS SELECT SUM(used) FROM TUMBLE(%s, window_end, INTERVAL '12' MINUTE) GROUP BY window_end;";
+        Desk desk = new Desk(INTEGERS
+                + ("CREATE QUERY q" + USED + "; CREATE QUERY busy" + USED + " HAVING used > 0;")
+                + "CREATE QUERY filtered AS SELECT * FROM q WHERE used > 0;"
+                + ("CREATE QUERY over_busy" + whole.formatted("busy"))
+                + ("CREATE QUERY over_filtered" + whole.formatted("filtered"))
+                + "CREATE ALARM high ON TUMBLE(s, ts, INTERVAL '4' MINUTE) PER k RAISE WHEN INCREASE(v) > 50");
+        send(desk, 0, "9100 9101 9102 9103 4000 4100 4101 4102 4103 4104 4105 4106 4107");
+        assertThat(shown(desk, "q")).isEqualTo("3, null!, 4, 1");
+        assertThat(shown(desk, "over_busy")).isEqualTo("7!, 1");
+        assertThat(shown(desk, "over_filtered")).isEqualTo("7!, 1");
+        for (String query : List.of("busy", "filtered", "high")) {
+            assertThat(Desk.only(ResultLine.Lost.class, desk.follow(new Cursor(query, 0L))))
+                    .as(query)
+                    .map(lost -> List.of(lost.from(), lost.to()))
+                    .containsExactly(List.of(T - 1 + 4 * MINUTE, T - 1 + 8 * MINUTE));
+        }
     }
 
     @Test
@@ -417,12 +460,16 @@ final class MetersTest {
 
     /** One reading a minute. */
     private static void send(Desk desk, int firstMinute, String readings) {
+        sendFrom(desk, T + firstMinute * MINUTE, readings);
+    }
+
+    private static void sendFrom(Desk desk, long firstStamp, String readings) {
         String[] values = readings.split(" ", -1);
         desk.send(
                 null,
                 IntStream.range(0, values.length)
-                        .mapToObj(at ->
-                                "{\"ts\":%d,\"k\":1,\"v\":%s}\n".formatted(T + (firstMinute + at) * MINUTE, values[at]))
+                        .mapToObj(
+                                at -> "{\"ts\":%d,\"k\":1,\"v\":%s}\n".formatted(firstStamp + at * MINUTE, values[at]))
                         .collect(Collectors.joining()));
     }
 
@@ -441,15 +488,7 @@ final class MetersTest {
         desk.send(null, "{\"ts\":" + (T + 60 * MINUTE) + ",\"k\":2}\n");
         desk.world.runFor(2_000);
         return Desk.only(ResultLine.Window.class, desk.follow(new Cursor(query, 0L))).stream()
-                .map(MetersTest::shown)
+                .map(Desk::shown)
                 .collect(Collectors.joining(", "));
-    }
-
-    private static String shown(ResultLine.Window window) {
-        List<String> values = new ArrayList<>();
-        for (ByteReader in = new ByteReader(window.rows()); in.remaining() > 0; ) {
-            values.add(String.valueOf(ResultValues.read(in)));
-        }
-        return String.join(" ", values) + (window.gap() ? "!" : "");
     }
 }

@@ -16,7 +16,7 @@ final class TiedStampsTest {
         Desk desk = new Desk(
                 ON_DATA
                         + "CREATE QUERY q AS SELECT FIRST_VALUE(kw), INCREASE(kw) FROM TUMBLE(s, ts, INTERVAL '1 s') GROUP BY window_end");
-        desk.send(null, "{\"ts\":%1$d,\"kw\":9}\n{\"ts\":%1$d,\"kw\":3}".formatted(HISTORY));
+        desk.send(null, "{\"ts\":%1$d,\"kw\":9}\n{\"ts\":%1$d,\"kw\":3}".formatted(HISTORY + 1));
         desk.send(HISTORY + 10_000);
         desk.world.runFor(2_000);
 

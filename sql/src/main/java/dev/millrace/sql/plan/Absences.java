@@ -1,6 +1,7 @@
 package dev.millrace.sql.plan;
 
 import dev.millrace.records.ColumnType;
+import dev.millrace.records.Watermark;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -32,7 +33,7 @@ public final class Absences {
 
     boolean arePossibleIn(QueryPlan plan, int column) {
         if (plan instanceof QueryPlan.Alert alert) {
-            return arePossibleIn(alert.filter(), List.of(alert.outputs().get(column)));
+            return arePossibleIn(alert, List.of(alert.outputs().get(column)));
         } else if (plan instanceof QueryPlan.Windowed windowed) {
             return arePossibleIn(windowed, windowed.outputs().get(column));
         } else if (plan instanceof QueryPlan.Sequence sequence) {
@@ -57,18 +58,20 @@ public final class Absences {
                         ? plan.keys().get(at)
                         : plan.aggregates().get(at - keyCount).argument())
                 .toList();
-        return arePossibleIn(plan.filter(), values);
+        return arePossibleIn(plan, values);
     }
 
     /** Among several readings one may be a label, such as a price, so no test of them is harmless. */
-    private boolean arePossibleIn(Expr filter, List<Expr> values) {
+    private boolean arePossibleIn(QueryPlan plan, List<Expr> values) {
+        boolean readsResults = Watermark.DERIVED.equals(Timing.of(plan).watermark());
         Set<Expr> readings = values.stream().flatMap(ValueParts::readingsIn).collect(Collectors.toSet());
         Set<Expr> harmless = readings.size() == 1 ? readings : Set.of();
         return values.stream().anyMatch(this::areInheritedBy)
                 || readings.stream().anyMatch(reading -> TableLookup.of(reading) != null)
                 || Stream.concat(
-                                Stream.of(RowScope.unwrap(filter)),
+                                Stream.of(RowScope.unwrap(plan.filter())),
                                 values.stream().flatMap(ValueParts::conditionsIn))
+                        .filter(condition -> !(readsResults && RecordRows.isTest(condition)))
                         .anyMatch(condition -> picks(condition, harmless));
     }
 

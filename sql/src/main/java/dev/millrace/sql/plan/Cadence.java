@@ -19,6 +19,11 @@ public record Cadence(long slideMs, long sizeMs, Timing timing) {
         return new Cadence(slideMs, slideMs, slides().timing.on(Watermark.DERIVED));
     }
 
+    /** Where these windows lie for the queries that read them. See {@link Timing#trailing}. */
+    public Cadence asRead() {
+        return timing.trailMs() == 0 ? this : new Cadence(slideMs, sizeMs, new Timing(timing.watermark(), 0, null));
+    }
+
     /** Tumbling windows that end where these do. */
     public Cadence slides() {
         return new Cadence(

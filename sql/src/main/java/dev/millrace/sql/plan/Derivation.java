@@ -20,7 +20,17 @@ public record Derivation(List<Input> inputs, List<Join> joins) {
     public static final int FIRST_BLOCK = 2;
 
     /** A query that is read. The checksum is of the {@link ResultSchema} that it was planned on */
-    public record Input(Name query, int checksum, int columnCount, Cadence cadence) {}
+    public record Input(Name query, int checksum, int columnCount, Cadence cadence) {
+        /** How much earlier its windows end in the derived stream. See {@link Timing#trailing}. */
+        public long trailMs() {
+            return cadence.timing().trailMs();
+        }
+
+        /** The derived stream's time, when the input's own is this. */
+        public long asRead(long time) {
+            return Math.max(0, time - trailMs());
+        }
+    }
 
     /** In an outer one, a row with no partner goes on, with NULLs. */
     public record Join(boolean isOuter, List<Key> keys) {}

@@ -141,7 +141,7 @@ public sealed interface QueryPlan
      * @param source its rows are in order of time. Each has the key, the stamp, any other values, and how many records were just so
      */
     record Sequence(Windowed source, int keyCount, Addition addition) implements QueryPlan {
-        public sealed interface Addition permits Lags, Sessions, Lookbacks, Steps, WarySteps {}
+        public sealed interface Addition permits Lags, Sessions, Lookbacks, Steps, WarySteps, CheckedSteps {}
 
         /** Adds some of the values of the key's previous record. Only release 0.2.0 planned it. */
         public record Lags(List<Lag> lags) implements Addition {}
@@ -191,7 +191,19 @@ public sealed interface QueryPlan
          *
          * @param bare for each register, the column that has its counter without what tables give, or -1 if they give nothing
          */
-        public record WarySteps(Steps steps, List<Integer> bare) implements Addition {}
+        public record WarySteps(Steps steps, List<Integer> bare) implements Addition {
+            WarySteps joiningLate() {
+                return new WarySteps(steps.joiningLate(), bare);
+            }
+        }
+
+        /**
+         * The same, as planned from data format 7. It marks each step that is not plainly use.
+         *
+         * <p>On a stream, its windows are {@link Timing#trailing}. A reading at a window's last instant then gives two rows: its steps in
+         * that window, whatever {@code passes} says, and the record in the next. {@link RecordRows} tells them apart.
+         */
+        public record CheckedSteps(WarySteps wary) implements Addition {}
 
         /**
          * The counter of one INCREASE. Its step is NULL where there is none, and negated where it may be a lifetime's total.
@@ -205,7 +217,7 @@ public sealed interface QueryPlan
 
             public static final double UNKNOWN_DOUBLE = -Double.MAX_VALUE;
 
-            /** A first step under this is most likely a new meter's, and gives no mark. */
+            /** A first step under this is most likely a new meter's. */
             public static final double SMALL_STEP = 1000;
         }
 
@@ -222,10 +234,17 @@ public sealed interface QueryPlan
             BASE
         }
 
+        /** Whether its marks must reach every query above it, even through windows that have no rows. */
+        public boolean checksSteps() {
+            return addition instanceof CheckedSteps;
+        }
+
         /** The same, on a stream that has had records. */
         public Sequence joiningLate() {
-            if (addition instanceof WarySteps wary) {
-                return new Sequence(source, keyCount, new WarySteps(wary.steps.joiningLate(), wary.bare));
+            if (addition instanceof CheckedSteps checked) {
+                return new Sequence(source, keyCount, new CheckedSteps(checked.wary.joiningLate()));
+            } else if (addition instanceof WarySteps wary) {
+                return new Sequence(source, keyCount, wary.joiningLate());
             } else if (addition instanceof Steps steps) {
                 return new Sequence(source, keyCount, steps.joiningLate());
             }
@@ -245,13 +264,13 @@ public sealed interface QueryPlan
         @Override
         public List<ColumnType> resultTypes() {
             List<ColumnType> read = source.resultTypes();
-            return Stream.concat(read.stream().limit(read.size() - 1L), typesOf(addition, read))
+            return Stream.concat(read.stream().limit(read.size() - 1L), typesOf(columnsAdded(), read))
                     .toList();
         }
 
         /** Whether it gives only some of its source's rows. */
         boolean leavesRecordsOut() {
-            return addition instanceof WarySteps wary && !wary.steps.passes.isEmpty();
+            return columnsAdded() instanceof WarySteps wary && !wary.steps.passes.isEmpty();
         }
 
         /** The source's column whose values this one of its results has, or -1 if they are computed. */
@@ -260,9 +279,13 @@ public sealed interface QueryPlan
             if (added < 0) {
                 return column;
             }
-            Addition last = addition instanceof WarySteps wary ? wary.steps.lookbacks : addition;
-            int lookback = added - (addition instanceof WarySteps wary ? wary.steps.registers.size() : 0);
+            Addition last = columnsAdded() instanceof WarySteps wary ? wary.steps.lookbacks : addition;
+            int lookback = added - (columnsAdded() instanceof WarySteps wary ? wary.steps.registers.size() : 0);
             return last instanceof Lookbacks earlier && lookback >= 0 ? earlier.all.get(lookback).column : -1;
+        }
+
+        private Addition columnsAdded() {
+            return addition instanceof CheckedSteps checked ? checked.wary : addition;
         }
 
         private static Stream<ColumnType> typesOf(Addition added, List<ColumnType> read) {

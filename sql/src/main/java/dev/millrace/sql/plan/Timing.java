@@ -18,6 +18,7 @@ public record Timing(
 
     private static final long CUMULATIVE = 1L << 40;
     private static final long MONTHLY = 1L << 41;
+    private static final long TRAILING = 1L << 42;
 
     public static Timing of(QueryPlan plan) {
         return plan.source() instanceof QueryPlan.Windowed windowed ? windowed.timing() : PLAIN;
@@ -40,6 +41,19 @@ public record Timing(
 
     public Timing shaped(boolean cumulative, boolean monthly) {
         return new Timing(watermark, offsetMs() | (cumulative ? CUMULATIVE : 0) | (monthly ? MONTHLY : 0), zone);
+    }
+
+    /**
+     * For the windows of a {@link QueryPlan.Sequence} that must see the readings at each multiple of its slide. They end 1 ms after those,
+     * and are read as if they ended on them. So their readers' time trails the watermark by that much.
+     */
+    public static Timing trailing(Watermark watermark) {
+        return new Timing(watermark, TRAILING | 1, null);
+    }
+
+    /** See {@link #trailing}. It is 0 for any other windows. */
+    public long trailMs() {
+        return (layout & TRAILING) == 0 ? 0 : offsetMs();
     }
 
     public Timing on(Watermark other) {

@@ -10,6 +10,7 @@ import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.Operator;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.QueryPlan.Sequence.Look;
+import dev.millrace.sql.plan.RecordRows;
 import dev.millrace.sql.plan.RowScope;
 import dev.millrace.sql.plan.TableLookup;
 import dev.millrace.sql.plan.Timing;
@@ -52,6 +53,11 @@ final class Sequences {
     private final List<Expr> partition;
     private final @Nullable Long sessionGapMs;
 
+    private final Expr stamp;
+
+    /** Whether it has INCREASE on a stream. A reading's steps then belong to the instant before it. */
+    private final boolean trails;
+
     /** The key, the stamp, and whatever else the plan reads of a record. */
     private final List<Expr> read = new ArrayList<>();
 
@@ -74,7 +80,7 @@ final class Sequences {
         this.watermark = watermark;
         this.partition = partition;
         this.sessionGapMs = sessionGapMs;
-        Expr stamp = new Expr.Input(watermark.column(), ColumnType.TIMESTAMP);
+        stamp = new Expr.Input(watermark.column(), ColumnType.TIMESTAMP);
         read.addAll(partition);
         read.add(stamp);
         if (plan.source() instanceof QueryPlan.Windowed windowed) {
@@ -88,6 +94,10 @@ final class Sequences {
                 .filter(Sequences::isStep)
                 .map(step -> step.operands().get(0))
                 .toList();
+        trails = !counters.isEmpty() && !watermark.isDerived();
+        if (trails && plan.source() instanceof QueryPlan.Windowed windowed) {
+            windowed.keys().forEach(key -> gather(keyOfSteps(key)));
+        }
         picks = counters.isEmpty()
                 ? null
                 : new Picks(columns, stamp, partition, counters, RowScope.unwrap(plan.filter()), place);
@@ -129,27 +139,30 @@ final class Sequences {
 
     /** Each of its windows lies within one of the reader's. Records with one stamp go by offset, and results by their rows' numbers. */
     QueryPlan.Sequence sequence() {
-        Expr stamp = read.get(partition.size());
         Expr order = watermark.isDerived() ? new Expr.Input(Derivation.ROW_NUMBER, ColumnType.BIGINT) : OFFSET;
         List<Expr> keys =
                 Stream.concat(Stream.of(stamp, order), read.stream()).distinct().toList();
         List<Expr> outputs = new ArrayList<>();
         read.forEach(value -> outputs.add(new Expr.Input(2 + keys.indexOf(value), value.type())));
         outputs.add(new Expr.Input(2 + keys.size(), ColumnType.BIGINT));
-        long stepMs = plan.source() instanceof QueryPlan.Windowed
-                ? Cadence.commonGrain(STEP_MS, Cadence.of(plan).grainMs())
-                : STEP_MS;
+        long stepMs = stepMs();
         QueryPlan.Windowed source = new QueryPlan.Windowed(
                 RowScope.ON_TIME.wrap(picks == null ? RowScope.unwrap(plan.filter()) : picks.beforeSteps()),
                 stepMs,
                 stepMs,
-                Timing.PLAIN.on(watermark),
+                trails ? Timing.trailing(watermark) : Timing.PLAIN.on(watermark),
                 keys,
                 List.of(new Aggregate(Aggregate.Kind.COUNT, Literals.TRUE, ColumnType.BIGINT)),
                 Literals.TRUE,
                 List.copyOf(outputs),
                 null);
         return new QueryPlan.Sequence(source, partition.size(), addition);
+    }
+
+    private long stepMs() {
+        return plan.source() instanceof QueryPlan.Windowed
+                ? Cadence.commonGrain(STEP_MS, Cadence.of(plan).grainMs())
+                : STEP_MS;
     }
 
     private QueryPlan.Sequence.Lookbacks lookbacks() {
@@ -165,7 +178,7 @@ final class Sequences {
                 false);
     }
 
-    private QueryPlan.Sequence.WarySteps steps(Picks sorted, long usualSlideMs, Token place) {
+    private QueryPlan.Sequence.CheckedSteps steps(Picks sorted, long usualSlideMs, Token place) {
         Expr isOwn = sorted.ofWhere(Picks.Kind.EITHER);
         List<QueryPlan.Sequence.Register> registers = new ArrayList<>();
         List<Integer> bare = new ArrayList<>();
@@ -181,7 +194,11 @@ final class Sequences {
             registers.add(new QueryPlan.Sequence.Register(
                     columnOf(reading),
                     testOf(isOwn, sorted.of(filter, Picks.Kind.EITHER)),
-                    testOf(sorted.of(filter, Picks.Kind.STEPS))));
+                    trails
+                            ? testOf(
+                                    testOfSteps(sorted.ofWhere(Picks.Kind.STEPS)),
+                                    testOfSteps(sorted.of(filter, Picks.Kind.STEPS)))
+                            : testOf(sorted.of(filter, Picks.Kind.STEPS))));
         }
         QueryPlan.Sequence.Steps steps = new QueryPlan.Sequence.Steps(
                 List.copyOf(registers),
@@ -189,7 +206,31 @@ final class Sequences {
                 testOf(isOwn, sorted.ofWhere(Picks.Kind.STEPS)),
                 sorted.possibleMeters(),
                 usualSlideMs);
-        return new QueryPlan.Sequence.WarySteps(steps, List.copyOf(bare));
+        return new QueryPlan.Sequence.CheckedSteps(new QueryPlan.Sequence.WarySteps(steps, List.copyOf(bare)));
+    }
+
+    /** Steps that have a row of their own are judged at the instant before their reading. The others go with their record. */
+    private Expr testOfSteps(Expr condition) {
+        Expr phase = new Expr.Call(Operator.REMAINDER, List.of(stamp, integer(stepMs())), ColumnType.BIGINT);
+        Expr isApart = new Expr.Call(Operator.EQUAL, List.of(phase, integer(0)), ColumnType.BOOLEAN);
+        return at(new Expr.Call(Operator.CASE, List.of(isApart, instantBefore(), stamp), stamp.type()), condition);
+    }
+
+    /** The stamp itself names the reading, and not a period. */
+    private Expr keyOfSteps(Expr key) {
+        return key.equals(stamp) ? key : at(instantBefore(), key);
+    }
+
+    private Expr instantBefore() {
+        return new Expr.Call(Operator.SUBTRACT, List.of(stamp, integer(1)), stamp.type());
+    }
+
+    private Expr at(Expr time, Expr expr) {
+        return replace(expr, part -> part.equals(stamp) ? time : null);
+    }
+
+    private static Expr integer(long value) {
+        return new Expr.LongLiteral(value, ColumnType.BIGINT);
     }
 
     private List<Integer> testOf(Expr... conditions) {
@@ -232,8 +273,8 @@ final class Sequences {
 
     /** A session's bounds become its last keys, and stand for the window's. */
     private QueryPlan.Windowed regroup(QueryPlan.Windowed windowed) {
-        List<Expr> keys =
-                new ArrayList<>(windowed.keys().stream().map(this::overResults).toList());
+        List<Expr> keys = new ArrayList<>(
+                windowed.keys().stream().map(this::keyOverResults).toList());
         UnaryOperator<Expr> inGroupRow = UnaryOperator.identity();
         if (sessionGapMs != null) {
             int firstAggregate = 2 + keys.size();
@@ -258,12 +299,29 @@ final class Sequences {
                 windowed.timing().on(Watermark.DERIVED),
                 List.copyOf(keys),
                 windowed.aggregates().stream()
-                        .map(each ->
-                                new Aggregate(each.kind(), overResults(each.argument()), each.type(), each.fraction()))
+                        .map(each -> new Aggregate(
+                                each.kind(), argumentOverResults(each.argument()), each.type(), each.fraction()))
                         .toList(),
                 inGroupRow.apply(windowed.having()),
                 windowed.outputs().stream().map(inGroupRow).toList(),
                 windowed.ranking());
+    }
+
+    private Expr keyOverResults(Expr key) {
+        return trails && !keyOfSteps(key).equals(key)
+                ? new RecordRows(overResults(stamp)).orElse(overResults(key), overResults(keyOfSteps(key)))
+                : overResults(key);
+    }
+
+    private Expr argumentOverResults(Expr argument) {
+        return trails && !hasStep(argument)
+                ? new RecordRows(overResults(stamp)).only(overResults(argument))
+                : overResults(argument);
+    }
+
+    private static boolean hasStep(Expr expr) {
+        return expr instanceof Expr.Call call
+                && (isStep(call) || call.operands().stream().anyMatch(Sequences::hasStep));
     }
 
     private void gather(Expr expr) {

@@ -1,0 +1,40 @@
+package dev.millrace.cluster.derived;
+
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.DerivedStream;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.sql.plan.QueryPlan;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds whether a query rests on an INCREASE. That marks windows for what the data did, which no tick tells of. So each of its readers must
+ * give a line for a marked window, even if a condition leaves it no rows.
+ */
+final class CheckedCounters {
+    private final ClusterView view;
+    private final Set<Integer> searched = new HashSet<>();
+
+    private CheckedCounters(ClusterView view) {
+        this.view = view;
+    }
+
+    static boolean lieUnder(QueryInfo query, ClusterView view) {
+        return new CheckedCounters(view).areIn(query);
+    }
+
+    private boolean areIn(@Nullable QueryInfo query) {
+        if (query == null) {
+            return false;
+        } else if (query.registration().wholePlan() instanceof QueryPlan.Sequence sequence && sequence.checksSteps()) {
+            return true;
+        }
+        DerivedStream stream = view.derived().get(query.registration().streamId());
+        return stream != null
+                && searched.add(stream.streamId())
+                && IntStream.range(0, stream.lives().length)
+                        .anyMatch(input -> areIn(stream.input(input, view.catalog())));
+    }
+}

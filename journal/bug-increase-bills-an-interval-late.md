@@ -1,0 +1,25 @@
+# INCREASE billed each interval one window late
+
+**How it showed.** Registers of 5000, 5100 and 5900 at 10:00, 10:15 and 10:30 gave 100 for 10:15 to 10:30, in which 800 was used. Interval meters are read on the boundary, so this was the usual case.
+
+**Cause.** A step counted in the window of its later reading, and a reading at 10:30 is in the window that starts then.
+
+**Fix.** The window that ends at E must see the readings at E, so it cannot close until the watermark is past E.
+
+- The sequence's own windows end 1 ms after each multiple of 200 ms, and its derived stream reads them as ending 1 ms earlier (`Timing.trailing`). So the readers' windows, cursors and
+  joins are on the usual grid, and only their clock trails. `RootClocks` has that too, or a `DROP` at a watermark of exactly E would wait for a window that has not closed.
+- A reading at such an instant becomes two rows. Its steps go in the line that ends there, and the record waits in `HeldRows` for the next. Other aggregates skip the steps' rows (`RecordRows`).
+- Keys and conditions on the time had the same fault: the step to 17:00 was billed at the evening's tariff. For a step's own row they are evaluated 1 ms earlier.
+
+The rule is in the plan (`CheckedSteps`), so stored queries give what they gave, and no edition is needed.
+
+| Dropped | Why |
+|---|---|
+| Close the whole query's windows on the right | `COUNT` and `MAX` would change when `INCREASE` was added beside them, against the contract's `[start, end)` |
+| Keep the grid, and give each line when the next closes | A window would wait 200 ms, and a replay that ends just after it would never close it |
+| Split only at the reader's own edges | It saves rows, but the subquery would depend on the reader's window. Queries could not share it, and a replacement could not change the window |
+| Interpolate a step across the edge | That is an estimate, and the window would wait for a reading that may never come |
+
+**Test.** `BoundaryReadingsTest` and `RunRegistersTest`. The promise check's serial run has the rule too. `MetersTest` now reads 1 ms after each minute, which keeps its steps in the windows that they were in.
+
+**Limit.** Over results, a reading's time is its `window_end`, since the stamp is gone.
