@@ -7,10 +7,12 @@ import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.AlarmAction;
 import dev.millrace.sql.plan.Derivation;
 import dev.millrace.sql.plan.Flavour;
+import dev.millrace.sql.plan.OwnTime;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.ResultSchema;
 import dev.millrace.sql.plan.StoredPlan;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,12 +66,13 @@ public sealed interface Statement
         }
 
         public ResultSchema results() {
-            return ResultSchema.of(stored(), columnNames);
+            return ResultSchema.of(stored(), columnNames)
+                    .with(OwnTime.of(plan, schema, () -> Objects.requireNonNull(derived).ownTime));
         }
     }
 
     /** How the stream of a query over results is made, and those of its inputs that the statement itself defines. */
-    record Derived(Derivation derivation, List<CreateQuery> subqueries) {}
+    record Derived(Derivation derivation, List<CreateQuery> subqueries, OwnTime ownTime) {}
 
     record JoinedTable(Name name, Schema schema) {}
 

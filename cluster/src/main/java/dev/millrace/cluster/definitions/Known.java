@@ -1,17 +1,22 @@
 package dev.millrace.cluster.definitions;
 
 import dev.millrace.cluster.view.Catalog;
+import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.sql.Cohorts;
+import dev.millrace.sql.plan.Derivation;
+import dev.millrace.sql.plan.OwnTime;
 import dev.millrace.sql.plan.ResultSchema;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a request is compiled against. Make it on the loop; it may then be read on any thread. */
@@ -20,6 +25,12 @@ final class Known implements Cohorts {
     private final Catalog catalog;
     private final long queryVersion;
     private final Map<Integer, Name> derivedNames = new HashMap<>();
+    private final Map<Integer, Schema> schemasById = new HashMap<>();
+    private final Map<Integer, Derivation> derivations = new HashMap<>();
+
+    /** Of the derived streams that have been asked about. Layers may share their inputs many times over. */
+    private final Map<Integer, OwnTime> ownTimes = new HashMap<>();
+
     private final Set<Long> stopped = new HashSet<>();
     private final String occasion;
     private boolean readCohorts;
@@ -27,12 +38,14 @@ final class Known implements Cohorts {
     private boolean readQueries;
 
     /** @param occasion tells this request from every other */
-    Known(Catalog catalog, String occasion) {
+    Known(ClusterView view, String occasion) {
+        catalog = view.catalog();
         this.occasion = occasion;
         catalog.stops().forEach(stop -> stopped.add(stop.queryId()));
-        this.catalog = catalog;
+        view.derived().all().forEach(stream -> derivations.put(stream.streamId(), stream.plan()));
         queryVersion = catalog.queryVersion();
         for (StreamInfo stream : catalog.liveStreams()) {
+            schemasById.put(stream.id(), stream.schema());
             if (stream.schema().isDerived()) {
                 derivedNames.put(stream.id(), stream.name());
             } else {
@@ -53,7 +66,29 @@ final class Known implements Cohorts {
         QueryInfo newest = newestOf(name);
         return newest == null || (newest.isDropped() && newest.ending() == QueryInfo.Ending.DROPPED)
                 ? null
-                : ResultSchema.of(newest.registration().storedPlan(), newest.columnNames());
+                : ResultSchema.of(newest.registration().storedPlan(), newest.columnNames())
+                        .with(ownTimeOf(newest));
+    }
+
+    private OwnTime ownTimeOf(QueryInfo query) {
+        int streamId = query.registration().streamId();
+        Schema stream = schemasById.get(streamId);
+        return stream == null
+                ? OwnTime.NONE
+                : OwnTime.of(query.registration().wholePlan(), stream, () -> ownTimeOfInputs(streamId));
+    }
+
+    private OwnTime ownTimeOfInputs(int streamId) {
+        // The entry ends a recursion through names that have been given to other queries meanwhile.
+        if (ownTimes.putIfAbsent(streamId, OwnTime.NONE) == null) {
+            ownTimes.put(
+                    streamId,
+                    OwnTime.ofAll(Stream.ofNullable(derivations.get(streamId))
+                            .flatMap(derivation -> derivation.inputs().stream())
+                            .flatMap(input -> Stream.ofNullable(newestOf(input.query())))
+                            .map(this::ownTimeOf)));
+        }
+        return Objects.requireNonNull(ownTimes.get(streamId));
     }
 
     @Override
@@ -86,8 +121,9 @@ final class Known implements Cohorts {
         return readStreams || readQueries;
     }
 
-    boolean isStillSo(Catalog now) {
-        Known again = new Known(now, occasion);
+    boolean isStillSo(ClusterView view) {
+        Catalog now = view.catalog();
+        Known again = new Known(view, occasion);
         return again.streams.equals(streams)
                 && (!readCohorts || again.stopped.equals(stopped))
                 && (!readQueries || (now.equals(catalog) && now.queryVersion() == queryVersion));

@@ -86,8 +86,7 @@ public final class SqlRequests {
     }
 
     private void compile(Request request, boolean viewIsFresh) {
-        Known known =
-                new Known(ticks.view().catalog(), address + " " + ticks.view().time() + " " + compilations++);
+        Known known = new Known(ticks.view(), address + " " + ticks.view().time() + " " + compilations++);
         waitingChars += request.text().length();
         WorkQueue queue = request.text().length() <= SHORT_REQUEST_CHARS ? shortRequests : longRequests;
         queue.submit(() -> tryToCompile(request, known, viewIsFresh), rest -> {
@@ -102,7 +101,7 @@ public final class SqlRequests {
     }
 
     private void goOnUnlessChanged(Request request, Known known, Runnable rest) {
-        if (known.isStillSo(ticks.view().catalog())) {
+        if (known.isStillSo(ticks.view())) {
             rest.run();
         } else {
             compile(request, true);

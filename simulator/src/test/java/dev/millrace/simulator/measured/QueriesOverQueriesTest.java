@@ -36,6 +36,32 @@ final class QueriesOverQueriesTest {
     }
 
     @Test
+    void aWindowOverAFilteringSubqueryGoesByItsRowsStamps() {
+        Desk desk = new Desk(STREAM + "CREATE QUERY tens AS " + TENS.formatted("(SELECT kw FROM s WHERE kw > 0)"));
+        desk.send(T, T + 9_999, T + 10_000, T + 20_000);
+        assertThat(desk.windows("tens"))
+                .containsExactly(new Seen(T, T + 10_000, List.of(2L)), new Seen(T + 10_000, T + 20_000, List.of(1L)));
+    }
+
+    @Test
+    void aWindowThatCouldGoOnlyByArrivalMustSaySo() {
+        Desk desk =
+                new Desk(STREAM + "CREATE QUERY alert AS SELECT kw FROM s; CREATE ALARM high ON s RAISE WHEN kw > 0;"
+                        + "CREATE QUERY passed AS SELECT kw FROM (SELECT kw FROM alert)");
+        for (String input : List.of("alert", "high", "passed")) {
+            String create = "CREATE QUERY over_" + input + " AS " + TENS.formatted(input);
+            assertThatThrownBy(() -> desk.sql(create)).hasMessageContaining("only by arrival time");
+            desk.sql(create.replace("window_end,", "accepted_at,"));
+        }
+        long sentAt = desk.send(T).acceptedAt();
+        desk.world.runFor(12_000);
+        long start = sentAt - sentAt % 10_000;
+        for (String reader : List.of("over_alert", "over_high", "over_passed")) {
+            assertThat(desk.windows(reader)).containsExactly(new Seen(start, start + 10_000, List.of(1L)));
+        }
+    }
+
+    @Test
     void whatOthersReadGoesOnlyWithCascade() {
         Desk desk = new Desk(TWO_LAYERS + "; CREATE ALARM high ON (SELECT * FROM tens) RAISE WHEN kw > 5");
         assertThatThrownBy(() -> desk.sql("DROP QUERY seconds"))

@@ -24,7 +24,7 @@ final class StallOnsetTest {
             + count("q", "TUMBLE(s, accepted_at, INTERVAL '200 ms')")
             + "CREATE QUERY layered AS SELECT COUNT(*) FROM q GROUP BY window_end;"
             + "CREATE QUERY alert AS SELECT kw FROM s;"
-            + count("overAlert", "TUMBLE(alert, window_end, INTERVAL '200 ms')")
+            + count("overAlert", "TUMBLE(alert, accepted_at, INTERVAL '200 ms')")
             + "CREATE ALARM low ON TUMBLE(s, accepted_at, INTERVAL '200 ms') RAISE WHEN COUNT(*) < 15;";
 
     enum Stall {

@@ -14,6 +14,11 @@ public record Cadence(long slideMs, long sizeMs, Timing timing) {
                 : OF_RECORDS;
     }
 
+    /** Whether each window holds the rows of one instant of arrival. No window that a query writes is that short. */
+    public boolean isOfRecords() {
+        return slideMs == OF_RECORDS.slideMs;
+    }
+
     /** Tumbling windows on a derived stream that end where these do, so each holds the rows of one of these. */
     public Cadence overResults() {
         return new Cadence(slideMs, slideMs, slides().timing.on(Watermark.DERIVED));

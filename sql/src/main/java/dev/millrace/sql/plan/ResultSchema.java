@@ -24,12 +24,14 @@ public record ResultSchema(
         List<Integer> endColumns,
         List<Integer> nullColumns,
         List<Flavour> flavours,
-        List<Integer> absentColumns) {
+        List<Integer> absentColumns,
+        OwnTime ownTime) {
     private static final Expr WINDOW_END = new Expr.Input(1, ColumnType.TIMESTAMP);
 
     /** What release 0.2.0 took the checksum of. */
     record Summed(List<Column> columns, Cadence cadence, List<Integer> endColumns, List<Integer> nullColumns) {}
 
+    /** A plan alone does not say whether its rows have a time of their own, so this gives them none. */
     public static ResultSchema of(StoredPlan stored, List<String> columnNames) {
         QueryPlan plan = stored.plan();
         List<ColumnType> types = plan instanceof QueryPlan.Latest ? List.of() : plan.resultTypes();
@@ -46,7 +48,12 @@ public record ResultSchema(
                 IntStream.range(0, types.size())
                         .filter(column -> absences.arePossibleIn(plan, column))
                         .boxed()
-                        .toList());
+                        .toList(),
+                OwnTime.NONE);
+    }
+
+    public ResultSchema with(OwnTime time) {
+        return new ResultSchema(columns, cadence, endColumns, nullColumns, flavours, absentColumns, time);
     }
 
     /** The log holds it, so it leaves out which names are quoted, as release 0.2.0 did. Only flavours that were stored add to it. */

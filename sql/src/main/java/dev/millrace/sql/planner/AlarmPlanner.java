@@ -209,9 +209,15 @@ final class AlarmPlanner {
     }
 
     private AlarmRule.Trigger trigger(Expr condition, @Nullable TriggerContext written) {
-        return new AlarmRule.Trigger(
-                toReading(condition, written == null ? alarm.start : written.start),
-                written == null || written.hold() == null ? 0 : holdMs(written.hold()));
+        long holdMs = written == null || written.hold() == null ? 0 : holdMs(written.hold());
+        Token place = written == null ? alarm.start : written.start;
+        if (holdMs > 0 && rows != null && from.window(null).isOfRecords()) {
+            throw SqlErrors.bad(
+                    place,
+                    "FOR over results needs a row in every window, and an alert or an alarm has a window for each millisecond"
+                            + " of arrival time; put the alarm on the stream, or on one subquery that only filters it");
+        }
+        return new AlarmRule.Trigger(toReading(condition, place), holdMs);
     }
 
     static long holdMs(HoldContext hold) {
@@ -273,7 +279,7 @@ final class AlarmPlanner {
         return toReading(rows == null ? expr : rows.reported(expr, place), place);
     }
 
-    private static boolean hasAggregate(AlarmContext alarm) {
+    static boolean hasAggregate(AlarmContext alarm) {
         return Stream.concat(alarm.trigger().stream(), alarm.item().stream()).anyMatch(Aggregates::areIn);
     }
 

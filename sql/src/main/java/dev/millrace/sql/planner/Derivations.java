@@ -13,6 +13,7 @@ import dev.millrace.sql.plan.Derivation;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Flavour;
 import dev.millrace.sql.plan.Operator;
+import dev.millrace.sql.plan.OwnTime;
 import dev.millrace.sql.plan.ResultSchema;
 import dev.millrace.sql.plan.Timing;
 import dev.millrace.sql.syntax.SqlErrors;
@@ -40,6 +41,9 @@ final class Derivations {
         this.budget = budget;
         inputs = new ArrayList<>(union);
         cadence = commonCadence(union);
+        if (cadence.isOfRecords()) {
+            columns.nameArrival();
+        }
         columns.add(qualifier, unite(union), false);
     }
 
@@ -112,19 +116,27 @@ final class Derivations {
                 .max(Comparator.naturalOrder())
                 .orElseThrow();
         Name name = ContentNames.of("results", Codec.of(Derivation.class).encode(derivation), cohort);
+        OwnTime ownTime = cadence.isOfRecords()
+                ? OwnTime.ofAll(inputs.stream().map(input -> input.schema().ownTime()))
+                : OwnTime.NONE;
         return new Origin(
                 name,
                 name,
                 new StreamColumns(
                         schema,
                         new StreamColumns.OfResults(
-                                columns, List.copyOf(conditions), hasOwnWindow ? null : cadence, cadence.slideMs())),
+                                columns,
+                                List.copyOf(conditions),
+                                hasOwnWindow ? null : cadence,
+                                cadence.slideMs(),
+                                ownTime)),
                 tableJoins,
                 new Statement.Derived(
                         derivation,
                         inputs.stream()
                                 .flatMap(input -> Stream.ofNullable(input.subquery()))
-                                .toList()));
+                                .toList(),
+                        ownTime));
     }
 
     /** The equality names the end of an input that an earlier LEFT JOIN may have left NULL. */
@@ -201,7 +213,7 @@ final class Derivations {
                 .flatMap(branch -> branch.schema().absentColumns().stream())
                 .distinct()
                 .toList();
-        return new ResultSchema(columns, first.cadence(), ends, nulls, flavours, absent);
+        return new ResultSchema(columns, first.cadence(), ends, nulls, flavours, absent, first.ownTime());
     }
 
     private static Flavour flavourOf(List<Branch> union, int column, ColumnType type) {

@@ -9,6 +9,7 @@ import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Flavour;
 import dev.millrace.sql.plan.Literals;
+import dev.millrace.sql.plan.OwnTime;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.ResultSchema;
 import dev.millrace.sql.plan.StoredPlan;
@@ -52,6 +53,15 @@ final class Layers {
             List<Flavour> flavours) {
         Planned(Origin origin, List<Statement.JoinedTable> tables, QueryPlan plan, List<String> columnNames) {
             this(origin, tables, plan, columnNames, Collections.nCopies(columnNames.size(), Flavour.PLAIN));
+        }
+
+        ResultSchema results() {
+            return ResultSchema.of(
+                            new StoredPlan(plan, flavours, origin.columns().absentColumns()), columnNames)
+                    .with(OwnTime.of(
+                            plan,
+                            origin.columns().schema(),
+                            () -> Objects.requireNonNull(origin.derived()).ownTime()));
         }
 
         Statement.CreateQuery as(Name name, int line, String text, long retentionMs, boolean replaces) {
@@ -110,7 +120,10 @@ final class Layers {
     }
 
     Planned plan(AlarmContext alarm) {
-        Origin origin = originOf(alarm.source(), alarm.alias, alarm.join());
+        Origin written = originOf(alarm.source(), alarm.alias, alarm.join());
+        Origin origin = MergedSubquery.judgesRows(alarm) || wantsMeasuredTime(alarm.source(), written)
+                ? written.mergedIfPossible()
+                : written;
         if (Window.sessionGapMs(alarm.source().window()) != null) {
             throw SqlErrors.bad(
                     alarm.source().start,
@@ -139,6 +152,34 @@ final class Layers {
 
     private Planned plan(SelectContext select) {
         Origin origin = originOf(select.source(), select.alias, select.join());
+        boolean lagsByStamp = hasOwnTime(origin)
+                && MergedSubquery.onlyFilters(select)
+                && select.item().stream().anyMatch(Sequences::areIn)
+                && select.item().stream().noneMatch(MergedSubquery::lagsByArrival);
+        return plan(
+                select, lagsByStamp || wantsMeasuredTime(select.source(), origin) ? origin.mergedIfPossible() : origin);
+    }
+
+    /** Whether it puts a window on rows that have a measured time, and does not ask for their arrival. */
+    private static boolean wantsMeasuredTime(SourceContext source, Origin origin) {
+        return source.window() != null
+                && hasOwnTime(origin)
+                && !Tokens.name(source.window().time).key().equals(StreamColumns.ACCEPTED_AT);
+    }
+
+    private static boolean hasOwnTime(Origin origin) {
+        return origin.derived() != null && origin.derived().ownTime() == OwnTime.OF_RECORDS;
+    }
+
+    /** Null unless it only filters a stream, itself or through subqueries that do. */
+    private @Nullable Planned onStream(SelectContext select, Planned planned) {
+        Origin merged =
+                MergedSubquery.onlyFilters(select) ? planned.origin.merged().get() : null;
+        Planned direct = merged == null ? planned : plan(select, merged);
+        return MergedSubquery.canMerge(direct.plan) ? direct : null;
+    }
+
+    private Planned plan(SelectContext select, Origin origin) {
         QueryPlanner planner = new QueryPlanner(select, origin, streams::tableOf, budget);
         QueryPlan plan = planner.plan();
         Long sessionGapMs = Window.sessionGapMs(select.source().window());
@@ -222,7 +263,8 @@ final class Layers {
                         select.start,
                         "a branch of a UNION ALL cannot have ORDER BY or LIMIT; put it, or the whole union, in a subquery");
             }
-            branches.add(subquery(plan(select), select.start));
+            Planned planned = plan(select);
+            branches.add(subquery(planned, select.start).orOnStream(() -> onStream(select, planned)));
         }
         return branches;
     }
@@ -252,16 +294,7 @@ final class Layers {
                                 .orElse(0);
         RequestPlanner.checkCount(depth, Limits.LAYERS, "layers of queries", place);
         depthsBySubquery.put(name.key(), depth);
-        return new Branch(
-                name,
-                ResultSchema.of(
-                        new StoredPlan(
-                                planned.plan(),
-                                planned.flavours(),
-                                origin.columns().absentColumns()),
-                        planned.columnNames()),
-                planned.as(name, place.getLine(), "", retentionMs, true),
-                place);
+        return new Branch(name, planned.results(), planned.as(name, place.getLine(), "", retentionMs, true), place);
     }
 
     private Planned everythingIn(List<Branch> union, Token place) {
@@ -314,7 +347,22 @@ final class Layers {
         for (JoinContext join : joins.subList(0, ofResults)) {
             derived.join(join, asOne(resultsOf(join.relation())), qualifierOf(join.relation(), join.alias));
         }
-        return derived.origin(joins.subList(ofResults, joins.size()), source.window() != null, source.start);
+        Origin origin = derived.origin(joins.subList(ofResults, joins.size()), source.window() != null, source.start);
+        return ofResults > 0 || branches.size() > 1
+                ? origin
+                : origin.orMerged(() -> merged(branches.get(0), qualifierOf(first, alias), joins));
+    }
+
+    private static @Nullable Origin merged(Branch subquery, @Nullable Name qualifier, List<JoinContext> tableJoins) {
+        Planned direct = subquery.onStream().get();
+        return direct == null
+                ? null
+                : new Origin(
+                        direct.origin.stream(),
+                        Objects.requireNonNullElse(qualifier, subquery.query()),
+                        direct.origin.columns().through(new MergedSubquery(direct)),
+                        tableJoins,
+                        null);
     }
 
     private static @Nullable Name qualifierOf(RelationContext relation, @Nullable NameContext alias) {

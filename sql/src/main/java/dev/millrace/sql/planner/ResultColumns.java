@@ -31,16 +31,12 @@ final class ResultColumns implements Resolver {
 
     /** One input's columns. Its window's start is the stream's column at {@code first}. */
     private record Block(@Nullable Name qualifier, int first, Expr start, Expr end, List<Sources.Starred> values) {
-        /** A result's columns have lost their quotes, so the exact spelling goes first. */
         @Nullable
         Expr find(Name name) {
-            return Stream.concat(
-                            values.stream()
-                                    .filter(value -> value.name().written().equals(name.key())),
-                            values.stream().filter(value -> value.name().key().equals(name.key())))
-                    .map(Sources.Starred::value)
-                    .findFirst()
-                    .orElse(name.key().equals(START.key()) ? start : name.key().equals(END.key()) ? end : null);
+            Expr own = Sources.Starred.find(values, name);
+            return own != null
+                    ? own
+                    : name.key().equals(START.key()) ? start : name.key().equals(END.key()) ? end : null;
         }
     }
 
@@ -53,6 +49,19 @@ final class ResultColumns implements Resolver {
     private final Set<Expr> repeats = new HashSet<>();
 
     private final BitSet absent = new BitSet();
+
+    /** Null unless the results are given as their records arrive. */
+    private @Nullable Expr arrival;
+
+    /** Lets {@code accepted_at} stand for the one instant of each window, where no column has that name. */
+    void nameArrival() {
+        arrival = new Expr.Input(Derivation.STAMP, ColumnType.TIMESTAMP);
+    }
+
+    /** Whether a window or a LAG that goes by this says that it goes by arrival. */
+    boolean isArrival(@Nullable Expr time, Token place) {
+        return arrival != null && time != null && time.equals(find(Name.unquoted(StreamColumns.ACCEPTED_AT), place));
+    }
 
     /** @param mayBeMissing it is the right side of a LEFT JOIN */
     void add(@Nullable Name qualifier, ResultSchema results, boolean mayBeMissing) {
@@ -141,7 +150,7 @@ final class ResultColumns implements Resolver {
                     "more than one source has a column " + SqlErrors.quote(name.written())
                             + "; say which, with its name or alias in front");
         }
-        return found.isEmpty() ? null : found.get(0);
+        return !found.isEmpty() ? found.get(0) : name.key().equals(StreamColumns.ACCEPTED_AT) ? arrival : null;
     }
 
     @Nullable

@@ -27,7 +27,10 @@ final class Scope implements Resolver {
         this.grouping = grouping;
         this.budget = budget;
         StreamColumns.OfResults results = columns.results();
-        flavours = results == null ? new Flavours() : results.columns().flavours();
+        MergedSubquery subquery = columns.subquery();
+        flavours = results != null
+                ? results.columns().flavours()
+                : subquery != null ? subquery.flavours() : new Flavours();
     }
 
     void addAlias(Name alias, Expr expr) {

@@ -6,6 +6,7 @@ import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.Operator;
+import dev.millrace.sql.plan.OwnTime;
 import dev.millrace.sql.plan.QueryPlan.Sequence.Register;
 import dev.millrace.sql.plan.Scalar;
 import dev.millrace.sql.syntax.SqlErrors;
@@ -52,7 +53,12 @@ final class Series {
 
     /** @param time what it is ordered by, if that is rising */
     Expr lag(Expr value, boolean skipsNull, List<Expr> keys, @Nullable Expr time, Token over) {
-        if (!(columns.results() != null ? ResultColumns.WINDOW_END : stamp).equals(time)) {
+        StreamColumns.OfResults results = columns.results();
+        boolean byArrival = results != null && results.columns().isArrival(time, over);
+        if (results != null && results.ownTime() == OwnTime.OF_RECORDS && !byArrival) {
+            throw Window.goesByArrival("a LAG", results.ownTime(), over);
+        }
+        if (!byArrival && !(results != null ? ResultColumns.WINDOW_END : stamp).equals(time)) {
             throw SqlErrors.bad(
                     over,
                     "LAG needs ORDER BY " + columns.nameOf((Expr.Input) stamp).written() + ", in rising order");

@@ -26,11 +26,22 @@ import org.jspecify.annotations.Nullable;
 /** What a query reads: one stream, and the tables that it joins. It finds the column that a name means among them. */
 final class Sources {
     /** A column that {@code *} stands for. */
-    record Starred(Name name, Expr value) {}
+    record Starred(Name name, Expr value) {
+        /** A result's columns have lost their quotes, so the exact spelling goes first. */
+        static @Nullable Expr find(List<Starred> results, Name name) {
+            return Stream.concat(
+                            results.stream().filter(each -> each.name.written().equals(name.key())),
+                            results.stream().filter(each -> each.name.key().equals(name.key())))
+                    .map(Starred::value)
+                    .findFirst()
+                    .orElse(null);
+        }
+    }
 
     private final Name qualifier;
     private final StreamColumns stream;
     private final StreamColumns.@Nullable OfResults results;
+    private final @Nullable MergedSubquery subquery;
     private final PlanBudget budget;
     private final List<Join> joins = new ArrayList<>();
 
@@ -38,6 +49,7 @@ final class Sources {
         this.qualifier = qualifier;
         this.stream = stream;
         results = stream.results();
+        subquery = stream.subquery();
         this.budget = budget;
     }
 
@@ -66,17 +78,21 @@ final class Sources {
     }
 
     List<Statement.JoinedTable> tables() {
-        return joins.stream().map(Join::table).toList();
+        return Stream.concat(
+                        subquery == null ? Stream.empty() : subquery.tables().stream(),
+                        joins.stream().map(Join::table))
+                .toList();
     }
 
-    /** The filter, with the conditions of the inner joins. */
+    /** The filter, with the conditions of the inner joins and of a merged subquery. */
     Expr narrow(Expr filter, Token place) {
-        List<Expr> ofResults = results == null ? List.of() : results.conditions();
-        if (joins.isEmpty() && ofResults.isEmpty()) {
+        List<Expr> ofSource =
+                results != null ? results.conditions() : subquery != null ? subquery.conditions() : List.of();
+        if (joins.isEmpty() && ofSource.isEmpty()) {
             return filter;
         }
         List<Expr> conjuncts = new ArrayList<>(Join.conjunctsOf(filter));
-        conjuncts.addAll(ofResults);
+        conjuncts.addAll(ofSource);
         joins.forEach(join -> join.narrow(conjuncts));
         return conjuncts.isEmpty() ? filter : budget.charge(Calls.connect(Operator.AND, conjuncts, place), place);
     }
@@ -89,7 +105,7 @@ final class Sources {
         }
         String source = Tokens.name(reference.qualifier).key();
         if (results == null && source.equals(qualifier.key())) {
-            return stream.find(name);
+            return findInStream(name, reference.start);
         }
         if (results != null && results.columns().isQualifier(Tokens.name(reference.qualifier))) {
             return isOwnBound(name)
@@ -114,6 +130,8 @@ final class Sources {
         List<Starred> all = new ArrayList<>();
         if (results != null) {
             all.addAll(results.columns().star());
+        } else if (subquery != null) {
+            all.addAll(subquery.star());
         } else {
             for (Column column : stream.declared()) {
                 all.add(new Starred(column.name(), Objects.requireNonNull(stream.find(column.name()))));
@@ -131,19 +149,25 @@ final class Sources {
         return all;
     }
 
-    /** For messages: the column that a joined value is, as {@code table.column}. */
+    /** For messages: the column that a joined value is, as {@code table.column}. Of a merged subquery's join it knows only the table. */
     String nameOf(TableLookup lookup) {
         return joins.stream()
                 .filter(join -> join.reads(lookup))
                 .map(join -> join.qualifier().written() + "."
                         + join.columns().get(lookup.column()).name().written())
                 .findFirst()
-                .orElseThrow();
+                .orElse(lookup.table());
+    }
+
+    /** A subquery's column can stand for a long expression, so each use is charged. */
+    private @Nullable Expr findInStream(Name name, Token place) {
+        Expr value = stream.resolve(name);
+        return value instanceof Expr.Call ? budget.charge(value, place) : value;
     }
 
     private @Nullable Expr find(Name name, Token place) {
         Expr found = results == null || isOwnBound(name)
-                ? stream.find(name)
+                ? findInStream(name, place)
                 : results.columns().find(name, place);
         for (Join join : joins) {
             Expr joined = found != null && join.equates(name, found) ? null : find(join, name, place);

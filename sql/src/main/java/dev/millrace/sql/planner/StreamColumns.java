@@ -9,6 +9,7 @@ import dev.millrace.records.Watermark;
 import dev.millrace.sql.plan.Absences;
 import dev.millrace.sql.plan.Cadence;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.OwnTime;
 import dev.millrace.sql.plan.RowScope;
 import dev.millrace.sql.plan.Timing;
 import dev.millrace.sql.syntax.SqlErrors;
@@ -41,24 +42,27 @@ final class StreamColumns {
             ResultColumns columns,
             List<Expr> conditions,
             @Nullable Cadence cadence,
-            long slideMs) {}
+            long slideMs,
+            OwnTime ownTime) {}
 
     private final Schema schema;
     private final @Nullable OfResults results;
+    private final @Nullable MergedSubquery subquery;
     private final boolean late;
     private final List<Column> declared;
     private final List<Name> names = new ArrayList<>();
     private final Map<String, Expr.Input> byKey = new HashMap<>();
 
     StreamColumns(Schema schema) {
-        this(schema, null, false);
+        this(schema, null, null, false);
     }
 
     StreamColumns(Schema schema, OfResults results) {
-        this(schema, results, false);
+        this(schema, results, null, false);
     }
 
-    private StreamColumns(Schema schema, @Nullable OfResults results, boolean late) {
+    private StreamColumns(Schema schema, @Nullable OfResults results, @Nullable MergedSubquery subquery, boolean late) {
+        this.subquery = subquery;
         this.results = results;
         this.late = late;
         this.schema = schema;
@@ -93,7 +97,24 @@ final class StreamColumns {
 
     /** The same columns, for a query that reads only the stream's late rows. */
     StreamColumns ofLateRows() {
-        return new StreamColumns(schema, null, true);
+        return new StreamColumns(schema, null, null, true);
+    }
+
+    /** The same columns, for a query that can name only what a subquery selects of them. */
+    StreamColumns through(MergedSubquery merged) {
+        return new StreamColumns(schema, null, merged, false);
+    }
+
+    @Nullable
+    MergedSubquery subquery() {
+        return subquery;
+    }
+
+    /** What the name means in the query. */
+    @Nullable
+    Expr resolve(Name name) {
+        Expr selected = subquery == null ? null : subquery.find(name);
+        return selected != null ? selected : subquery == null || IMPLICIT.contains(name.key()) ? find(name) : null;
     }
 
     boolean areOfLateRows() {

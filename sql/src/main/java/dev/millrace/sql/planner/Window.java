@@ -2,9 +2,12 @@ package dev.millrace.sql.planner;
 
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
+import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.records.Watermark;
 import dev.millrace.sql.plan.Cadence;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.OwnTime;
 import dev.millrace.sql.plan.Timing;
 import dev.millrace.sql.plan.ZoneHistory;
 import dev.millrace.sql.syntax.SqlErrors;
@@ -100,12 +103,11 @@ final class Window {
         Name time = Tokens.name(window.time);
         Watermark watermark = columns.watermark();
         if (columns.results() != null) {
-            if (!ResultColumns.WINDOW_END.equals(columns.results().columns().find(time, window.time.start))) {
-                throw SqlErrors.bad(window.time.start, "a window over results goes by their window_end");
-            }
+            checkTimeOf(columns.results(), time, window.time.start);
             return watermark;
         }
-        if (time.key().equals(StreamColumns.ACCEPTED_AT)) {
+        Expr column = columns.resolve(time);
+        if (column != null && column.equals(columns.find(Name.unquoted(StreamColumns.ACCEPTED_AT)))) {
             return null;
         }
         if (watermark == null) {
@@ -116,13 +118,37 @@ final class Window {
                                     Tokens.name(window.relation().name()).written()) + " has none");
         }
         Name measured = columns.declared().get(watermark.column()).name();
-        if (!time.key().equals(measured.key())) {
+        // A subquery's rows end where they were measured, even if it does not select their stamps.
+        boolean isEnd = columns.subquery() != null && time.key().equals("window_end");
+        if (!isEnd && (column == null || !column.equals(columns.find(measured)))) {
             throw SqlErrors.bad(
                     window.time.start,
                     "a window's time column must be accepted_at or " + SqlErrors.quote(measured.written())
-                            + ", which has the stream's WATERMARK");
+                            + ", which has the stream's WATERMARK"
+                            + (columns.subquery() == null ? "" : ", and the subquery must select it as it is"));
         }
         return watermark;
+    }
+
+    private static void checkTimeOf(StreamColumns.OfResults results, Name time, Token place) {
+        Expr column = results.columns().find(time, place);
+        if (results.columns().isArrival(column, place)) {
+            return;
+        } else if (results.ownTime() != OwnTime.NONE) {
+            throw goesByArrival("a window", results.ownTime(), place);
+        } else if (!ResultColumns.WINDOW_END.equals(column)) {
+            throw SqlErrors.bad(place, "a window over results goes by their window_end");
+        }
+    }
+
+    static MillraceException goesByArrival(String what, OwnTime ownTime, Token place) {
+        String remedy = ownTime == OwnTime.OF_CHANGES
+                ? "put the alarm that gives them on windows of that time, as in ON TUMBLE(stream, ts, INTERVAL '1' SECOND)"
+                : "read the stream itself, or one subquery that only filters it, and name the column that has its WATERMARK";
+        return SqlErrors.bad(
+                place,
+                what + " over these results can go only by arrival time, and not by when their rows were measured; "
+                        + remedy + "; or write accepted_at here to go by arrival");
     }
 
     /** A whole slide would move nothing, so it is more likely a HOP's size in a TUMBLE. */
