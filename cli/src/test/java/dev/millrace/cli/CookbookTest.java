@@ -109,7 +109,7 @@ class CookbookTest {
             victim.onExit().join();
             secondHalf.forEach(CommandsTest::succeed);
 
-            assertThat(expected).hasSize(6);
+            assertThat(expected).hasSize(7);
             assertThat(succeed(
                                     "tail",
                                     urls,
