@@ -162,3 +162,19 @@ tests:
             exp_annotations:
               summary: Clients are being refused for overload or a full disk
               description: See docs/overload.md, and check the disks
+
+  - interval: 61s
+    input_series:
+      - series: 'millrace_records_rejected_total{job="millrace",instance="a"}'
+        values: '0x6 1x5'
+    alert_rule_test:
+      - alertname: MillraceRejectingRows
+        eval_time: 5m
+        exp_alerts: []
+      - alertname: MillraceRejectingRows
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: millrace, severity: warn}
+            exp_annotations:
+              summary: Points or Kafka messages are being rejected, and count in no query
+              description: Find the stream in 'millrace status', and read the reasons in it

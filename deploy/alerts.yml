@@ -33,6 +33,14 @@ groups:
           summary: Clients are being refused for overload or a full disk
           description: See docs/overload.md, and check the disks
 
+      # Their writers were told that all went well. The range is long, so that a few a day are seen too.
+      - alert: MillraceRejectingRows
+        expr: sum by (job) (increase(millrace_records_rejected_total[10m])) > 0
+        labels: {severity: warn}
+        annotations:
+          summary: Points or Kafka messages are being rejected, and count in no query
+          description: Find the stream in 'millrace status', and read the reasons in it
+
       - alert: MillraceCopiesShort
         expr: millrace_copies_short > 0
         for: 5m

@@ -586,6 +586,10 @@ components:
         left_out:
           type: object
           description: "Those three lists have at most 100 entries each. Under each one's name, how many more there are"
+        rejected_rows:
+          type: array
+          items: {type: object}
+          description: "For each `stream` of rejected rows, up to the 100 that have the most: the `count` that it has taken"
         problems: {$ref: "#/components/schemas/Texts"}
     Token:
       type: object

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
@@ -139,6 +140,20 @@ class InfluxClientTest {
     }
 
     @Test
+    void rejectedPointsShowInStatusAndInTheMetrics() throws Exception {
+        client.sql("CREATE STREAM strict (k INT)");
+        double before = rejectedInAll();
+        send(post("", "strict,host=a k=1 5\nstrict,host=b k=1 5")).close();
+        assertThat(rejectedInAll()).isEqualTo(before + 2);
+        String status = "";
+        while (!status.contains("The stream strict_rejected has them")) {
+            Thread.sleep(100);
+            status = asAdmin("status");
+        }
+        assertThat(status).containsPattern("strict_rejected +2\\b");
+    }
+
+    @Test
     void aRetryDoesNotOverwriteANewerRowOfATable() throws Exception {
         client.sql("CREATE TABLE wiring (meter INT PRIMARY KEY, feeder INT)");
         write(0, token, "wiring,meter=1 feeder=18i 20");
@@ -222,15 +237,35 @@ class InfluxClientTest {
         return trustingTheCluster().build().newCall(request.build()).execute();
     }
 
+    private static double rejectedInAll() throws Exception {
+        String name = "\nmillrace_records_rejected_total ";
+        double sum = 0;
+        for (LocalNode node : cluster.nodes()) {
+            Request.Builder request = new Request.Builder()
+                    .url(node.url() + "/metrics")
+                    .header(
+                            "Authorization",
+                            "Bearer "
+                                    + Files.readString(cluster.keyring().adminToken())
+                                            .strip());
+            try (Response response = send(request)) {
+                sum += Double.parseDouble(
+                        response.body().string().split(name, 2)[1].split("\n", 2)[0]);
+            }
+        }
+        return sum;
+    }
+
     private static String newToken(String role) {
-        return CommandsTest.succeed(
-                        "token",
-                        "create",
-                        role,
-                        "--roles=" + role,
-                        "--url=" + cluster.nodes().get(0).url(),
-                        "--ca=" + cluster.keyring().authority(),
-                        "--token-file=" + cluster.keyring().adminToken())
+        return asAdmin("token", "create", role, "--roles=" + role);
+    }
+
+    private static String asAdmin(String... command) {
+        Stream<String> access = Stream.of(
+                "--url=" + cluster.nodes().get(0).url(),
+                "--ca=" + cluster.keyring().authority(),
+                "--token-file=" + cluster.keyring().adminToken());
+        return CommandsTest.succeed(Stream.concat(Stream.of(command), access).toArray(String[]::new))
                 .strip();
     }
 

@@ -230,6 +230,7 @@ public final class Node implements Backend {
                 parts.consensus.isLeader(),
                 parts.ticks,
                 parts.log.recordsLate(),
+                parts.log.recordsRejected(),
                 parts.delays,
                 environment.timings())));
     }

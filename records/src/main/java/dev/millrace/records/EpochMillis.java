@@ -39,15 +39,23 @@ public final class EpochMillis {
         return value;
     }
 
-    /** A whole second is rather of a program that counts its time from 0. */
+    public static boolean isAmongDays(long value) {
+        return value >= FIRST_DAY && value <= LAST_DAY;
+    }
+
+    /** A whole second may also be of a program that counts its time from 0, which only the other times can show. */
     public static boolean isDayNumber(long value) {
-        return value >= FIRST_DAY && value <= LAST_DAY && value % 1000 != 0;
+        return isAmongDays(value) && value % 1000 != 0;
+    }
+
+    public static MillraceException asDayNumber(long value) {
+        return wrongUnit(value, "a spreadsheet's day number", DAY_ZERO.plusDays(value));
     }
 
     /** As {@link #checked}, for a number that was written as text, and so may have come from a spreadsheet. */
     public static long checkedInText(long value) {
         if (isDayNumber(value)) {
-            throw wrongUnit(value, "a spreadsheet's day number", DAY_ZERO.plusDays(value));
+            throw asDayNumber(value);
         }
         return checked(value);
     }

@@ -34,6 +34,9 @@ record StatusReport(Map<String, Object> status, PrintWriter out) {
                 List.of("QUERY", "ARITHMETIC FAULTS"),
                 Json.objects(status, "arithmetic_faults", query -> cells(query, "query", "count")));
         tellOfTheRest("arithmetic_faults");
+        section(
+                List.of("STREAM OF REJECTED ROWS", "ROWS"),
+                Json.objects(status, "rejected_rows", stream -> cells(stream, "stream", "count")));
         List<?> problems = Json.field(status, "problems", List.class);
         section(List.of("PROBLEMS"), problems.stream().map(List::<Object>of).toList());
     }

@@ -7,7 +7,6 @@ import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Futures;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
-import dev.millrace.records.Schema;
 import dev.millrace.records.text.RejectedRows;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -45,8 +44,7 @@ final class Companions {
     }
 
     private static StreamInfo checked(StreamInfo companion) {
-        Schema schema = companion.schema();
-        if (schema.isTable() || !schema.asOf(0).types().equals(RejectedRows.SCHEMA.types())) {
+        if (!RejectedRows.fit(companion.schema())) {
             throw new MillraceException(
                     ErrorCode.NAME_IN_USE,
                     companion.name().written() + " is needed for rejected rows, so it must be a stream of"

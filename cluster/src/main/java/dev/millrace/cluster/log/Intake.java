@@ -14,9 +14,13 @@ import dev.millrace.records.Ack;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.Name;
 import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.text.DayNumbers;
 import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.text.RejectedRows;
 import dev.millrace.records.wire.Bytes;
+import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -41,6 +45,8 @@ final class Intake {
     private final ClockWitness clockWitness;
     private final MemoryAccount.Share memory;
     private final MemoryAccount.Share tables;
+    private final ZeroBasedStreams zeroBased;
+    private final Rejections rejections;
     private long recordsEntered;
     private long recordsLate;
     private long requestsRefused;
@@ -51,10 +57,11 @@ final class Intake {
             Ticks ticks,
             BatchStore store,
             HoldUps holdUps,
-            ClockWitness clockWitness) {
-
+            ClockWitness clockWitness,
+            PageReader pages) {
         this.clockWitness = clockWitness;
-
+        this.zeroBased = new ZeroBasedStreams(ticks, pages);
+        this.rejections = new Rejections(environment.clock());
         this.ticks = ticks;
         this.store = store;
         this.copier = new Copier(environment, messenger, ticks.view());
@@ -76,6 +83,10 @@ final class Intake {
 
     long recordsLate() {
         return recordsLate;
+    }
+
+    Rejections rejections() {
+        return rejections;
     }
 
     long requestsRefused() {
@@ -167,7 +178,7 @@ final class Intake {
                     stamps == null ? -1 : stamps.tailMedian(),
                     ticket);
             long tableBytes = stream.schema().isTable() ? TableSizes.bytesOf(stream.schema(), rows) : 0;
-            return () -> {
+            Runnable take = () -> {
                 MillraceException noRoom = tableBytes == 0 ? null : TableRoom.refusalOf(tableBytes, tables);
                 if (noRoom != null) {
                     packer.refuseUnlessRepeat(stream, parcel, noRoom);
@@ -175,12 +186,20 @@ final class Intake {
                 }
                 ticket.tableRoom.resize(tableBytes);
                 ticket.streamId = stream.id();
+                ticket.rejectedStream = RejectedRows.areKeptIn(stream.name(), stream.schema()) ? stream.name() : null;
                 ticket.stamps = stamps;
                 ticket.memory.resize(
                         Math.max(0, parcel.bytes() - body.length()) + (stamps == null ? 0 : stamps.bytes()));
                 ticket.onParsed.accept(rows.bytes());
                 packer.add(stream, parcel);
             };
+            DayNumbers.EarlyTime early =
+                    format == RecordFormat.BINARY ? null : DayNumbers.earlyTimeIn(stream.schema(), rows);
+            if (early == null) {
+                return take;
+            }
+            MillraceException doubt = early.doubt(() -> new String(body.toArray(), StandardCharsets.ISO_8859_1));
+            return () -> zeroBased.check(stream, doubt, take, ticket::fail);
         } catch (MillraceException badBody) {
             return () ->
                     refuseUnlessChanged(stream, fresh -> parse(fresh, format, body, number, ticket), badBody, ticket);
@@ -210,6 +229,7 @@ final class Intake {
         private final MemoryAccount.Share.Holding memory = Intake.this.memory.newHolding();
         private final MemoryAccount.Share.Holding tableRoom = tables.newHolding();
         private int streamId;
+        private @Nullable Name rejectedStream;
         private @Nullable Stamps stamps;
 
         Ticket(long sender, Consumer<Bytes> onParsed, CompletableFuture<Ack> reply) {
@@ -223,6 +243,9 @@ final class Intake {
             release();
 
             recordsEntered += ack.duplicate() ? 0 : ack.accepted();
+            if (rejectedStream != null && !ack.duplicate() && ack.accepted() > 0) {
+                rejections.onEntered(rejectedStream, ack.accepted());
+            }
             if (stamps == null) {
                 reply.complete(ack);
                 return;

@@ -45,9 +45,9 @@ public final class Log {
         history = new TickStore(environment, messenger, ticks);
         holdUps = new HoldUps(environment, ticks);
         clockWitness = new ClockWitness(view);
-        intake = new Intake(environment, messenger, ticks, store, holdUps, clockWitness);
-        auditor = new Auditor(environment, ticks, history, store, batches);
         pages = new PageReader(ticks, history, batches, environment.memory());
+        intake = new Intake(environment, messenger, ticks, store, holdUps, clockWitness, pages);
+        auditor = new Auditor(environment, ticks, history, store, batches);
         ticks.addListener(new Ticks.Listener() {
             @Override
             public void onTick(Tick tick) {
@@ -141,6 +141,11 @@ public final class Log {
         return intake.recordsLate();
     }
 
+    /** Those that entered streams of rejected rows. */
+    public long recordsRejected() {
+        return intake.rejections().count();
+    }
+
     public HoldUps holdUps() {
         return holdUps;
     }
@@ -163,6 +168,7 @@ public final class Log {
         List<String> problems = new ArrayList<>(auditor.problems());
         problems.addAll(batches.problems());
         problems.addAll(history.problems());
+        problems.addAll(intake.rejections().problems());
         if (store.isFull()) {
             problems.add(address + " takes no records: its disk is nearly full");
         }

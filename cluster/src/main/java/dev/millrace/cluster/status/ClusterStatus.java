@@ -26,6 +26,7 @@ public record ClusterStatus(
         List<HeavyQuery> heavyQueries,
         List<QueryFaults> arithmeticFaults,
         List<StoppedQuery> stoppedQueries,
+        List<Rejected> rejectedRows,
         List<String> problems,
         LeftOut leftOut) {
 
@@ -78,6 +79,9 @@ public record ClusterStatus(
             long stoppedAt,
             String reason,
             @Nullable Long endedAt) {}
+
+    /** A stream of rejected rows, and how many it has taken since it was created. */
+    public record Rejected(String stream, long count) {}
 
     public record QueryFaults(String query, long count) {}
 }

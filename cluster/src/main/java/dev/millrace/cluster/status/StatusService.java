@@ -126,6 +126,7 @@ public final class StatusService {
                 listed(heavy),
                 listed(faults),
                 listed(stopped),
+                listed(RejectedStreams.list(view)),
                 problems,
                 new ClusterStatus.LeftOut(leftOut(heavy), leftOut(faults), leftOut(stopped)));
     }

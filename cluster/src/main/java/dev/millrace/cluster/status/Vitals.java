@@ -27,6 +27,7 @@ public record Vitals(
         int queries,
         long stoppedQueries,
         long recordsLate,
+        long recordsRejected,
         DelayMeter.Counts resultDelays,
         Timings timings) {
 
@@ -35,6 +36,7 @@ public record Vitals(
             boolean isLeader,
             Ticks ticks,
             long recordsLate,
+            long recordsRejected,
             DelayMeter delays,
             Timings timings) {
         ClusterView view = ticks.view();
@@ -50,6 +52,7 @@ public record Vitals(
                 view.catalog().liveQueryCount(),
                 view.catalog().standingStops().count(),
                 recordsLate,
+                recordsRejected,
                 delays.counts(),
                 timings);
     }

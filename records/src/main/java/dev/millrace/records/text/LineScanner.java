@@ -70,7 +70,10 @@ final class LineScanner {
     boolean nextPoint() {
         for (; at < limit; at++) {
             if (bytes[at] == '#') {
-                skipLine();
+                // In a body whose lines end in a bare CR, it would otherwise hide every point.
+                while (at < limit && bytes[at] != '\n' && bytes[at] != '\r') {
+                    at++;
+                }
             } else if (bytes[at] != '\n' && bytes[at] != '\r' && bytes[at] != ' ' && bytes[at] != '\t') {
                 pointStart = at;
                 readName(measurement, ' ');

@@ -30,6 +30,16 @@ public final class RejectedRows {
         return stream.key().endsWith(SUFFIX) ? stream : new Name(stream.written() + SUFFIX, stream.quoted());
     }
 
+    /** Whether a stream is some stream's companion. */
+    public static boolean areKeptIn(Name stream, Schema schema) {
+        return stream.key().endsWith(SUFFIX) && fit(schema);
+    }
+
+    /** Columns may have been added since. */
+    public static boolean fit(Schema schema) {
+        return !schema.isTable() && schema.asOf(0).types().equals(SCHEMA.types());
+    }
+
     /** Returns no less than the bytes that the row takes. */
     public int add(String source, String reason, Bytes content) {
         String why = reason;

@@ -152,6 +152,11 @@ class LineProtocolTest {
     }
 
     @Test
+    void aCommentHidesNoPointsInABodyWhoseLinesEndInABareCarriageReturn() {
+        assertThat(sort("# readings\rm id=1 1\rm id=2 2").rejected()).containsOnlyKeys(M);
+    }
+
+    @Test
     void aTablesSeriesIsItsKey() {
         Sorted sorted = sort("a\\ table id=1,kw=2 7\na\\ table id=2,kw=3 7\na\\ table,id=1,note=a ok=t 7");
         assertThat(show(TABLE_SCHEMA, sorted.rows().get(TABLE).rows()))

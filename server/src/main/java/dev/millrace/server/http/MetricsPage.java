@@ -45,6 +45,10 @@ final class MetricsPage {
                 "millrace_records_late",
                 "Records that entered here too late for windows on measured time.",
                 vitals.recordsLate());
+        metrics.counter(
+                "millrace_records_rejected",
+                "Points and messages that entered a stream of rejected rows here.",
+                vitals.recordsRejected());
         metrics.addNode(vitals);
         metrics.addAccounts(vitals.health().accounts());
         metrics.addTimings(vitals.timings());

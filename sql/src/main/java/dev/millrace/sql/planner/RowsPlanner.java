@@ -6,6 +6,7 @@ import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.records.encoding.RowsWriter;
+import dev.millrace.records.text.DayNumbers;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.Expr;
@@ -71,6 +72,11 @@ final class RowsPlanner {
         }
         EncodedRows encoded = rows.finish();
         budget.chargeRows(encoded, write.start);
+        DayNumbers.EarlyTime early = write instanceof DeleteContext ? null : DayNumbers.earlyTimeIn(schema, encoded);
+        MillraceException doubt = early == null ? null : early.doubt(write::getText);
+        if (doubt != null) {
+            throw SqlErrors.bad(write.start, doubt.getMessage());
+        }
         return new Statement.WriteRows(
                 table,
                 write.start.getLine(),
