@@ -341,7 +341,9 @@ final class QueryDrafts {
                     ErrorCode.BAD_SQL,
                     create.line(),
                     "an alarm can be replaced only by one that differs in its conditions and hold times, and reads and gives the"
-                            + " same columns; to start afresh, use DROP and CREATE");
+                            + " same columns"
+                            + (stream.schema().isDerived() ? ", and one on rows of results only if 0.4.0 or later created it" : "")
+                            + "; to start afresh, use DROP and CREATE");
         }
         touch(create.name().key(), new Standing(new Written<>(alarm, create.text()), null));
         byte[] barePlan = StoredPlan.bare(after).encode();

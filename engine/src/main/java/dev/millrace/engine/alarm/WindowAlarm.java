@@ -55,6 +55,9 @@ final class WindowAlarm extends ConditionAlarm {
     private final long completeFrom;
     private final @Nullable KeyFilter filter;
 
+    /** Null unless a window may have several rows for a key. */
+    private final @Nullable DecidingRows decidingRows;
+
     /** Only a condition that reads a count can be met by an empty window. */
     private final boolean raiseCounts;
 
@@ -101,6 +104,7 @@ final class WindowAlarm extends ConditionAlarm {
         raiseTurns = new Turns(rule.raise().condition(), shape::isBent);
         clearTurns = new Turns(rule.clear().condition(), shape::isBent);
         completeFrom = query.completeFrom();
+        decidingRows = plan.judgesRows() ? new DecidingRows(rule, judge) : null;
         raiseCounts = shape.reads(rule.raise().condition(), Part.COUNT);
         clearCounts = shape.reads(rule.clear().condition(), Part.COUNT);
         readsBounds = Stream.of(rule.raise().condition(), rule.clear().condition())
@@ -141,12 +145,19 @@ final class WindowAlarm extends ConditionAlarm {
         if (!isShutOut(readings, key) && (raises || wantsQuietKeys(readings) || stateOf(key) != null)) {
             KeyState state = keep(key);
             state.heardAt = readings.end();
-            judgeWindow(state, readings, row, false);
+            if (decidingRows == null) {
+                judgeWindow(state, readings, row, false);
+            } else {
+                decidingRows.offer(key, readings, row, raises);
+            }
         }
     }
 
     @Override
     void finish(long end) {
+        if (decidingRows != null) {
+            decidingRows.takeEach(buffer, end, key -> judgeWindow(keep(key), buffer, 0, false));
+        }
         boolean newRules = log.rules().appliesToClose(Edition.SECOND, end);
         if (newRules && filter != null) {
             long time = log.closeTimes().of(end);
@@ -221,6 +232,11 @@ final class WindowAlarm extends ConditionAlarm {
     @Override
     public int heldBack() {
         return (int) awake.stream().filter(state -> state.heldBack).count();
+    }
+
+    @Override
+    public long retainedBytes() {
+        return super.retainedBytes() + (decidingRows == null ? 0 : decidingRows.retainedBytes());
     }
 
     @Override

@@ -225,6 +225,9 @@ final class WindowReading {
         if (input.index() < 2) {
             return input.index() == 0 ? Part.START : Part.END;
         }
+        if (input.index() < 2 + windows.keys().size()) {
+            return Part.OTHER;
+        }
         Aggregate aggregate =
                 windows.aggregates().get(input.index() - 2 - windows.keys().size());
         // MAX(f.rating) is how a rule reads a table's value, which more rows would only repeat.

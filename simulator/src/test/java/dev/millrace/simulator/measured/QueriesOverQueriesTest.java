@@ -1,5 +1,7 @@
 package dev.millrace.simulator.measured;
 
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.ResultValues;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -59,6 +61,44 @@ final class QueriesOverQueriesTest {
         for (String reader : List.of("over_alert", "over_high", "over_passed")) {
             assertThat(desk.windows(reader)).containsExactly(new Seen(start, start + 10_000, List.of(1L)));
         }
+    }
+
+    @Test
+    void theThresholdOfAnAlarmOverResultsCanChangeWhileItsHoldRuns() {
+        String high = "CREATE OR REPLACE ALARM high ON seconds RAISE WHEN kw > %d FOR 2 SECONDS";
+        Desk desk = new Desk(STREAM + "CREATE QUERY seconds AS " + SECONDS + ";" + high.formatted(0));
+        desk.send(T, T, T + 1_000, T + 1_000, T + 2_000);
+        desk.sql(high.formatted(1));
+        desk.send(T + 2_000, T + 3_000, T + 4_000);
+
+        assertThat(changesOf(desk, "high")).containsExactly("raised 3000 1000 2", "cleared 4000 4000 1");
+    }
+
+    /** Each second has a row for each of its values. A 0 meets neither condition, since it makes them NULL. */
+    @Test
+    void aWindowRaisesIfAnyRowWouldAndClearsIfNoneIsAgainst() {
+        Desk desk = new Desk(STREAM + "CREATE ALARM high ON (SELECT kw FROM TUMBLE(s, ts, INTERVAL '1' SECOND) GROUP BY window_end, kw)"
+                + " RAISE WHEN kw BETWEEN 7 AND 8 CLEAR WHEN 10 / kw <> 2");
+        long[][] seconds = {{1, 5}, {1, 7, 8, 9}, {1, 5, 9}, {0}, {1, 7, 9}, {-1, 0}, {1}};
+        for (int second = 0; second < seconds.length; second++) {
+            long stamp = T + 1_000L * second;
+            desk.send(
+                    null,
+                    LongStream.of(seconds[second])
+                            .mapToObj(kw -> "{\"ts\":" + stamp + ",\"kw\":" + kw + "}\n")
+                            .collect(Collectors.joining()));
+        }
+
+        assertThat(changesOf(desk, "high")).containsExactly("raised 2000 2000 8", "cleared 6000 6000 -1");
+    }
+
+    /** Of an alarm with no key and one reported value. Times count from {@link #T}. */
+    private static List<String> changesOf(Desk desk, String alarm) {
+        return Desk.only(ResultLine.Window.class, desk.follow(new Cursor(alarm, 0L))).stream()
+                .map(window -> new ByteReader(window.rows()))
+                .map(row -> ResultValues.read(row) + " " + ((Long) ResultValues.read(row) - T) + " "
+                        + ((Long) ResultValues.read(row) - T) + " " + ResultValues.read(row))
+                .toList();
     }
 
     @Test

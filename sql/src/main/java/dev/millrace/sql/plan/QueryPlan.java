@@ -110,6 +110,14 @@ public sealed interface QueryPlan
                     outputs().subList(rule.keyCount(), outputs().size()), REASON);
         }
 
+        /**
+         * Whether its source gives each row of a window of results, so that a key may have several. Before release 0.4.0, such an alarm's
+         * conditions were planned into aggregates, and could not be changed.
+         */
+        public boolean judgesRows() {
+            return source instanceof Windowed windows && windows.keys().size() > rule.keyCount();
+        }
+
         /** Whether the other differs only in its conditions, holds and reported expressions, so that it can go on with these keys. */
         public boolean hasSameRowsAs(Alarm other) {
             return source.equals(other.source)

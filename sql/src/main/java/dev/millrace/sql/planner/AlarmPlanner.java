@@ -52,8 +52,8 @@ final class AlarmPlanner {
     private final Function<NameContext, Schema> tables;
     private final boolean windowed;
 
-    /** Null unless the conditions are on each row of some results. */
-    private final @Nullable RowConditions rows;
+    /** Whether the conditions are on each row of some results. */
+    private final boolean onRows;
 
     private final DistinctNames names = new DistinctNames();
     private final List<Expr> keys = new ArrayList<>();
@@ -68,9 +68,7 @@ final class AlarmPlanner {
         this.tables = tables;
         from = new FromClause(origin, tables, budget);
         windowed = alarm.source().window() != null || origin.derived() != null;
-        rows = from.columns.inheritedCadence() != null && alarm.raise != null && !hasAggregate(alarm)
-                ? new RowConditions(alarm, from)
-                : null;
+        onRows = from.columns.inheritedCadence() != null && !hasAggregate(alarm);
     }
 
     QueryPlan.Alarm plan() {
@@ -180,17 +178,15 @@ final class AlarmPlanner {
 
     private AlarmRule planConditions() {
         alarm.item().forEach(this::addReported);
-        AlarmRule.Trigger raise = trigger(rows != null ? rows.raises() : conditionOf(alarm.raise), alarm.raise);
-        AlarmRule.Trigger clear = rows != null
-                ? trigger(rows.clears(), alarm.clear)
-                : alarm.clear != null
-                        ? trigger(conditionOf(alarm.clear), alarm.clear)
+        AlarmRule.Trigger raise = trigger(alarm.raise);
+        AlarmRule.Trigger clear = alarm.clear != null
+                        ? trigger(alarm.clear)
                         : new AlarmRule.Trigger(Calls.not(raise.condition(), alarm.raise.start), 0);
         if (alarm.item().isEmpty()) {
             Stream.of(alarm.raise, alarm.clear).filter(Objects::nonNull).forEach(this::reportWhatIsRead);
         }
         List<Expr> reported =
-                report.stream().map(expr -> toReported(expr, alarm.start)).toList();
+                report.stream().map(expr -> toReading(expr, alarm.start)).toList();
         return new AlarmRule.OnCondition(keys.size(), measured(), raise, clear, reported);
     }
 
@@ -204,20 +200,16 @@ final class AlarmPlanner {
         return new AlarmRule.Measured(stamp.index(), watermark);
     }
 
-    private Expr conditionOf(TriggerContext trigger) {
-        return from.bindTrigger(trigger, windowed ? Clause.HAVING : Clause.ALERT_SELECT);
-    }
-
-    private AlarmRule.Trigger trigger(Expr condition, @Nullable TriggerContext written) {
-        long holdMs = written == null || written.hold() == null ? 0 : holdMs(written.hold());
-        Token place = written == null ? alarm.start : written.start;
-        if (holdMs > 0 && rows != null && from.window(null).isOfRecords()) {
+    private AlarmRule.Trigger trigger(TriggerContext written) {
+        Expr condition = from.bindTrigger(written, onRows ? Clause.UNGROUPED_SELECT : windowed ? Clause.HAVING : Clause.ALERT_SELECT);
+        long holdMs = written.hold() == null ? 0 : holdMs(written.hold());
+        if (holdMs > 0 && onRows && from.window(null).isOfRecords()) {
             throw SqlErrors.bad(
-                    place,
+                    written.start,
                     "FOR over results needs a row in every window, and an alert or an alarm has a window for each millisecond"
                             + " of arrival time; put the alarm on the stream, or on one subquery that only filters it");
         }
-        return new AlarmRule.Trigger(toReading(condition, place), holdMs);
+        return new AlarmRule.Trigger(toReading(condition, written.start), holdMs);
     }
 
     static long holdMs(HoldContext hold) {
@@ -271,12 +263,8 @@ final class AlarmPlanner {
 
     private void report(Name name, Expr expr, Token place) {
         addName(name, place);
-        toReported(expr, place);
+        toReading(expr, place);
         report.add(expr);
-    }
-
-    private Expr toReported(Expr expr, Token place) {
-        return toReading(rows == null ? expr : rows.reported(expr, place), place);
     }
 
     static boolean hasAggregate(AlarmContext alarm) {
@@ -284,7 +272,7 @@ final class AlarmPlanner {
     }
 
     private Clause reportClause() {
-        return windowed && rows == null ? Clause.WINDOWED_SELECT : Clause.ALERT_SELECT;
+        return windowed && !onRows ? Clause.WINDOWED_SELECT : Clause.ALERT_SELECT;
     }
 
     private void addName(Name name, Token place) {
@@ -299,6 +287,9 @@ final class AlarmPlanner {
 
     /** Rewrites an expression over the reading, to which it adds the inputs that are not there yet. */
     private Expr toReading(Expr expr, Token place) {
+        if (onRows) {
+            from.keepRows(List.of(expr), place);
+        }
         return readInputs(toSourceRow(expr, place));
     }
 
