@@ -342,7 +342,9 @@ final class QueryDrafts {
                     create.line(),
                     "an alarm can be replaced only by one that differs in its conditions and hold times, and reads and gives the"
                             + " same columns"
-                            + (stream.schema().isDerived() ? ", and one on rows of results only if 0.4.0 or later created it" : "")
+                            + (stream.schema().isDerived()
+                                    ? ", and one on rows of results only if 0.4.0 or later created it"
+                                    : "")
                             + "; to start afresh, use DROP and CREATE");
         }
         touch(create.name().key(), new Standing(new Written<>(alarm, create.text()), null));

@@ -1,7 +1,5 @@
 package dev.millrace.simulator.measured;
 
-import dev.millrace.records.wire.ByteReader;
-import dev.millrace.records.ResultValues;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +8,8 @@ import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.DerivedStream;
 import dev.millrace.records.Limits;
+import dev.millrace.records.ResultValues;
+import dev.millrace.records.wire.ByteReader;
 import dev.millrace.simulator.measured.Desk.Seen;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -77,7 +77,8 @@ final class QueriesOverQueriesTest {
     /** Each second has a row for each of its values. A 0 meets neither condition, since it makes them NULL. */
     @Test
     void aWindowRaisesIfAnyRowWouldAndClearsIfNoneIsAgainst() {
-        Desk desk = new Desk(STREAM + "CREATE ALARM high ON (SELECT kw FROM TUMBLE(s, ts, INTERVAL '1' SECOND) GROUP BY window_end, kw)"
+        Desk desk = new Desk(STREAM
+                + "CREATE ALARM high ON (SELECT kw FROM TUMBLE(s, ts, INTERVAL '1' SECOND) GROUP BY window_end, kw)"
                 + " RAISE WHEN kw BETWEEN 7 AND 8 CLEAR WHEN 10 / kw <> 2");
         long[][] seconds = {{1, 5}, {1, 7, 8, 9}, {1, 5, 9}, {0}, {1, 7, 9}, {-1, 0}, {1}};
         for (int second = 0; second < seconds.length; second++) {

@@ -180,8 +180,8 @@ final class AlarmPlanner {
         alarm.item().forEach(this::addReported);
         AlarmRule.Trigger raise = trigger(alarm.raise);
         AlarmRule.Trigger clear = alarm.clear != null
-                        ? trigger(alarm.clear)
-                        : new AlarmRule.Trigger(Calls.not(raise.condition(), alarm.raise.start), 0);
+                ? trigger(alarm.clear)
+                : new AlarmRule.Trigger(Calls.not(raise.condition(), alarm.raise.start), 0);
         if (alarm.item().isEmpty()) {
             Stream.of(alarm.raise, alarm.clear).filter(Objects::nonNull).forEach(this::reportWhatIsRead);
         }
@@ -201,7 +201,8 @@ final class AlarmPlanner {
     }
 
     private AlarmRule.Trigger trigger(TriggerContext written) {
-        Expr condition = from.bindTrigger(written, onRows ? Clause.UNGROUPED_SELECT : windowed ? Clause.HAVING : Clause.ALERT_SELECT);
+        Expr condition = from.bindTrigger(
+                written, onRows ? Clause.UNGROUPED_SELECT : windowed ? Clause.HAVING : Clause.ALERT_SELECT);
         long holdMs = written.hold() == null ? 0 : holdMs(written.hold());
         if (holdMs > 0 && onRows && from.window(null).isOfRecords()) {
             throw SqlErrors.bad(
