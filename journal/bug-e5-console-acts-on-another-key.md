@@ -31,3 +31,15 @@ Refusing every click on a row that had just moved would refuse most clicks in a 
 ## Cost
 
 While the user is aiming, a new raise is listed last, and not first.
+
+## Rows that move before the press
+
+**How it showed.** An operator aimed at one row while four above it cleared, and Clear hit another key. A finger does not hover, so no rule about the pointer can know what it meant. Nor can one for a mouse that comes from outside the list.
+
+**Fix.** Every button on a raised key now asks, naming the key, its alarm and when it was raised. The order is made from what the question shows. The question is withdrawn if that raise ends, and the second half of a double click cannot answer it.
+
+The rules above stay, since they spare most wrong questions, and people answer by habit. Asking only for Clear was dropped: a wrong acknowledgement or shelf also hides an alarm.
+
+**Test.** `confirmations.test.js`, by mouse and by touch.
+
+**Cost.** One more click for each action.

@@ -2,19 +2,20 @@
 
 import { actionsFor } from "./alarm-actions.js";
 import { empty, html, render, table } from "./dom.js";
-import { clock, day } from "./format.js";
+import { clock, counted, day } from "./format.js";
+import { spanAndReason } from "./notices.js";
 import { partsOf } from "./raised.js";
 import { queryLink } from "./routes.js";
 import { SteadyList } from "./steady-list.js";
-import { cell } from "./values.js";
+import { pairs } from "./values.js";
 
 const MOST_STOPPED = 5;
 const COLUMNS = [{ title: "Alarm" }, { title: "Key" }, { title: "Raised", number: true }];
 
 const lists = new Map();
 
-/** Lists these entries of `alarms.raised`, and then the note. A brief list leaves out what the alarms report. */
-export function drawAlarms(parent, alarms, wanted, { brief, note }) {
+/** Lists these entries of `alarms.raised`, and then the note. A brief list leaves out what the alarms report. An alarm's own page shows its notices elsewhere. */
+export function drawAlarms(parent, alarms, wanted, { brief, note, isOwn }) {
   if (!lists.has(parent)) {
     lists.set(parent, new SteadyList(parent));
   }
@@ -34,8 +35,9 @@ export function drawAlarms(parent, alarms, wanted, { brief, note }) {
       alarms.doubt && html("p", { class: "notice" }, `STALE: ${alarms.doubt}`),
       stopped.map(([name, why]) => html("p", { class: "notice" }, `${name} has stopped: ${why}`)),
       lost.map((name) =>
-        html("p", { class: "notice" }, `${name} may have missed a change: records were lost or made late.`),
+        html("p", { class: "notice" }, `${name} may have missed a change: records were lost, made late or in doubt.`),
       ),
+      !isOwn && shortfalls(alarms.notices.recent),
     ),
     html(
       "div",
@@ -51,21 +53,38 @@ export function drawAlarms(parent, alarms, wanted, { brief, note }) {
   );
 }
 
+function shortfalls(notices) {
+  const more = new Set(notices.slice(MOST_STOPPED).map(({ name }) => name)).size;
+  return [
+    notices
+      .slice(0, MOST_STOPPED)
+      .map((notice) =>
+        html(
+          "p",
+          { class: "warn" },
+          "SHORT: ",
+          queryLink(notice.name),
+          ` may have missed a change ${spanAndReason(notice)}.`,
+        ),
+      ),
+    more > 0 &&
+      html(
+        "p",
+        { class: "warn" },
+        `There are older notices for ${counted(more, "alarm")}. Each one's page has its own.`,
+      ),
+  ];
+}
+
 function cellsOf(entry, types) {
   const { alarm, row, gap } = entry;
   const { keys, report } = partsOf(row);
-  const pairs = (columns) =>
-    columns.map(([name, value], index) => [
-      index > 0 && ", ",
-      `${name} `,
-      html("span", { class: "exact" }, cell(value, types.get(name))),
-    ]);
   return [
     [html("span", { class: "bad", "aria-hidden": "true" }, "▲ "), queryLink(alarm)],
-    [keys.length > 0 ? pairs(keys) : "all", gap && [" ", html("span", { class: "tag" }, "gap")]],
+    [keys.length > 0 ? pairs(keys, types) : "all", gap && [" ", html("span", { class: "tag" }, "gap")]],
     when(row.at),
     when(row.since),
-    pairs(report),
+    pairs(report, types),
     actionsFor(entry, Date.now()),
   ];
 }

@@ -3,6 +3,7 @@
 import { ask } from "./api.js";
 import { describe } from "./definition.js";
 import { Feed } from "./feed.js";
+import { Notices } from "./notices.js";
 import { MOST_KEPT, Raised } from "./raised.js";
 import { stopwatch } from "./time.js";
 
@@ -14,7 +15,11 @@ const SEARCH_MS = 2000;
 const SHELVES_MS = 5000;
 const FEW_ALARMS = 100;
 
+/** As long as what an alarm has raised keeps its mark, after it may have missed readings. */
+const NOTICE_MS = 15 * 60_000;
+
 export class Alarms {
+  notices = new Notices(NOTICE_MS);
   raised = this.#newReading();
   #cluster;
   #feed = null;
@@ -99,7 +104,9 @@ export class Alarms {
   async cursors(signal) {
     if (this.#cursors?.size > 0 && this.raised === this.#opening) {
       this.#asked = new Set(this.#cursors.keys());
-      return [...this.#cursors].map(([name, after]) => ({ name, after: Math.max(after, this.#progress) }));
+      return this.notices.resume(
+        [...this.#cursors].map(([name, after]) => ({ name, after: Math.max(after, this.#progress) })),
+      );
     }
     this.#opening = this.#newReading(this.raised);
     this.#opening.words = this.#words;
@@ -107,11 +114,12 @@ export class Alarms {
     this.#progress = 0;
     this.#sinceRead = stopwatch();
     this.#asked = new Set((await ask("SHOW ALARMS", signal)).map(({ name }) => name));
-    return [...this.#asked].map((name) => ({ name, raised: true }));
+    return this.notices.resume([...this.#asked].map((name) => ({ name, raised: true })));
   }
 
   /** A new reading replaces the old only once it is whole, which the first progress shows. */
   take(received) {
+    this.notices.take(received, (name) => this.#asAsked(name));
     const line = { ...received, query: this.#asAsked(received.query) };
     this.#opening.take(line);
     if (line.progress !== undefined) {
@@ -119,14 +127,17 @@ export class Alarms {
       this.#progress = Math.max(this.#progress, line.progress);
     } else if (line.error || line.ends_at !== undefined) {
       this.#cursors?.delete(line.query);
-    } else {
+    } else if (!line.short) {
       this.#cursors?.set(line.query, line.as_of ?? line.window_end ?? line.lost.to);
     }
   }
 
   /** Whatever went wrong, such as that a cursor is past retention, a new reading mends. */
-  recover() {
+  recover(error) {
     this.#cursors = null;
+    if (error.code === "past_retention") {
+      this.notices.rewind();
+    }
     return false;
   }
 

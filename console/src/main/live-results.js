@@ -2,6 +2,7 @@
 
 import { STALE_AFTER_MS } from "./cluster.js";
 import { Feed } from "./feed.js";
+import { Notices } from "./notices.js";
 import { isCrowded } from "./tabs.js";
 import { stopwatch } from "./time.js";
 
@@ -25,8 +26,9 @@ export class LiveResults {
   through = null;
   /** Why no more will come, if so. */
   ending = null;
-  /** The stretch over which results may be missing because records were lost, if any. */
+  /** The stretch over which results may be missing because records were lost or are in doubt, if any. */
   lost = null;
+  notices = new Notices();
   #cluster;
   #name;
   #feed;
@@ -62,10 +64,11 @@ export class LiveResults {
   }
 
   cursors() {
-    return [{ name: this.#name, after: this.#after }];
+    return this.notices.resume([{ name: this.#name, after: this.#after }]);
   }
 
   take(line) {
+    this.notices.take(line, () => this.#name);
     if (line.rows && line.window_end > this.resultsAfter) {
       this.#keep(line);
     } else if (line.lost) {
@@ -86,6 +89,7 @@ export class LiveResults {
     this.#lookBackMs = this.isCatchingUp ? Math.floor(this.#lookBackMs / 3) : 0;
     this.#after = this.#lookBackMs > 0 ? Math.max(this.resultsAfter, this.#began - this.#lookBackMs) : null;
     this.#clear();
+    this.notices.rewind();
     return true;
   }
 
@@ -95,6 +99,7 @@ export class LiveResults {
     if (this.#began === null) {
       this.#began = progress;
       this.#after = Math.max(this.resultsAfter, progress - this.#lookBackMs);
+      this.notices.rewind();
       this.#feed.reconnect();
     } else {
       this.#after = Math.max(this.#after ?? progress, progress);

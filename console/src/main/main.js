@@ -1,6 +1,6 @@
 // Connects the console's parts, and draws the page that is showing.
 
-import { setUpActions } from "./alarm-actions.js";
+import { AlarmActions } from "./alarm-actions.js";
 import { AlarmsPage } from "./alarms-page.js";
 import { Alarms } from "./alarms.js";
 import { drawBanner } from "./banner.js";
@@ -21,6 +21,7 @@ const overview = new OverviewPage(cluster, alarms);
 const search = new Search();
 const panel = new QueryPanel(cluster, alarms);
 const alarmsPage = new AlarmsPage(alarms);
+const actions = new AlarmActions(alarms);
 const signedIn = new AbortController();
 
 const PAGES = {
@@ -37,6 +38,7 @@ function draw() {
   if (!document.hidden) {
     PAGES[currentRoute().page]?.();
   }
+  actions.draw();
   drawSession(cluster.session);
   drawBanner(cluster, alarms);
 }
@@ -80,7 +82,6 @@ function searchOnSlash(event) {
 
 setUpSignIn();
 setUpEditor();
-setUpActions();
 const { signal } = signedIn;
 addEventListener("hashchange", navigate, { signal });
 addEventListener("keydown", searchOnSlash, { signal });
@@ -92,5 +93,6 @@ const refusal = await cluster.watch(follow);
 clearInterval(timer);
 signedIn.abort();
 panel.open(null);
+actions.close();
 alarms.close();
 askForToken(refusal);

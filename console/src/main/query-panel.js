@@ -5,11 +5,12 @@ import { define } from "./definition.js";
 import { byId, empty, html, render, table } from "./dom.js";
 import { duration, instant } from "./format.js";
 import { LiveResults } from "./live-results.js";
+import { spanAndReason } from "./notices.js";
 import { Pager } from "./pager.js";
 import { RaisedCard } from "./raised-card.js";
+import { offerColumns } from "./result-controls.js";
 import { resultChart, resultTable } from "./result-views.js";
 import { sleep } from "./time.js";
-import { isNumeric } from "./values.js";
 
 const RETRY_MS = 2000;
 const ROWS_IN_PAGE = 200;
@@ -76,6 +77,12 @@ export class QueryPanel {
     const [look, state] = this.#state();
     byId("result-state").className = look;
     render(byId("result-state"), state);
+    render(
+      byId("result-notices"),
+      (this.#live?.notices.recent ?? []).map((notice) =>
+        html("p", { class: "warn" }, `SHORT: results may be incomplete ${spanAndReason(notice)}.`),
+      ),
+    );
     byId("result-hold").ariaPressed = String(this.#held !== null);
     byId("results").classList.toggle("outdated", look === "notice");
     byId("result-pages").hidden = byId("result-view").value !== "table" || !(results?.windows.length > 0);
@@ -155,7 +162,10 @@ export class QueryPanel {
     }
     if (this.#live?.lost) {
       const { from, to } = this.#live.lost;
-      return ["warn", `Live. Records were LOST, so results from ${instant(from)} to ${instant(to)} may be missing.`];
+      return [
+        "warn",
+        `Live. Records were LOST or are in doubt, so results from ${instant(from)} to ${instant(to)} may be missing.`,
+      ];
     }
     if (!this.#live || this.#live.isCatchingUp) {
       return ["muted", "Loading recent results"];
@@ -179,18 +189,4 @@ export class QueryPanel {
       height: byId("results").clientHeight,
     });
   }
-}
-
-/** Keys usually come first in a row, and measures last. */
-function offerColumns(columns, hasWindows) {
-  const option = ({ name }) => html("option", { value: name }, name);
-  const numeric = columns.filter(({ type }) => isNumeric(type));
-  const [first] = columns;
-  const isKeyed = hasWindows && first !== numeric.at(-1) && !["DOUBLE", "TIMESTAMP"].includes(first.type);
-  byId("result-value").replaceChildren(...numeric.map(option));
-  byId("result-value").selectedIndex = numeric.length - 1;
-  byId("result-key").replaceChildren(option({ name: "nothing" }), ...columns.map(option));
-  byId("result-key").selectedIndex = isKeyed ? 1 : 0;
-  byId("result-view").options[0].disabled = numeric.length === 0;
-  byId("result-view").value = hasWindows && numeric.length > 0 ? "chart" : "table";
 }

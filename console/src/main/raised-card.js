@@ -36,7 +36,7 @@ export class RaisedCard {
       const entries = raised.matching([]).filter(({ alarm }) => alarm === this.#name);
       const count = raised.counts.get(this.#name) ?? 0;
       const note = count > entries.length && `These are ${whole(entries.length)} of ${counted(count, "raised key")}.`;
-      drawAlarms(byId("own-raised"), this.#alarms, this.#keys.take(entries), { note });
+      drawAlarms(byId("own-raised"), this.#alarms, this.#keys.take(entries), { note, isOwn: true });
     }
   }
 }

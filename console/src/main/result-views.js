@@ -8,7 +8,7 @@ import { cell, identity, isNumeric, text } from "./values.js";
 
 const MOST_SERIES = 6;
 const LEGEND_HEIGHT = 42;
-const MEANINGS = { partial: "the window began before the query did", gap: "the cluster stood still in the window" };
+const MEANINGS = { partial: "the window began before the query did", gap: "its values may be too low or too high" };
 
 const marksOf = (window) => Object.keys(MEANINGS).filter((mark) => window[mark]);
 

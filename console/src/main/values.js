@@ -12,6 +12,14 @@ export function cell(value, type) {
   return value === null ? html("span", { class: "null" }, "NULL") : text(value, type);
 }
 
+/** Shows `[name, value]` pairs in a line. */
+export const pairs = (columns, types) =>
+  columns.map(([name, value], index) => [
+    index > 0 && ", ",
+    `${name} `,
+    html("span", { class: "exact" }, cell(value, types.get(name))),
+  ]);
+
 export function text(value, type) {
   if (value === null) {
     return "NULL";

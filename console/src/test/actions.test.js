@@ -1,13 +1,14 @@
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { launch, open, sees } from "./browser.js";
+import { confirm, launch, open, sees } from "./browser.js";
 import { TestCluster } from "./cluster.js";
+import { keysIn, raiseOn, rowOf } from "./raised-keys.js";
 
 const cluster = new TestCluster();
 let browser;
 const visit = (context, route, prepare) => open(browser, context, `${cluster.nodes[0].url}/#/${route}`, prepare);
-const rowOf = (page, hasText) => page.locator("#own-raised tbody tr", { hasText });
+const raise = (...rest) => raiseOn({ cluster, browser }, ...rest);
 
 before(async () => {
   cluster.start(44, "--nodes", "1");
@@ -19,42 +20,19 @@ after(async () => {
   cluster.stop();
 });
 
-/** Makes the alarm, raises the keys in turn, and opens its page. `sent` gathers the page's orders to it. */
-async function raise(context, name, type, keys, rest = "PER id RAISE WHEN v > 0") {
-  await cluster.sql(
-    `CREATE STREAM ${name}_in (id ${type}, "ID" INT, v INT); CREATE ALARM ${name} ON ${name}_in ${rest}`,
-  );
-  const set = (id, v = 1) => cluster.ingest(`${name}_in`, `{"id": ${id}, "ID": 5, "v": ${v}}`);
-  for (const id of keys) {
-    await set(id);
-  }
-  const page = await visit(context, `queries?name=${name}`);
-  const sent = [];
-  page.on(
-    "request",
-    (request) => /^(CLEAR|SHELVE|ACKNOWLEDGE)/.test(request.postData()) && sent.push(request.postData()),
-  );
-  await page
-    .locator("#own-raised tbody tr")
-    .nth(keys.length - 1)
-    .waitFor();
-  return { page, set, sent };
-}
-
-const keysIn = (sent) => sent.map((order) => Number(/"id" = (\d+)/.exec(order)[1]));
-
 describe("a button acts on what the user saw", { concurrency: true }, () => {
-  test("a double click clears one key", async (context) => {
+  test("a double click confirms nothing unseen, and clears one key", async (context) => {
     const { page, sent } = await raise(context, "twice", "INT", [1, 2, 3]);
     await rowOf(page, "id 3").getByText("Clear").hover();
     await page.mouse.down();
     await page.mouse.up();
-    await rowOf(page, "id 3").waitFor({ state: "detached" });
+    await page.locator("#action-confirm").hover();
     await page.mouse.down({ clickCount: 2 });
     await page.mouse.up({ clickCount: 2 });
-    await page.mouse.down();
-    await page.mouse.up();
-    await sees(page, "#action-error", "the list moved");
+    await sees(page, "#action-dialog[open]", "id 3");
+    assert.deepEqual(sent, []);
+    await page.dblclick("#action-confirm");
+    await rowOf(page, "id 3").waitFor({ state: "detached" });
     assert.deepEqual(keysIn(sent), [3]);
   });
 
@@ -65,7 +43,11 @@ describe("a button acts on what the user saw", { concurrency: true }, () => {
     await set(2);
     await rowOf(page, "id 2").waitFor();
     await page.mouse.up();
+    if (await page.isVisible("#action-dialog")) {
+      await confirm(page);
+    }
     await rowOf(page, "id 2").getByText("Acknowledge").click();
+    await confirm(page);
     await rowOf(page, "id 2").getByText("acknowledged").waitFor();
     assert.ok(!keysIn(sent.filter((order) => order.startsWith("CLEAR"))).includes(2), sent.join());
   });
@@ -87,6 +69,7 @@ describe("a button acts on what the user saw", { concurrency: true }, () => {
     await set(2);
     await sees(page, "#own-raised tbody tr:first-child", "id 2");
     await page.keyboard.press("Enter");
+    await confirm(page);
     await rowOf(page, "id 1").waitFor({ state: "detached" });
     assert.deepEqual(keysIn(sent), [1]);
   });
@@ -119,6 +102,7 @@ describe("a button acts on what the user saw", { concurrency: true }, () => {
     test(`a key of the alarm ${name} can be cleared`, async (context) => {
       const { page } = await raise(context, name, type, [key], rest);
       await page.click("#own-raised >> text=Clear");
+      await confirm(page);
       await sees(page, "#own-raised", "Nothing is raised");
     });
   }

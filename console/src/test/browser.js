@@ -22,7 +22,11 @@ export function launch() {
 
 /** `prepare` gets the page before it loads. A secure test cluster has its own authority, which the browser does not know. */
 export async function open(browser, test, url, prepare) {
-  const page = await browser.newPage({ viewport: { width: 1400, height: 900 }, ignoreHTTPSErrors: true });
+  const page = await browser.newPage({
+    viewport: { width: 1400, height: 900 },
+    ignoreHTTPSErrors: true,
+    hasTouch: true,
+  });
   const faults = [];
   page.setDefaultTimeout(PATIENCE_MS);
   page.on("pageerror", (error) => faults.push(error.stack));
@@ -46,6 +50,9 @@ export async function sees(page, selector, hasText) {
     throw new Error(`${error.message}\nThe page shows: ${await page.innerText("body")}`, { cause: error });
   }
 }
+
+/** Answers yes to the question that a button on a raised key asks. */
+export const confirm = (page) => page.click("#action-confirm");
 
 /** Waits until the style that is in effect shows the warning, or does not. */
 export async function looksStale(page, wanted) {

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
-import { launch, open, sees } from "./browser.js";
+import { confirm, launch, open, sees } from "./browser.js";
 import { TestCluster } from "./cluster.js";
 
 const cluster = new TestCluster();
@@ -42,6 +42,7 @@ describe("names that differ only by quotes", () => {
       await rowOf(page, own).waitFor();
       assert.equal(await rowOf(page, other).count(), 0);
       await rowOf(page, own).getByRole("button", { name: "Acknowledge" }).press("Enter");
+      await confirm(page);
       await rowOf(page, own).getByText("acknowledged").waitFor();
     }
     assert.deepEqual(

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { launch, open, sees } from "./browser.js";
+import { confirm, launch, open, sees } from "./browser.js";
 import { TestCluster } from "./cluster.js";
 import { quoteName } from "../main/sql-text.js";
 
@@ -138,10 +138,13 @@ describe("the pages", { concurrency: true }, () => {
     await page.locator("#all-alarms tr", { hasText: "id 17" }).waitFor({ state: "detached" });
     const row = page.locator("#all-alarms tr", { hasText: "sagid 18" });
     await row.getByText("Acknowledge").click();
+    await confirm(page);
     await row.getByText("acknowledged").waitFor();
     await row.getByText("Shelve 1 h").click();
+    await confirm(page);
     await row.getByText("shelved until").waitFor();
     await row.getByText("Clear").click();
+    await confirm(page);
     await row.waitFor({ state: "detached" });
   });
 
