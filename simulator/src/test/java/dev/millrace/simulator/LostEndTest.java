@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.millrace.cluster.Node;
+import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.Ack;
 import dev.millrace.records.Name;
+import dev.millrace.records.Notice;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.ByteReader;
@@ -443,12 +445,12 @@ class LostEndTest {
     }
 
     @Test
-    @KnownBug("L41")
     void andOnceNewDataHasPassedItsCursor() {
         String create = "CREATE ALARM newer ON TUMBLE(d, ts, INTERVAL '1 s') RAISE WHEN COUNT(*) > 1";
         scene.sql(0, "CREATE STREAM d (ts TIMESTAMP, WATERMARK FOR ts AS ts)");
         List<FakeDisk.Image> backup = backUp(3);
         scene.sql(0, create);
+        long lostLife = lifeOf("newer");
         long cursor = scene.world.wallMs() / 1000 * 1000 + 1000;
         scene.world.runFor(3000);
         restore(backup);
@@ -459,10 +461,45 @@ class LostEndTest {
             scene.world.runFor(1000);
         }
 
-        scene.subscribe(0, "newer", cursor);
-        scene.world.runFor(500);
+        Cursor bare = new Cursor("newer", cursor);
+        for (Cursor doubted : List.of(bare, bare.withLife(lostLife))) {
+            assertThat(lostNoticesFor(doubted)).singleElement().matches(notice -> notice.covers(cursor - 1));
+        }
+        assertThat(lostNoticesFor(bare.withLife(lifeOf("newer")))).isEmpty();
+        assertThat(lostNoticesFor(new Cursor("newer", 0L))).isEmpty();
+    }
 
-        assertThat(losses()).isNotEmpty();
+    /** The cursor is a stamp from long before the lost end, and the new query begins past it. */
+    @Test
+    void soIsACursorOfHistoryWhoseLifeTheLogNeverHad() {
+        String create = "CREATE QUERY newer AS SELECT COUNT(*) FROM TUMBLE(d, ts, INTERVAL '1 s') GROUP BY window_end";
+        scene.sql(0, "CREATE STREAM d (ts TIMESTAMP, WATERMARK FOR ts AS ts)");
+        List<FakeDisk.Image> backup = backUp(3);
+        scene.sql(0, create);
+        Cursor cursor = new Cursor("newer", 1_000_000_000_000L).withLife(lifeOf("newer"));
+        restore(backup);
+        Bytes row = Bytes.of("ts\n1000000060000\n".getBytes(StandardCharsets.UTF_8));
+        scene.await(scene.node(0).ingest("d", RecordFormat.CSV, row, null));
+        scene.sql(0, create);
+
+        assertThat(lostNoticesFor(cursor)).singleElement().matches(notice -> notice.covers(1_000_000_030_000L));
+    }
+
+    private long lifeOf(String query) {
+        return ((Node) scene.node(0)).view().catalog().findLives(query).get(0).startsAt();
+    }
+
+    private List<Notice> lostNoticesFor(Cursor cursor) {
+        List<Notice> notices = new ArrayList<>();
+        scene.await(scene.node(1).subscribe(List.of(cursor), (lines, sent) -> {
+                    lines.forEach(line -> line.noticeFor(cursor.name()).ifPresent(notices::add));
+                    sent.run();
+                }))
+                .start();
+        scene.world.runFor(500);
+        return notices.stream()
+                .filter(notice -> notice.cause() == Notice.Cause.LOST)
+                .toList();
     }
 
     /** Its own windows then lie in the lost stretch, so a cursor does not show which history it is from. One of them has a row. */
@@ -545,7 +582,6 @@ class LostEndTest {
     }
 
     @Test
-    @KnownBug("L43")
     void aReaderTellsOfEachWindowThatALossLeftShort() {
         scene.sql(0, """
                 CREATE QUERY n AS SELECT COUNT(*) AS n FROM HOP(s, accepted_at, INTERVAL '1 s', INTERVAL '30 s') GROUP BY window_end;
@@ -557,9 +593,10 @@ class LostEndTest {
         scene.world.runFor(30_000);
 
         assertThat(windowsOf("many")).isEmpty();
-        assertThat(losses())
-                .anyMatch(lost ->
-                        lost.from() < keptAt + 25_000 && keptAt + 25_000 <= lost.to() && lost.to() < keptAt + 30_000);
+        long lostBefore = ((Node) scene.node(0)).view().losses().latestAt();
+        assertThat(lostNoticesFor(new Cursor("many", keptAt + 20_000)))
+                .singleElement()
+                .matches(notice -> notice.covers(keptAt + 25_000) && notice.to() <= lostBefore + 30_000);
     }
 
     /** The new definition is due at the next multiple of 4 s, which comes in the outage. */

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where a subscription to a query begins: after this window end, or from now if there is none.
  *
- * @param raised the query is an alarm, and its first line is to say what it has raised. There is then no {@code after}
+ * @param raised the query is an alarm, and its first line is to say what it has raised. A user then gives no {@code after}
  * @param ended the subscriber has heard of the end of the name's last query. See {@link AwaitedNames}
  * @param noticesAfter the last notice or notice progress that was handled. Without it, notices begin where {@code after} closed
  * @param life the {@code starts_at} of the query that {@code after} came from, if the subscriber kept it
@@ -17,6 +17,9 @@ public record Cursor(
         boolean ended,
         @Nullable Long noticesAfter,
         @Nullable Long life) {
+    /** The life of a time that was chosen, and came from no query. It is taken to be in whichever life has it. */
+    public static final long ANY_LIFE = -1;
+
     public Cursor(String name, @Nullable Long after) {
         this(name, after, false);
     }

@@ -6,9 +6,11 @@ import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.records.MillraceException;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Some queries of one subscription, all on one shard. It reads stored pages until it reaches the feed, is then live,
@@ -29,8 +31,8 @@ final class Leg {
     private final OpenSubscription subscription;
     private final Feed feed;
     private final StoredReader reader;
-    /** In rising order of query id. */
-    private final Long2ObjectLinkedOpenHashMap<Strand> strands = new Long2ObjectLinkedOpenHashMap<>();
+    /** In rising order of query id. Several may be of one twin. */
+    private final Set<Strand> strands = new LinkedHashSet<>();
 
     private final long feedVersion;
     private State state = State.PAUSED;
@@ -42,7 +44,7 @@ final class Leg {
         this.feed = feed;
         this.reader = reader;
         members.stream().sorted(Comparator.comparingLong(Strand::queryId)).forEach(strand -> {
-            strands.put(strand.queryId(), strand);
+            strands.add(strand);
             strand.joinLeg(this);
         });
         readThrough = earliestCursor();
@@ -66,7 +68,7 @@ final class Leg {
     void detach() {
         if (isLive()) {
             readThrough = through();
-            strands.values().forEach(strand -> strand.skipThrough(readThrough));
+            strands.forEach(strand -> strand.skipThrough(readThrough));
             state = State.PAUSED;
         }
     }
@@ -76,7 +78,7 @@ final class Leg {
         if (state != State.PAUSED && state != State.JOINING) {
             return;
         }
-        if (subscription.isBacklogged() || strands.get(strands.firstLongKey()).isFarAhead()) {
+        if (subscription.isBacklogged() || strands.iterator().next().isFarAhead()) {
             state = State.PAUSED;
             return;
         }
@@ -97,7 +99,7 @@ final class Leg {
     }
 
     void remove(Strand strand) {
-        strands.remove(strand.queryId());
+        strands.remove(strand);
         feed.remove(strand);
         if (strands.isEmpty()) {
             state = State.CLOSED;
@@ -113,51 +115,64 @@ final class Leg {
 
     private void read() {
         state = State.READING;
-        List<QueryInfo> queries = strands.values().stream().map(Strand::life).toList();
-        List<Bookmark> bookmarks =
-                strands.values().stream().map(Strand::bookmark).toList();
+        List<Strand> leading = earliestOfEachQuery();
+        List<QueryInfo> queries = leading.stream().map(Strand::life).toList();
+        List<Bookmark> bookmarks = leading.stream().map(Strand::bookmark).toList();
         reader.read(
                 feed.shard(),
                 queries,
                 bookmarks,
-                subscription.pageBytes(strands.size()),
+                subscription.pageBytes(queries.size()),
                 subscription.isForUser(),
                 page -> onPage(queries, page),
                 this::fail);
+    }
+
+    private List<Strand> earliestOfEachQuery() {
+        List<Strand> earliest = new ArrayList<>();
+        for (Strand strand : strands) {
+            int last = earliest.size() - 1;
+            if (last < 0 || earliest.get(last).queryId() != strand.queryId()) {
+                earliest.add(strand);
+            } else if (strand.after() < earliest.get(last).after()) {
+                earliest.set(last, strand);
+            }
+        }
+        return earliest;
     }
 
     private void onPage(List<QueryInfo> queries, ReadReply.Page page) {
         if (isClosed()) {
             return;
         }
+        QueryIndex<Strand> byQuery = new QueryIndex<>();
+        strands.forEach(strand -> byQuery.add(strand.queryId(), strand));
         ResultBlock block = page.results();
         for (int window = 0; window < block.windowCount(); window++) {
-            Strand strand = strands.get(block.queryIds()[window]);
-            if (strand != null) {
-                strand.take(StoredWindow.of(block, window).detached());
+            for (Strand strand : byQuery.of(block.queryIds()[window])) {
+                if (block.windowEnds()[window] > strand.after()) {
+                    strand.take(StoredWindow.of(block, window).detached());
+                }
             }
         }
         for (int query = 0; query < queries.size(); query++) {
-            Strand strand = strands.get(queries.get(query).id());
-            if (strand != null) {
+            for (Strand strand : byQuery.of(queries.get(query).id())) {
+                strand.onDeleted(page.lastDeleted()[query]);
                 strand.skipThrough(page.throughs()[query]);
                 strand.skipPartsThrough(page.partEnds()[query]);
             }
         }
         for (QueryStop stop : page.stops()) {
-            Strand strand = strands.get(stop.queryId());
-            if (strand != null) {
-                strand.onStop(stop);
-            }
+            byQuery.of(stop.queryId()).forEach(strand -> strand.onStop(stop));
         }
         readThrough = earliestCursor();
         state = State.PAUSED;
-        strands.get(strands.firstLongKey()).onMoved();
+        strands.iterator().next().onMoved();
         subscription.settle();
         advance();
     }
 
     private long earliestCursor() {
-        return strands.values().stream().mapToLong(Strand::after).min().orElseThrow();
+        return strands.stream().mapToLong(Strand::after).min().orElseThrow();
     }
 }

@@ -5,17 +5,14 @@ import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
-import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.WindowNote;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 
@@ -31,7 +28,10 @@ final class OpenSubscription implements Subscription {
     private final Allowance allowance;
     private final LineOutbox outbox;
     private final List<Track> tracks = new ArrayList<>();
-    private final List<Leg> legs = new ArrayList<>();
+    private final Legs legs;
+    private final Legs twinLegs;
+    private final LateNotices lateNotices;
+    private final StreamNotices streamNotices;
     /** Those with a Stopped or Ended line to come, or a new life or stay to begin. */
     private final Set<Track> ending = new LinkedHashSet<>();
 
@@ -42,6 +42,9 @@ final class OpenSubscription implements Subscription {
 
     /** So many of the tracks follow the catalog, and have their legs. Progress stands still until all do. */
     private int begun;
+
+    /** Whether a name has a new life, which a progress line must tell before any of its windows. */
+    private boolean owesLives;
 
     private boolean started;
     private boolean closed;
@@ -60,18 +63,27 @@ final class OpenSubscription implements Subscription {
         loop = environment.loop().ahead();
         this.view = view;
         allowance = all.newAllowance();
+        legs = new Legs(strands -> all.newLeg(this, strands));
+        twinLegs = new Legs(strands -> all.newLeg(this, strands));
         outbox = new LineOutbox(
                 subscriber,
                 environment,
                 allowance,
                 (request, then) -> all.reader().read(request, then, this::fail),
-                () -> legs.forEach(Leg::resume));
+                this::resumeLegs);
+        lateNotices = new LateNotices(this, all.followers(), twinLegs);
+        streamNotices = new StreamNotices(view, tracks, outbox::add);
         hasCursorFromNow = starts.stream().anyMatch(Start::fromNow);
-        progress = new Progress(view, tracks, starts, isForUser && !hasCursorFromNow);
+        progress = new Progress(view, tracks, starts, isForUser && !hasCursorFromNow, lateNotices::takeProgress);
     }
 
     void addTrack(Start start, UnaryOperator<QueryInfo> spelling) {
-        tracks.add(new Track(this, start.lives(), start.after(), spelling));
+        Track track = new Track(this, start, spelling);
+        tracks.add(track);
+        if (isForUser) {
+            progress.nameLifeOf(track);
+            lateNotices.add(track, start);
+        }
     }
 
     @Override
@@ -86,8 +98,8 @@ final class OpenSubscription implements Subscription {
                 sendAwayToResume();
                 return;
             }
-            if (hasCursorFromNow || progress.isMeasured()) {
-                send(progress.opening());
+            if (hasCursorFromNow || progress.isMeasured() || tracks.stream().anyMatch(Track::isMistaken)) {
+                outbox.add(progress.opening());
             }
             sendGoingOn(awaited.followedAgain());
             all.instalments().run(tracks.size(), this::begin, () -> {});
@@ -133,6 +145,9 @@ final class OpenSubscription implements Subscription {
     }
 
     void send(ResultLine line) {
+        if (isForUser) {
+            streamNotices.tellWhatIsDue();
+        }
         outbox.add(line);
     }
 
@@ -199,7 +214,7 @@ final class OpenSubscription implements Subscription {
     /** Every leg may have a page on its way, so they share the subscription's memory. */
     int pageBytes(int queries) {
         int least = Math.max(SMALLEST_PAGE_BYTES, PAGE_BYTES_PER_QUERY * queries);
-        return Math.min(LARGEST_PAGE_BYTES, Math.max(least, allowance.bytes() / legs.size()));
+        return Math.min(LARGEST_PAGE_BYTES, Math.max(least, allowance.bytes() / (legs.size() + twinLegs.size())));
     }
 
     /** Reads every name's lives from the catalog again. */
@@ -228,6 +243,29 @@ final class OpenSubscription implements Subscription {
 
     void onLifeBegun(Track track) {
         progress.onLifeBegun(track);
+        nameLifeOf(track);
+    }
+
+    void onDoubtTold(Track track) {
+        nameLifeOf(track);
+    }
+
+    /** The track has found a life that it did not know. */
+    void onNewLife(Track track, QueryInfo life) {
+        if (isForUser) {
+            streamNotices.onNewLife(track, life);
+        }
+    }
+
+    void onRefreshed(Track track) {
+        if (isForUser && !closed) {
+            lateNotices.refresh(track);
+        }
+    }
+
+    /** Sends the late notices that are whole, and says whether that is all of the track's life's through this time. */
+    boolean hasToldNotices(Track track, long time) {
+        return lateNotices.hasTold(track, time);
     }
 
     /** Once a dropped query is forgotten, its name may be used on a clock that progress is far ahead of. */
@@ -239,12 +277,16 @@ final class OpenSubscription implements Subscription {
 
     void watchForEnd(Track track) {
         ending.add(track);
+        settleAtNextTick();
+    }
+
+    void settleAtNextTick() {
         all.settleAtNextTick(this);
     }
 
     /** Ends the lives whose windows have all been sent, and begins those that follow them. */
     void settle() {
-        if (ending.isEmpty() || closed) {
+        if ((ending.isEmpty() && !lateNotices.isBusy()) || closed) {
             return;
         }
         List<Track> candidates = List.copyOf(ending);
@@ -253,10 +295,13 @@ final class OpenSubscription implements Subscription {
                 ending.remove(track);
             }
         }
-        legs.removeIf(Leg::isClosed);
+        if (owesLives) {
+            owesLives = false;
+            send(progress.again(List.of()));
+        }
         openLegs(candidates);
         // One that is behind its feeds settles after each page.
-        if (!ending.isEmpty() && !isBacklogged()) {
+        if ((!ending.isEmpty() || lateNotices.isBusy()) && !isBacklogged()) {
             all.settleAtNextTick(this);
         }
     }
@@ -264,7 +309,8 @@ final class OpenSubscription implements Subscription {
     /** Runs about every 100 ms. */
     void beat() {
         if (outbox.isLate()) {
-            legs.forEach(Leg::detach);
+            legs.detach();
+            twinLegs.detach();
             return;
         }
         settle();
@@ -272,10 +318,11 @@ final class OpenSubscription implements Subscription {
             send(progress.again(List.of()));
             return;
         }
-        long through = view.time();
-        for (Leg leg : legs) {
-            through = Math.min(through, leg.through());
+        long through = legs.through(view.time());
+        for (Track track : ending) {
+            through = Math.min(through, track.holdsProgressAt());
         }
+        lateNotices.advance();
         // The empty windows of a lost end are told later than their own places.
         send(progress.reach(view.losses().outsideLostEnds(through)));
     }
@@ -283,7 +330,7 @@ final class OpenSubscription implements Subscription {
     private void begin(int from, int to) {
         if (!closed) {
             begun = to;
-            tracks.subList(from, to).forEach(all::follow);
+            tracks.subList(from, to).forEach(track -> all.followers().add(track.key(), track));
             refresh(tracks.subList(from, to));
         }
     }
@@ -293,24 +340,26 @@ final class OpenSubscription implements Subscription {
         settle();
     }
 
+    private void nameLifeOf(Track track) {
+        if (isForUser) {
+            progress.nameLifeOf(track);
+            owesLives |= track.isMistaken();
+        }
+    }
+
     private void openLegs(List<Track> candidates) {
-        Map<ShardId, List<Strand>> byShard = new LinkedHashMap<>();
-        List<List<Strand>> groups = new ArrayList<>();
-        for (Track track : candidates) {
-            for (Strand strand : closed ? List.<Strand>of() : track.route()) {
-                if (strand.isSlice()) {
-                    groups.add(List.of(strand));
-                } else {
-                    byShard.computeIfAbsent(strand.stay().shard(), shard -> new ArrayList<>())
-                            .add(strand);
-                }
-            }
-        }
-        groups.addAll(byShard.values());
+        List<Strand> strands = new ArrayList<>();
+        candidates.forEach(track -> strands.addAll(closed ? List.of() : track.route()));
         if (!closed) {
-            groups.forEach(group -> legs.add(all.newLeg(this, group)));
-            legs.forEach(Leg::resume);
+            legs.open(strands);
+            lateNotices.settle();
+            resumeLegs();
         }
+    }
+
+    private void resumeLegs() {
+        legs.resume();
+        twinLegs.resume();
     }
 
     private void close() {
@@ -324,7 +373,8 @@ final class OpenSubscription implements Subscription {
 
     private void leave(int from, int to) {
         for (Track track : tracks.subList(from, to)) {
-            all.unfollow(track);
+            all.followers().remove(track.key(), track);
+            lateNotices.leave(track);
             track.leaveLegs();
         }
     }

@@ -3,11 +3,13 @@ package dev.millrace.cluster.delivery;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.engine.time.WindowGrid;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,12 +33,18 @@ final class Progress {
     /** Those that have gone on to a later life since the last line. */
     private final Set<Track> begun = new LinkedHashSet<>();
 
+    /** Those whose subscriber may not know their life. */
+    private final Set<Track> unnamed = new LinkedHashSet<>();
+
+    private final Supplier<ResultLine.@Nullable NoticeProgress> notices;
+
     private long time;
     private long logTime;
     private boolean openedMeasured;
 
     /** @param isResumed whether a user gave every cursor. Such a one resumes from the last progress, which must not take it back */
-    Progress(ClusterView view, List<Track> tracks, List<Start> starts, boolean isResumed) {
+    Progress(ClusterView view, List<Track> tracks, List<Start> starts, boolean isResumed, Supplier<ResultLine.@Nullable NoticeProgress> notices) {
+        this.notices = notices;
         this.view = view;
         this.tracks = tracks;
         long earliest = starts.stream().mapToLong(Start::after).min().orElseThrow();
@@ -60,19 +68,24 @@ final class Progress {
         begun.add(track);
     }
 
+    /** The next line tells the track's life, unless the subscriber knows it. */
+    void nameLifeOf(Track track) {
+        unnamed.add(track);
+    }
+
     /** The first line. It names the queries that begin later than it, which would else resume too early. */
     ResultLine opening() {
         if (!isMeasured()) {
-            return new ResultLine.Progress(time);
+            return line(null, List.of(), List.of());
         }
         openedMeasured = true;
         logTime = clocks().logTimeAt(tracks.stream().mapToLong(Track::after).reduce(view.time(), Math::min));
-        return new ResultLine.Progress(time, logTime, aheadAmong(tracks.stream()));
+        return line(logTime, aheadAmong(tracks.stream()), List.of());
     }
 
     /** A sign of life that says no more of time than the last line. */
     ResultLine again(List<String> goingOn) {
-        return new ResultLine.Progress(time, openedMeasured ? logTime : null, List.of(), goingOn);
+        return line(openedMeasured ? logTime : null, List.of(), goingOn);
     }
 
     /** Every window whose place is at or before this has been sent. */
@@ -82,7 +95,18 @@ final class Progress {
         List<Cursor> ahead =
                 aheadAmong(begun.stream().filter(track -> track.life().measured() != null));
         begun.clear();
-        return new ResultLine.Progress(time, isMeasured() ? logTime : null, ahead);
+        return line(isMeasured() ? logTime : null, ahead, List.of());
+    }
+
+    private ResultLine line(@Nullable Long toldLogTime, List<Cursor> ahead, List<String> goingOn) {
+        Map<String, Long> lives = new LinkedHashMap<>();
+        for (Track track : unnamed) {
+            if (track.tellsLife()) {
+                lives.put(track.nameOf(track.life()), track.life().startsAt());
+            }
+        }
+        unnamed.clear();
+        return new ResultLine.Progress(time, toldLogTime, ahead, goingOn, notices.get(), lives);
     }
 
     private List<Cursor> aheadAmong(Stream<Track> some) {

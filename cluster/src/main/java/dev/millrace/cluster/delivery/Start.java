@@ -11,6 +11,7 @@ import dev.millrace.sql.plan.QueryPlan;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -18,7 +19,7 @@ import java.util.Set;
  *
  * @param lives those that the cursor has not passed, or else the newest; oldest first
  */
-record Start(List<QueryInfo> lives, long after, boolean fromNow) {
+record Start(Cursor cursor, List<QueryInfo> lives, long after, boolean fromNow) {
     /** Throws {@link MillraceException} if a cursor is wrong. */
     static List<Start> resolve(List<Cursor> cursors, ClusterView view) {
         if (cursors.isEmpty()) {
@@ -49,6 +50,7 @@ record Start(List<QueryInfo> lives, long after, boolean fromNow) {
         if (cursor.after() == null) {
             // The name may have come from a quicker clock, whose windows are no part of now.
             return new Start(
+                    cursor,
                     List.of(newest),
                     Math.max(newest.givesEndsAfter(), newest.clock().endAt(view.time(), view)),
                     true);
@@ -57,6 +59,24 @@ record Start(List<QueryInfo> lives, long after, boolean fromNow) {
         if (after < 0) {
             throw new MillraceException(ErrorCode.BAD_REQUEST, "\"after\" of query " + cursor.name() + " is negative");
         }
+        List<QueryInfo> fromOwn = lives.stream()
+                .dropWhile(life -> !isOf(cursor, life))
+                .toList();
+        lives = fromOwn.isEmpty() ? livesByTime(cursor, after, lives, view) : fromOwn;
+        int first = 0;
+        while (first < lives.size() - 1 && hasPassed(cursor, after, lives.get(first), lives.get(first + 1), view)) {
+            first++;
+        }
+        return new Start(cursor, lives.subList(first, lives.size()), after, false);
+    }
+
+    private static boolean isOf(Cursor cursor, QueryInfo life) {
+        return Objects.equals(cursor.life(), life.startsAt());
+    }
+
+    /** For a cursor that names none of the kept lives: those, and any expired one that its time may be in. */
+    private static List<QueryInfo> livesByTime(Cursor cursor, long after, List<QueryInfo> kept, ClusterView view) {
+        List<QueryInfo> lives = kept;
         if (after > 0) {
             checkNotOfLaterClock(cursor.name(), after, lives, view);
             lives = withExpired(lives, after, view.catalog());
@@ -69,11 +89,7 @@ record Start(List<QueryInfo> lives, long after, boolean fromNow) {
                             + ", if it had any, are past its retention, and were deleted; the name's next query starts at "
                             + oldest.givesEndsAfter());
         }
-        int first = 0;
-        while (first < lives.size() - 1 && hasPassed(after, lives.get(first), lives.get(first + 1), view)) {
-            first++;
-        }
-        return new Start(lives.subList(first, lives.size()), after, false);
+        return lives;
     }
 
     /** A cursor that is ahead of the name's clock, and may come from an expired query on another, would skip windows unseen. */
@@ -116,8 +132,11 @@ record Start(List<QueryInfo> lives, long after, boolean fromNow) {
         return lives.subList(first, lives.size());
     }
 
-    /** A watermark on the data may stand still for good, so a cursor that is level with it belongs to the later life. */
-    private static boolean hasPassed(long after, QueryInfo life, QueryInfo next, ClusterView view) {
+    /** A watermark on the data may stand still for good, so a cursor that is level with it belongs to the later life, unless it names the earlier. */
+    private static boolean hasPassed(Cursor cursor, long after, QueryInfo life, QueryInfo next, ClusterView view) {
+        if (isOf(cursor, life) && life.measured() != null && life.ending() == QueryInfo.Ending.DROPPED) {
+            return after > next.givesEndsAfter();
+        }
         if (life.clock() instanceof WindowClock.OfData) {
             return after >= next.givesEndsAfter();
         }

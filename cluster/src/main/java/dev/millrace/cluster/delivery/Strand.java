@@ -7,9 +7,9 @@ import dev.millrace.engine.QueryStop;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What one shard gives of one {@link Track}: the windows of one stay. */
+/** What one shard gives of one {@link Reading}: the windows of one stay. */
 final class Strand {
-    private final Track track;
+    private final Reading reading;
     private final Stay stay;
     private final @Nullable SliceJoin join;
     private @Nullable Leg leg;
@@ -21,8 +21,8 @@ final class Strand {
     private long partEnd;
 
     /** With a join, it is one slice of several. */
-    Strand(Track track, Stay stay, long after, @Nullable SliceJoin join) {
-        this.track = track;
+    Strand(Reading reading, Stay stay, long after, @Nullable SliceJoin join) {
+        this.reading = reading;
         this.stay = stay;
         this.after = after;
         this.join = join;
@@ -33,11 +33,11 @@ final class Strand {
     }
 
     QueryInfo life() {
-        return track.life();
+        return reading.life();
     }
 
     long queryId() {
-        return track.life().id();
+        return reading.life().id();
     }
 
     long after() {
@@ -45,7 +45,7 @@ final class Strand {
     }
 
     Bookmark bookmark() {
-        return track.bookmarkAt(after).afterPart(partEnd);
+        return reading.bookmarkAt(after).afterPart(partEnd);
     }
 
     boolean isSlice() {
@@ -97,7 +97,7 @@ final class Strand {
             return;
         }
         if (join == null) {
-            track.send(List.of(new WindowPart(stay.shard(), window)));
+            reading.send(List.of(new WindowPart(stay.shard(), window)));
         } else {
             join.add(this, window);
         }
@@ -106,7 +106,14 @@ final class Strand {
     /** What a shard came to after the query had left it is not the query's fate. */
     void onStop(QueryStop stop) {
         if (stop.at() <= stay.through()) {
-            track.onStop(stop);
+            reading.onStop(stop);
+        }
+    }
+
+    /** Call it before the strand passes a page. */
+    void onDeleted(long throughEnd) {
+        if (throughEnd > after) {
+            reading.onDeleted(Math.min(throughEnd, stay.through()));
         }
     }
 

@@ -19,13 +19,10 @@ import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
@@ -51,7 +48,7 @@ final class Subscriptions implements Ticks.Listener {
     private final Instalments instalments;
     private final MemoryAccount.Share memory;
     private final Set<OpenSubscription> open = new LinkedHashSet<>();
-    private final Map<String, List<Track>> tracksByName = new HashMap<>();
+    private final CatalogFollower.Index followers = new CatalogFollower.Index();
     private final Set<OpenSubscription> unsettled = new LinkedHashSet<>();
     private final Set<OpenSubscription> awaiting = new LinkedHashSet<>();
     private final Pulse progress;
@@ -123,7 +120,7 @@ final class Subscriptions implements Ticks.Listener {
                         then.accept(after);
                     }
                 })
-                .start(List.of(new Start(view.catalog().lives(query), after, false)));
+                .start(List.of(new Start(new Cursor(query.key(), after), view.catalog().lives(query), after, false)));
     }
 
     @Override
@@ -149,10 +146,8 @@ final class Subscriptions implements Ticks.Listener {
             }
             for (long queryId : queriesIn(change)) {
                 QueryInfo query = view.catalog().query(queryId);
-                for (Track track : query == null
-                        ? List.<Track>of()
-                        : List.copyOf(tracksByName.getOrDefault(query.name().key(), List.of()))) {
-                    track.refresh(view.catalog());
+                if (query != null) {
+                    followers.of(query.name().key()).forEach(follower -> follower.refresh(view.catalog()));
                 }
             }
         }
@@ -186,16 +181,8 @@ final class Subscriptions implements Ticks.Listener {
         count(subscription, -1);
     }
 
-    /** From now on the track is refreshed at each change to a query of its name. */
-    void follow(Track track) {
-        tracksByName.computeIfAbsent(track.key(), key -> new ArrayList<>(1)).add(track);
-    }
-
-    void unfollow(Track track) {
-        tracksByName.computeIfPresent(track.key(), (key, named) -> {
-            named.remove(track);
-            return named.isEmpty() ? null : named;
-        });
+    CatalogFollower.Index followers() {
+        return followers;
     }
 
     void settleAtNextTick(OpenSubscription subscription) {

@@ -8,14 +8,17 @@ import dev.millrace.cluster.view.ShardMap;
 import dev.millrace.cluster.view.Stay;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.records.Notice;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One name in one subscription, through the lives that it has yet to finish. */
-final class Track {
+final class Track implements Reading, CatalogFollower {
     private final OpenSubscription subscription;
     private final String key;
     private final long clientAfter;
@@ -41,23 +44,33 @@ final class Track {
     /** Until it has been told, which is before anything else of this name. */
     private @Nullable LostLife lostLife;
 
+    /** The same, for what its cursor may pass over if it is of another life. */
+    private @Nullable Gap missed;
+
+    /** The {@code starts_at} that the subscriber takes for this name's, if any. */
+    private @Nullable Long knownLife;
+
     private @Nullable SliceJoin join;
     private @Nullable QueryStop stop;
     private boolean stopped;
+    private boolean awaitsNotices;
 
     /** Whether the subscriber was last told that the name has no later query. */
     private boolean seemsOver;
 
-    /** There must be at least one life. */
-    Track(OpenSubscription subscription, List<QueryInfo> firstLives, long after, UnaryOperator<QueryInfo> spelling) {
+    Track(OpenSubscription subscription, Start start, UnaryOperator<QueryInfo> spelling) {
         this.spelling = spelling;
         this.subscription = subscription;
-        firstLives.forEach(each -> lives.put(each.id(), each));
-        life = firstLives.get(0);
+        start.lives().forEach(each -> lives.put(each.id(), each));
+        life = start.lives().get(0);
         newestId = lives.lastKey();
         key = life.name().key();
-        clientAfter = after;
-        lostLife = subscription.isForUser() ? LostLife.before(life, after, subscription.view()) : null;
+        clientAfter = start.after();
+        knownLife = start.fromNow() || start.cursor().raised() ? null : start.cursor().life();
+        if (subscription.isForUser() && !Objects.equals(start.cursor().life(), life.startsAt())) {
+            lostLife = LostLife.before(life, clientAfter, subscription.view());
+            missed = lostLife == null ? OtherLives.missedBy(start, subscription.view()) : null;
+        }
         beginLife();
     }
 
@@ -65,7 +78,8 @@ final class Track {
         return key;
     }
 
-    QueryInfo life() {
+    @Override
+    public QueryInfo life() {
         return life;
     }
 
@@ -73,13 +87,40 @@ final class Track {
         return after;
     }
 
-    Bookmark bookmarkAt(long place) {
+    long clientAfter() {
+        return clientAfter;
+    }
+
+    /** Whether the subscriber takes this name for another life's, so that its cursor is wrong once it has had a window. */
+    boolean isMistaken() {
+        return knownLife != null && knownLife != life.startsAt();
+    }
+
+    /** Whether the subscriber is to be told its life now. A cursor that has it is not doubted, so it waits until any doubt is told. */
+    boolean tellsLife() {
+        boolean isNews = lostLife == null && missed == null && !Objects.equals(knownLife, life.startsAt());
+        knownLife = isNews ? Long.valueOf(life.startsAt()) : knownLife;
+        return isNews;
+    }
+
+    /** Whether all of that life's lines have been sent, or were not wanted. */
+    boolean hasFinished(QueryInfo other) {
+        return other.id() <= newestId && !lives.containsKey(other.id());
+    }
+
+    /** No progress may pass this place, or a cursor would lead past a DROP that waits for its last notices. */
+    long holdsProgressAt() {
+        return awaitsNotices && lives.size() > 1 ? life.endsAt() : Long.MAX_VALUE;
+    }
+
+    @Override
+    public Bookmark bookmarkAt(long place) {
         return new Bookmark(place, life.measured() == null ? Math.max(place, afterEnd) : afterEnd);
     }
 
     /** A cursor that gives what this track has yet to give. */
     Cursor resumption() {
-        if (lostLife != null) {
+        if (lostLife != null || missed != null) {
             return new Cursor(nameOf(life), clientAfter);
         }
         if (life.measured() == null) {
@@ -131,8 +172,9 @@ final class Track {
         return strands.stream().filter(strand -> !strand.stay().retired()).toList();
     }
 
-    /** The parts are one window's, in order of key. Those with no rows tell of a loss. */
-    void send(List<WindowPart> parts) {
+    /** Parts with no rows tell of a loss. */
+    @Override
+    public void send(List<WindowPart> parts) {
         StoredWindow first = parts.get(0).window();
         if (first.end() > afterEnd && (stop == null || first.place() < stop.at())) {
             afterEnd = first.end();
@@ -153,20 +195,21 @@ final class Track {
         return grid.startOf(grid.firstEndAfter(lastEnd));
     }
 
-    void onStop(QueryStop newStop) {
+    @Override
+    public void onStop(QueryStop newStop) {
         if (stop == null || newStop.at() < stop.at()) {
             stop = newStop;
             subscription.watchForEnd(this);
         }
     }
 
-    /** Takes in the drops, stops, splits and new lives that the view shows. */
-    void refresh(Catalog catalog) {
-        if (lostLife != null) {
-            subscription.send(new ResultLine.Lost(spelling.apply(life), lostLife.from(), lostLife.to()));
-            lostLife = null;
-        }
+    @Override
+    public void refresh(Catalog catalog) {
+        tellDoubts(catalog);
         for (QueryInfo known : catalog.rememberedLives(life.name())) {
+            if (known.id() > newestId) {
+                subscription.onNewLife(this, known);
+            }
             if (known.id() > newestId || lives.containsKey(known.id())) {
                 lives.put(known.id(), known);
                 newestId = Math.max(newestId, known.id());
@@ -192,6 +235,23 @@ final class Track {
         if (life.isDropped() || strands.isEmpty()) {
             subscription.watchForEnd(this);
         }
+        subscription.onRefreshed(this);
+    }
+
+    private void tellDoubts(Catalog catalog) {
+        if (lostLife != null) {
+            subscription.send(new ResultLine.Lost(spelling.apply(life), lostLife.from(), lostLife.to()));
+        } else if (missed != null) {
+            subscription.send(new ResultLine.StreamNotice(
+                    catalog.stream(life.registration().streamId()).name().written(),
+                    new Notice(Notice.Cause.LOST, missed.from(), missed.to(), 0),
+                    List.of(nameOf(life))));
+        } else {
+            return;
+        }
+        lostLife = null;
+        missed = null;
+        subscription.onDoubtTold(this);
     }
 
     /** Sends the Stopped and Ended lines that are due, and moves to the next life. Returns whether more are pending. */
@@ -200,13 +260,20 @@ final class Track {
         if (through >= staysThrough()) {
             leaveLegs();
         }
-        if (stop != null && !stopped && stop.at() <= life.endsAt() && through >= stop.at() - 1) {
+        if (stop != null && !stopped && stop.at() <= life.endsAt() && through >= stop.at() - 1 && subscription.hasToldNotices(this, stop.at() - 1)) {
             stopped = true;
             leaveLegs();
             seemsOver = !hasLaterQuery();
             subscription.send(new ResultLine.Stopped(spelling.apply(life), stop.message(), !seemsOver));
         }
-        if (life.isDropped() && (stopped || through >= life.endsAt()) && lives.remove(life.id()) != null) {
+        boolean isOver = life.isDropped() && (stopped || through >= life.endsAt()) && lives.containsKey(life.id());
+        boolean stopIsDue = stop != null && !stopped && stop.at() <= life.endsAt();
+        awaitsNotices = isOver
+                && (stopIsDue
+                        || (life.ending() == QueryInfo.Ending.DROPPED
+                                && !subscription.hasToldNotices(this, life.endsAt())));
+        if (isOver && !awaitsNotices) {
+            lives.remove(life.id());
             leaveLegs();
             if (life.ending() == QueryInfo.Ending.DROPPED && !wasAbandoned()) {
                 seemsOver = lives.isEmpty();
@@ -224,8 +291,8 @@ final class Track {
             life = lives.firstEntry().getValue();
             // A page may have taken the old life far past its end, which says nothing about this one.
             beginLife();
-            subscription.onLifeBegun(this);
             subscription.checkNotPassed(life, afterEnd);
+            subscription.onLifeBegun(this);
             stop = null;
             stopped &= sameQuery;
             takeRecordedStop();
@@ -235,7 +302,12 @@ final class Track {
         return life.isDropped() || (stop != null && !stopped) || staysThrough() != Stay.STILL_THERE;
     }
 
-    private String nameOf(QueryInfo query) {
+    /** The life as lines name it. */
+    QueryInfo spell(QueryInfo query) {
+        return spelling.apply(query);
+    }
+
+    String nameOf(QueryInfo query) {
         return spelling.apply(query).name().written();
     }
 

@@ -30,5 +30,11 @@
  *
  * <p>So no progress line passes a window of any life: the node knows every life that starts before its view's time,
  * and each waits behind a life that is still holding progress back. A client that resumes from any line misses nothing.
+ *
+ * <h2>Notices</h2>
+ *
+ * <p>{@link dev.millrace.cluster.delivery.LateNotices} reads the twins of a user's queries, with strands and legs of their own, and
+ * {@link dev.millrace.cluster.delivery.NameNotices} makes lines of their windows. Only the line that ends a query waits for those.
+ * {@link dev.millrace.cluster.delivery.StreamNotices} tells of the stalls and losses in the view, before any other line.
  */
 package dev.millrace.cluster.delivery;

@@ -80,7 +80,8 @@ public sealed interface Change
                 Change.ProducersBehind,
                 Change.TimersMarked,
                 Change.AuditFiled,
-                Change.LossToldFrom {
+                Change.LossToldFrom,
+                Change.DelaysKept {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -244,6 +245,9 @@ public sealed interface Change
 
     /** In this span the cluster delays some of the stream's rows, or they land. That distorts its windows on {@code accepted_at}. */
     record RowsDelayed(int streamId, Gap span) implements Change {}
+
+    /** Only in a snapshot: all the delays that {@link Shortfalls} has. */
+    record DelaysKept(List<RowsDelayed> all) implements Change {}
 
     /** The tick with this time closes windows only through an earlier one, since a later {@link RowsDelayed} may reach back so far. */
     record Unsealed(long time, long sealedThrough) implements Change {}

@@ -45,12 +45,13 @@ public final class ClusterView {
     private final DefinitionPart definitions = new DefinitionPart(this);
     private final ShardPart shards = new ShardPart(this);
     private final TimePart times = new TimePart(this);
+    private final Shortfalls shortfalls = new Shortfalls(this);
 
     /**
      * Changes are applied, and snapshots are written, in this order. So a part may read those before it, and a snapshot's accepted
      * loss does not touch the tables that were dropped since.
      */
-    private final List<ViewPart> parts = List.of(log, pace, losses, members, definitions, shards, times);
+    private final List<ViewPart> parts = List.of(log, pace, losses, members, definitions, shards, times, shortfalls);
 
     private final Cases<Change> changes = Cases.of(Change.class, cases -> {
         LAYOUT.forEach(kind -> cases.on(kind, change -> onLayoutChanged()));
@@ -258,6 +259,10 @@ public final class ClusterView {
         return declared != null && declared.tickIndex() <= losses.acceptedThrough;
     }
 
+    public Shortfalls shortfalls() {
+        return shortfalls;
+    }
+
     public NamedLosses losses() {
         return losses.named;
     }
@@ -327,6 +332,7 @@ public final class ClusterView {
     void onStreamForgotten(int streamId) {
         nextOffsets.remove(streamId);
         times.forget(streamId);
+        shortfalls.forget(streamId);
     }
 
     public Snapshot snapshot() {

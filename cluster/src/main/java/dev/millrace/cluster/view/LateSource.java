@@ -2,8 +2,6 @@ package dev.millrace.cluster.view;
 
 import dev.millrace.engine.LateRows;
 import dev.millrace.engine.Twin;
-import dev.millrace.engine.time.WindowGrid;
-import dev.millrace.sql.plan.QueryPlan;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -16,12 +14,14 @@ public final class LateSource {
     private record Layer(QueryInfo query, List<QueryInfo> inputs) {}
 
     private final QueryInfo twin;
+    private final WindowClock clock;
 
     /** The query and all that are under it, each after its inputs. */
     private final List<Layer> layers;
 
-    private LateSource(QueryInfo twin, List<Layer> layers) {
+    private LateSource(QueryInfo twin, WindowClock clock, List<Layer> layers) {
         this.twin = twin;
+        this.clock = clock;
         this.layers = layers;
     }
 
@@ -34,7 +34,7 @@ public final class LateSource {
                 .map(Layer::query)
                 .filter(QueryInfo::hasTwin)
                 .sorted(Comparator.comparingLong(QueryInfo::id))
-                .map(query -> new LateSource(query.twinFor(life), layers))
+                .map(query -> new LateSource(query.twinFor(life), query.clock(), layers))
                 .toList();
     }
 
@@ -63,16 +63,26 @@ public final class LateSource {
         return Objects.requireNonNull(read);
     }
 
-    /** A result is stamped with the last instant of its window. A sequence gives a record in its own step, or with its session. */
+    /** That of the twin's query. */
+    public WindowClock clock() {
+        return clock;
+    }
+
+    /** The earliest stamp of a row of the twin's query that could be in the rows, from this stamp on, that the query above it reads. */
+    public long earliestStampFor(long stamp) {
+        Map<Long, Long> byId = new HashMap<>();
+        for (int index = layers.size() - 1; index >= 0; index--) {
+            long read = byId.getOrDefault(layers.get(index).query.id(), stamp);
+            for (QueryInfo input : layers.get(index).inputs) {
+                byId.merge(input.id(), Spread.reachBackThrough(input.registration().wholePlan(), read), Math::min);
+            }
+        }
+        return byId.getOrDefault(Twin.queryOf(twin.id()), stamp);
+    }
+
     private static LateRows inResultsOf(QueryInfo query, LateRows read, long acceptedBy) {
         LateRows rows = query.measured() == null ? spanning(read, acceptedBy - Twin.WINDOW_MS, acceptedBy) : read;
-        QueryPlan plan = query.registration().wholePlan();
-        if (plan instanceof QueryPlan.Sequence sequence) {
-            return sequence.addition() instanceof QueryPlan.Sequence.Sessions sessions
-                    ? spanning(rows, rows.from(), rows.to() + sessions.gapMs())
-                    : rows;
-        }
-        return spanning(rows, rows.from(), WindowGrid.of(plan).lastEndHolding(rows.to() - 1));
+        return spanning(rows, rows.from(), Spread.reachThrough(query.registration().wholePlan(), rows.to()));
     }
 
     private static LateRows spanning(LateRows rows, long from, long to) {

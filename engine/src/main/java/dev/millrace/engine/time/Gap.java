@@ -10,6 +10,11 @@ public record Gap(long from, long to) {
     /** Ticks this far apart, or less, leave no gap. */
     public static final long TOLERANCE_MS = 1000;
 
+    /** The shortest stretch that holds both. */
+    public Gap joinedWith(Gap other) {
+        return new Gap(Math.min(from, other.from), Math.max(to, other.to));
+    }
+
     /** The gap between two consecutive ticks, if they leave one. Before the first tick the time is 0. */
     public static @Nullable Gap between(long previousTickTime, long tickTime) {
         return previousTickTime > 0 && tickTime - previousTickTime > TOLERANCE_MS

@@ -10,7 +10,7 @@ import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.records.Name;
-import dev.millrace.testkit.KnownBug;
+import dev.millrace.records.Notice;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -37,16 +37,33 @@ final class SmallWrongValuesTest {
                 .hasSize(1);
     }
 
-    @KnownBug("W13")
-    @Test
-    void soDoesOneThatIsAMillisecondBeforeAWindowsEnd() {
+    /** The new query's subscribers have the same number, so only the life tells them apart. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soDoesOneThatIsAMillisecondBeforeAWindowsEndOrHasHadNoData(boolean hasData) {
         Desk desk = new Desk(ON_DATA + countPer("1 s"));
-        desk.send(HISTORY + 500, HISTORY + 3_999);
+        if (hasData) {
+            desk.send(HISTORY + 500, HISTORY + 3_999);
+        }
+        Cursor bare = new Cursor("q", hasData ? WATERMARK + 999 : 0);
+        Cursor old = bare.withLife(lastLifeIn(desk.follow(bare)));
         desk.sql("DROP QUERY q");
         desk.sql(countPer("2 s"));
 
-        assertThat(Desk.only(ResultLine.Ended.class, desk.follow(new Cursor("q", WATERMARK + 999))))
-                .hasSize(1);
+        List<ResultLine> lines = desk.follow(old);
+        assertThat(Desk.only(ResultLine.Ended.class, lines)).hasSize(1);
+        assertThat(Desk.noticesIn(lines, "q")).isEmpty();
+        assertThat(desk.follow(bare.withLife(lastLifeIn(lines)))).allMatch(ResultLine.Progress.class::isInstance);
+        assertThat(Desk.noticesIn(desk.follow(bare), "q"))
+                .allMatch(notice -> notice.cause() == Notice.Cause.LOST)
+                .hasSize(hasData ? 1 : 0);
+    }
+
+    private static long lastLifeIn(List<ResultLine> lines) {
+        return Desk.only(ResultLine.Progress.class, lines).stream()
+                .flatMap(beat -> beat.lives().values().stream())
+                .reduce((earlier, later) -> later)
+                .orElseThrow();
     }
 
     /** Another query holds the subscription's progress at the watermark. */
@@ -136,6 +153,8 @@ final class SmallWrongValuesTest {
     /** Gives the cursor to go on from, by the manual's rule. */
     private static long resume(Desk desk, @Nullable Long after, int endsExpected) {
         List<ResultLine> lines = desk.follow(new Cursor("q", after), new Cursor("other", WATERMARK));
+        // A dropped reader's end waits for the notices of its last second.
+        desk.world.runFor(1_000);
         assertThat(Desk.only(ResultLine.Ended.class, lines)).hasSize(endsExpected);
         assertThat(Desk.only(ResultLine.Failed.class, lines)).isEmpty();
         return Desk.only(ResultLine.Progress.class, lines).stream()

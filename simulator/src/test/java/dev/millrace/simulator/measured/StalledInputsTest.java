@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.records.Notice;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
@@ -100,16 +101,18 @@ final class StalledInputsTest {
     }
 
     @Test
-    @KnownBug("W55")
-    void aWindowThatHavingFiltersOutInAStallIsToldAsALoss() {
+    void aWindowThatHavingFiltersOutInAStallIsTold() {
         begin(STREAM + "CREATE QUERY high AS SELECT AVG(kw) FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND)"
                 + " GROUP BY window_end HAVING AVG(kw) > 7");
+        long event = desk.now() + 6_000;
         sendEvent(time -> time >= 6_000 && time < 7_000);
         desk.world.runFor(5_100);
         pauseEntry(2_800);
         desk.world.runFor(12_000);
 
-        assertThat(lines("high")).anyMatch(line -> !(line instanceof ResultLine.Progress));
+        assertThat(desk.notices("high"))
+                .singleElement()
+                .matches(notice -> notice.cause() == Notice.Cause.DELAYED && notice.covers(event));
     }
 
     @Test

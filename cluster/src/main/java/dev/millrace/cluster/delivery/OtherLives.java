@@ -1,0 +1,92 @@
+package dev.millrace.cluster.delivery;
+
+import dev.millrace.cluster.view.Catalog;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.RootClocks;
+import dev.millrace.cluster.view.WindowClock;
+import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.time.WindowGrid;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds what a cursor passes over if it came from another query of its name than the one that it leads to. With a {@code life} that is
+ * certain. A bare cursor is only a time, so it is doubted wherever another query could have given it.
+ */
+final class OtherLives {
+    private OtherLives() {}
+
+    /** The stretch of window ends that the subscriber may have missed, if any. */
+    static @Nullable Gap missedBy(Start start, ClusterView view) {
+        Long claimed = start.cursor().life();
+        long after = start.after();
+        List<QueryInfo> kept = view.catalog().findLives(start.cursor().name());
+        if (start.fromNow()
+                || after == 0
+                || (claimed != null
+                        && (claimed == Cursor.ANY_LIFE || kept.stream().anyMatch(life -> life.startsAt() == claimed)))) {
+            return null;
+        }
+        QueryInfo first = start.lives().get(0);
+        QueryInfo oldest = first.id() < kept.get(0).id() ? first : kept.get(0);
+        if (claimed != null) {
+            return after > oldest.givesEndsAfter() || wasUndone(claimed, oldest, view) ? between(after, oldest) : null;
+        }
+        if (after > oldest.givesEndsAfter() && mayBeOfExpiredLife(after, oldest, view)) {
+            return between(after, oldest);
+        }
+        return mayBeOfLostLife(after, first, view) || mayBeOfDroppedLife(after, first, kept)
+                ? between(after, first)
+                : null;
+    }
+
+    private static Gap between(long after, QueryInfo life) {
+        return new Gap(Math.min(after, life.givesEndsAfter()), Math.max(after, life.givesEndsAfter()) + 1);
+    }
+
+    /** Whether this log never had such a life, as after a restore. */
+    private static boolean wasUndone(long startsAt, QueryInfo oldest, ClusterView view) {
+        Catalog catalog = view.catalog();
+        boolean mayBeForgotten = startsAt < oldest.startsAt()
+                && catalog.forgottenThrough(oldest.name()) > 0
+                && !view.losses().hasNoTickAt(startsAt);
+        return !mayBeForgotten
+                && catalog.rememberedLives(oldest.name()).stream().noneMatch(life -> life.startsAt() == startsAt);
+    }
+
+    /** Once a name's last query has expired, its next may begin on an earlier clock. No cursor is ahead of the log's time. */
+    private static boolean mayBeOfExpiredLife(long after, QueryInfo oldest, ClusterView view) {
+        return after <= oldest.startsAt()
+                && goesByData(oldest, view)
+                && (view.catalog().forgottenThrough(oldest.name()) > 0
+                        || view.catalog().rememberedLives(oldest.name()).stream()
+                                .anyMatch(life -> life.id() < oldest.id()
+                                        && life.endsAt() + life.retentionMs() <= oldest.startsAt()
+                                        && life.givesEndsAfter() <= after
+                                        && !life.clock().equals(oldest.clock())));
+    }
+
+    /** On other clocks, {@link LostLife} and the marks of the hold after a loss tell of it. */
+    private static boolean mayBeOfLostLife(long after, QueryInfo life, ClusterView view) {
+        return after > life.givesEndsAfter()
+                && view.shortfalls().losses().stream()
+                        .anyMatch(loss -> loss.shard() == null && loss.after() < life.startsAt() && after <= loss.at())
+                && goesByData(life, view);
+    }
+
+    /** A query begins a millisecond past the one that was dropped, so that cursors tell them apart, unless a window ends there. */
+    private static boolean mayBeOfDroppedLife(long after, QueryInfo life, List<QueryInfo> kept) {
+        int index = kept.indexOf(life);
+        return index > 0
+                && after == life.givesEndsAfter()
+                && kept.get(index - 1).ending() == QueryInfo.Ending.DROPPED
+                && kept.get(index - 1).clock() instanceof WindowClock.OfData
+                && WindowGrid.of(life.registration().plan()).firstEndAfter(after) == after + 1;
+    }
+
+    private static boolean goesByData(QueryInfo life, ClusterView view) {
+        return life.measured() != null
+                && new RootClocks.Finder(view).of(life).all().stream().anyMatch(WindowClock.OfData.class::isInstance);
+    }
+}

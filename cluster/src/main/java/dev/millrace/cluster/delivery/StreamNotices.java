@@ -1,0 +1,219 @@
+package dev.millrace.cluster.delivery;
+
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.Spread;
+import dev.millrace.cluster.view.WindowClock;
+import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.records.Notice;
+import dev.millrace.records.Watermark;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells one subscriber of the stalls and losses that the view has, wherever they reach a window that its cursors have yet to pass. A shard
+ * gives nothing for a window that they left empty, so nothing else would.
+ */
+final class StreamNotices {
+    /** In a zone, a window may be longer than its size, but not by this factor. */
+    private static final int LONGEST_IN_SIZES = 3;
+
+    /** One life of a name. */
+    private static final class Audience {
+        final Track track;
+        final QueryInfo life;
+        private final long after;
+        private long firstStart = Long.MIN_VALUE;
+
+        Audience(Track track, QueryInfo life) {
+            this.track = track;
+            this.life = life;
+            after = Math.max(track.clientAfter(), life.givesEndsAfter());
+        }
+
+        /** A plan is costly to decode, so its grid is asked last. */
+        boolean hasWindowsIn(Gap stamps) {
+            if (stamps.from() >= life.endsAt() || stamps.to() <= after - LONGEST_IN_SIZES * life.sizeMs()) {
+                return false;
+            }
+            if (stamps.to() <= after && firstStart == Long.MIN_VALUE) {
+                WindowGrid grid = WindowGrid.of(life.registration().plan());
+                firstStart = grid.startOf(grid.firstEndAfter(after));
+            }
+            return stamps.to() > after || stamps.to() > firstStart;
+        }
+    }
+
+    private record Told(int streamId, Gap stamps) {}
+
+    private final ClusterView view;
+    private final List<Track> tracks;
+    private final Consumer<ResultLine> out;
+
+    /** By stream, the newest stretch of delay that has been told. */
+    private final Map<Integer, Gap> lastDelays = new HashMap<>();
+
+    /** The lives that have begun since the last line. What has been told already may reach their windows too. */
+    private final List<Audience> newcomers = new ArrayList<>(0);
+
+    private long lastLossAt;
+    private long version = -1;
+
+    /** Most lines have the same names, and there may be many of both. */
+    private List<String> lastNames = List.of();
+
+    StreamNotices(ClusterView view, List<Track> tracks, Consumer<ResultLine> out) {
+        this.view = view;
+        this.tracks = tracks;
+        this.out = out;
+    }
+
+    void onNewLife(Track track, QueryInfo life) {
+        if (!life.registration().takesOver() || life.isReplacement()) {
+            newcomers.add(new Audience(track, life));
+        }
+    }
+
+    /** Call it before each other line. */
+    void tellWhatIsDue() {
+        if (!newcomers.isEmpty()) {
+            tellNewcomers();
+        }
+        if (version != view.shortfalls().version()) {
+            version = view.shortfalls().version();
+            tellNews();
+        }
+    }
+
+    private void tellNewcomers() {
+        List<Audience> audience = List.copyOf(newcomers);
+        newcomers.clear();
+        view.shortfalls().delays().forEach((streamId, spans) -> {
+            Gap last = lastDelays.get(streamId);
+            spans.stream()
+                    .filter(span -> last != null && span.from() < last.to())
+                    .forEach(span -> tellDelay(streamId, span, audience));
+        });
+        view.shortfalls().losses().stream()
+                .filter(loss -> loss.at() <= lastLossAt)
+                .forEach(loss -> tellLoss(loss, audience));
+    }
+
+    private void tellNews() {
+        Map<Integer, List<Audience>> direct = new HashMap<>();
+        List<Audience> readers = new ArrayList<>();
+        List<Audience> everyone = new ArrayList<>();
+        if (!view.shortfalls().delays().isEmpty() || !view.shortfalls().losses().isEmpty()) {
+            tracks.forEach(track -> track.lives().forEach(life -> everyone.add(new Audience(track, life))));
+        }
+        for (Audience each : everyone) {
+            int streamId = each.life.registration().streamId();
+            (view.catalog().stream(streamId).schema().isDerived()
+                            ? readers
+                            : direct.computeIfAbsent(streamId, id -> new ArrayList<>()))
+                    .add(each);
+        }
+        view.shortfalls().delays().forEach((streamId, spans) -> {
+            List<Gap> news = untold(spans, lastDelays.put(streamId, spans.get(spans.size() - 1)));
+            if (!news.isEmpty()) {
+                List<Audience> audience = new ArrayList<>(direct.getOrDefault(streamId, List.of()));
+                audience.addAll(readers);
+                news.forEach(span -> tellDelay(streamId, span, audience));
+            }
+        });
+        for (Change.LossNamed loss : view.shortfalls().losses()) {
+            if (loss.at() > lastLossAt) {
+                tellLoss(loss, everyone);
+            }
+        }
+        view.shortfalls().losses().forEach(loss -> lastLossAt = Math.max(lastLossAt, loss.at()));
+    }
+
+    /** A stall grows at its end, and seldom also at its start. */
+    private static List<Gap> untold(List<Gap> spans, @Nullable Gap last) {
+        if (last == null) {
+            return spans;
+        }
+        return spans.stream()
+                .filter(span -> span.to() >= last.to() && !span.equals(last))
+                .map(span -> span.from() == last.from() ? new Gap(last.to(), span.to()) : span)
+                .toList();
+    }
+
+    /** On measured time, each row that a stall made late has a notice of its own. And with no windows, a delayed row is only given later. */
+    private void tellDelay(int streamId, Gap span, List<Audience> audience) {
+        Spread spread = new Spread(
+                view,
+                query -> query.registration().streamId() == streamId && query.measured() == null && ranIn(query, span)
+                        ? span
+                        : null);
+        tell(Notice.Cause.DELAYED, audience, life -> {
+            Spread.Hit hit = spread.in(life);
+            return hit != null && hit.isWindowed() ? hit : null;
+        });
+    }
+
+    /** When one shard goes on without some batches, only it knows when they were accepted. Its own queries have exact {@code lost} lines. */
+    private void tellLoss(Change.LossNamed loss, List<Audience> audience) {
+        ShardId shard = loss.shard();
+        Gap accepted = new Gap(loss.after(), loss.at());
+        Spread spread = new Spread(view, query -> {
+            boolean lacks = shard == null ? !isReader(query) : view.shardMap().hasHad(shard, query);
+            return lacks && ranIn(query, accepted) ? stampsOf(query, accepted) : null;
+        });
+        tell(Notice.Cause.LOST, audience, shard == null ? spread::in : spread::under);
+    }
+
+    private boolean isReader(QueryInfo query) {
+        return view.catalog().stream(query.registration().streamId()).schema().isDerived();
+    }
+
+    private static boolean ranIn(QueryInfo query, Gap accepted) {
+        return query.startsAt() < accepted.to() && accepted.from() < query.endsAt();
+    }
+
+    /** Those that a row which was accepted then, and was not late, could have had. */
+    private Gap stampsOf(QueryInfo query, Gap accepted) {
+        Watermark rule = view.catalog().stream(query.registration().streamId()).schema().watermark();
+        WindowClock clock = query.clock();
+        return query.measured() == null || rule == null
+                ? accepted
+                : new Gap(
+                        Math.max(clock.endAt(accepted.from(), view), query.completeFrom()),
+                        accepted.to() + (isReader(query) ? 0 : rule.maxAheadMs()));
+    }
+
+    /** One line for each different stretch. */
+    private void tell(Notice.Cause cause, List<Audience> audience, Function<QueryInfo, Spread.@Nullable Hit> hits) {
+        Map<Told, List<Audience>> concerned = new LinkedHashMap<>();
+        for (Audience each : audience) {
+            Spread.Hit hit = hits.apply(each.life);
+            if (hit != null && each.hasWindowsIn(hit.stamps())) {
+                concerned
+                        .computeIfAbsent(new Told(hit.streamId(), hit.stamps()), told -> new ArrayList<>())
+                        .add(each);
+            }
+        }
+        concerned.forEach((told, some) -> out.accept(new ResultLine.StreamNotice(
+                view.catalog().stream(told.streamId).name().written(),
+                new Notice(cause, told.stamps.from(), told.stamps.to(), 0),
+                namesOf(some))));
+    }
+
+    private List<String> namesOf(List<Audience> some) {
+        Map<Track, String> names = new LinkedHashMap<>();
+        some.forEach(each -> names.put(each.track, each.track.nameOf(each.life)));
+        List<String> listed = names.size() == tracks.size() ? List.of() : List.copyOf(names.values());
+        lastNames = listed.equals(lastNames) ? lastNames : listed;
+        return lastNames;
+    }
+}

@@ -1,0 +1,112 @@
+package dev.millrace.cluster.view;
+
+import dev.millrace.engine.Lane;
+import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.Gap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The stalls and losses that subscribers are told of, from {@link Edition#SEVENTH} on. Nothing in the log depends on them. */
+public final class Shortfalls implements ViewPart {
+    /** For each stream. Past this the two oldest become one, which tells of more than it must. */
+    static final int KEPT_DELAYS = 256;
+
+    private final ClusterView view;
+
+    /** By stream, in order. No two touch. */
+    private final Map<Integer, List<Gap>> delays = new TreeMap<>();
+
+    private final List<Change.LossNamed> losses = new ArrayList<>();
+    private long version;
+
+    Shortfalls(ClusterView view) {
+        this.view = view;
+    }
+
+    /** By stream, the stretches of {@code accepted_at} in which its rows were held up, oldest first. To be read only. */
+    public Map<Integer, List<Gap>> delays() {
+        return Collections.unmodifiableMap(delays);
+    }
+
+    /** Oldest first, and without their batches. */
+    public List<Change.LossNamed> losses() {
+        return Collections.unmodifiableList(losses);
+    }
+
+    /** Changes whenever they may have. It is not the same on every node. */
+    public long version() {
+        return version;
+    }
+
+    @Override
+    public void declare(Cases<Change> changes) {
+        changes.on(Change.RowsDelayed.class, delayed -> add(delayed.streamId(), delayed.span()));
+        changes.on(Change.TimeSkipped.class, skipped -> addToAll(skipped.gap()));
+        changes.on(Change.TimeBent.class, bent -> addToAll(bent.span()));
+        changes.on(Change.LossNamed.class, this::add);
+        changes.on(Change.EditionBegun.class, this::forgetEarlier);
+        changes.on(Change.DelaysKept.class, kept -> {
+            delays.clear();
+            kept.all().forEach(delayed -> add(delayed.streamId(), delayed.span()));
+        });
+    }
+
+    /** Time may be bent in every tick, and a stream has at most one notice a second. */
+    private void addToAll(Gap span) {
+        Gap rounded = new Gap(span.from(), Lane.WHOLE_SECONDS.epochEnd(span.to() - 1));
+        view.catalog().liveStreams().stream()
+                .filter(stream -> !stream.schema().isDerived())
+                .forEach(stream -> add(stream.id(), rounded));
+    }
+
+    private void add(int streamId, Gap span) {
+        List<Gap> spans = delays.computeIfAbsent(streamId, id -> new ArrayList<>());
+        Gap joined = span;
+        while (!spans.isEmpty() && spans.get(spans.size() - 1).to() >= joined.from()) {
+            joined = joined.joinedWith(spans.remove(spans.size() - 1));
+        }
+        spans.add(joined);
+        if (spans.size() > KEPT_DELAYS) {
+            spans.set(0, spans.remove(0).joinedWith(spans.get(0)));
+        }
+        version++;
+    }
+
+    private void add(Change.LossNamed loss) {
+        if (!view.follows(Edition.SEVENTH) || loss.at() >= view.rulesChangedAt(Edition.SEVENTH)) {
+            losses.add(new Change.LossNamed(loss.shard(), loss.after(), loss.at(), loss.tickIndex(), new long[0]));
+            version++;
+        }
+    }
+
+    /** An older snapshot lacks them, so nodes would tell of different ones. The stall of the upgrade itself stays. */
+    private void forgetEarlier(Change.EditionBegun begun) {
+        if (begun.edition() == Edition.SEVENTH) {
+            delays.values().forEach(spans -> spans.removeIf(span -> span.to() < begun.time()));
+            delays.values().removeIf(List::isEmpty);
+            losses.removeIf(loss -> loss.at() < begun.time());
+        }
+    }
+
+    void forget(int streamId) {
+        delays.remove(streamId);
+    }
+
+    /** The losses come back with those of the {@link LossPart}. */
+    @Override
+    public void snapshot(List<Change> changes) {
+        List<Change.RowsDelayed> all = new ArrayList<>();
+        delays.forEach((streamId, spans) -> spans.forEach(span -> all.add(new Change.RowsDelayed(streamId, span))));
+        changes.add(new Change.DelaysKept(all));
+    }
+
+    @Override
+    public void clear() {
+        delays.clear();
+        losses.clear();
+        version++;
+    }
+}

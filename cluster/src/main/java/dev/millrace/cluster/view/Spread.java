@@ -1,0 +1,90 @@
+package dev.millrace.cluster.view;
+
+import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.sql.plan.QueryPlan;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** How far rows that some queries lack reach through the layers above them. It remembers what it has found, so it is for one state of the catalog. */
+public final class Spread {
+    /**
+     * @param streamId of the lowest query that lacks them
+     * @param stamps in the rows that the query reads
+     * @param isWindowed whether that query, or one between, puts rows into windows
+     */
+    public record Hit(int streamId, Gap stamps, boolean isWindowed) {
+        private Hit joinedWith(Hit other) {
+            return new Hit(streamId, stamps.joinedWith(other.stamps), isWindowed || other.isWindowed);
+        }
+    }
+
+    private final ClusterView view;
+    private final Function<QueryInfo, @Nullable Gap> lacking;
+    private final Map<Integer, Optional<Hit>> byStream = new HashMap<>();
+
+    /** @param lacking the stamps of the rows that a query itself lacks, if any */
+    public Spread(ClusterView view, Function<QueryInfo, @Nullable Gap> lacking) {
+        this.view = view;
+        this.lacking = lacking;
+    }
+
+    /** What the query lacks, itself or through its inputs. */
+    public @Nullable Hit in(QueryInfo query) {
+        Gap own = lacking.apply(query);
+        Hit hit = under(query);
+        if (own != null) {
+            hit = hit == null ? new Hit(query.registration().streamId(), own, false) : hit.joinedWith(new Hit(hit.streamId, own, false));
+        }
+        return hit == null || query.sizeMs() == 1 ? hit : new Hit(hit.streamId, hit.stamps, true);
+    }
+
+    /** What the query lacks through its inputs. */
+    public @Nullable Hit under(QueryInfo query) {
+        int streamId = query.registration().streamId();
+        Optional<Hit> known = byStream.get(streamId);
+        if (known == null) {
+            known = view.derived().inputsOf(query, view.catalog()).stream()
+                    .map(this::inResultsOf)
+                    .filter(Objects::nonNull)
+                    .reduce(Hit::joinedWith);
+            byStream.put(streamId, known);
+        }
+        return known.orElse(null);
+    }
+
+    /** The end of the stamps that an input's results have, for rows with stamps before this. A result is stamped with the last instant of its window. */
+    static long reachThrough(QueryPlan input, long to) {
+        if (input instanceof QueryPlan.Sequence sequence) {
+            return to + sessionGapMs(sequence);
+        }
+        return Math.max(to, WindowGrid.of(input).lastEndHolding(to - 1));
+    }
+
+    /** The other way: the earliest stamp of a row that an input's results from this stamp on may hold. */
+    static long reachBackThrough(QueryPlan input, long from) {
+        if (input instanceof QueryPlan.Sequence sequence) {
+            return Math.max(0, from - sessionGapMs(sequence));
+        }
+        WindowGrid grid = WindowGrid.of(input);
+        return Math.max(0, grid.startOf(grid.firstEndAfter(from)));
+    }
+
+    /** A sequence gives a record in its own step, or with its session. */
+    private static long sessionGapMs(QueryPlan.Sequence sequence) {
+        return sequence.addition() instanceof QueryPlan.Sequence.Sessions sessions ? sessions.gapMs() : 0;
+    }
+
+    private @Nullable Hit inResultsOf(QueryInfo input) {
+        Hit hit = in(input);
+        if (hit == null) {
+            return null;
+        }
+        long to = reachThrough(input.registration().wholePlan(), hit.stamps.to());
+        return new Hit(hit.streamId, new Gap(hit.stamps.from(), to), hit.isWindowed);
+    }
+}
