@@ -439,6 +439,7 @@ class LostEndTest {
                 .filteredOn(lost -> lost.from() < cursor && cursor < lost.to())
                 .hasSize(1);
         assertThat(scene.lines.subList(0, scene.lines.indexOf(losses().get(0))))
+                .filteredOn(line -> !(line instanceof ResultLine.StreamNotice))
                 .allMatch(line -> line instanceof ResultLine.Progress progress
                         && progress.time() <= cursor
                         && progress.ahead().stream().allMatch(ahead -> Objects.equals(ahead.after(), cursor)));

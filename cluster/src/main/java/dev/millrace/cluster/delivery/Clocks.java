@@ -28,6 +28,9 @@ final class Clocks {
     /** The earliest place from which a life that has yet to be read gives windows. */
     private long unreadAfter = Long.MAX_VALUE;
 
+    /** Such windows may yet be marked back to the last sealed time, even where a handover has taken a leg past it. */
+    private boolean hasWindowsOnArrival;
+
     /** @param grids what the last one knew, which is brought up to date */
     Clocks(ClusterView view, List<Track> tracks, Map<Long, WindowGrid> grids) {
         this.view = view;
@@ -51,6 +54,8 @@ final class Clocks {
                             ended == null ? Long.MAX_VALUE : view.catalog().worksUntil(life)));
                 } else if (life.measured() != null) {
                     measured.add(life.clock());
+                } else {
+                    hasWindowsOnArrival |= life.sizeMs() > 1;
                 }
             }
         }
@@ -63,7 +68,7 @@ final class Clocks {
     /** Once the windows through this place have been sent, no later one ends by the answer. */
     long endAt(long place) {
         long sent = Math.min(place, unreadAfter);
-        long end = sent;
+        long end = hasWindowsOnArrival ? Math.min(sent, view.sealedThrough()) : sent;
         for (WindowClock clock : measured) {
             end = Math.min(end, clock.endAt(sent, view));
         }

@@ -145,9 +145,7 @@ final class OpenSubscription implements Subscription {
     }
 
     void send(ResultLine line) {
-        if (isForUser) {
-            streamNotices.tellWhatIsDue();
-        }
+        tellOfStalls();
         outbox.add(line);
     }
 
@@ -289,6 +287,7 @@ final class OpenSubscription implements Subscription {
         if ((ending.isEmpty() && !lateNotices.isBusy()) || closed) {
             return;
         }
+        tellOfStalls();
         List<Track> candidates = List.copyOf(ending);
         for (Track track : candidates) {
             if (!track.settle()) {
@@ -338,6 +337,13 @@ final class OpenSubscription implements Subscription {
     private void refresh(List<Track> some) {
         some.forEach(track -> track.refresh(view.catalog()));
         settle();
+    }
+
+    /** Before any line that a cursor could be taken from, and before any life is left behind. */
+    private void tellOfStalls() {
+        if (isForUser) {
+            streamNotices.tellWhatIsDue();
+        }
     }
 
     private void nameLifeOf(Track track) {

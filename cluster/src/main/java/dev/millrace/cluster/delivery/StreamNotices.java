@@ -83,7 +83,6 @@ final class StreamNotices {
         }
     }
 
-    /** Call it before each other line. */
     void tellWhatIsDue() {
         if (!newcomers.isEmpty()) {
             tellNewcomers();

@@ -20,6 +20,7 @@ public interface Promise {
                         new DoubtsOnlyWithCause(),
                         new Final(),
                         new Marked(),
+                        new ToldOfStalls(),
                         new NotOurDelay(),
                         new RaisedIsExact(),
                         new LatestIsExact(),

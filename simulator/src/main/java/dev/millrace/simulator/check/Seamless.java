@@ -57,6 +57,10 @@ final class Seamless implements Promise {
                             due.isEmpty() || due.element().acceptedAt() >= progress.time() - longestMs,
                             () -> progress + " skips " + due.element());
                     checkNoDoubtIn(toldThrough, progress.time() - longestMs, history);
+                } else if (heard.line() instanceof ResultLine.StreamNotice told) {
+                    require(
+                            history.isMarkedIn(replaced.stream, told.notice().from() - 1000, told.notice().to()),
+                            () -> "it gave " + told);
                 } else {
                     require(heard.line() instanceof ResultLine.Failed, () -> "it gave " + heard.line());
                 }

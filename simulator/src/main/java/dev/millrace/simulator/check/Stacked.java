@@ -116,6 +116,12 @@ final class Stacked implements Promise {
                 checkNoneIn(owed, Math.max(passed, wholeAfter), lost.from(), layer);
                 owed.headSet(lost.to(), true).clear();
                 checkAgrees(lost, losses);
+            } else if (line instanceof ResultLine.StreamNotice told) {
+                require(
+                        history.streams.stream()
+                                .anyMatch(stream -> stream.name().equals(told.stream())
+                                        && history.isMarkedIn(stream, told.notice().from() - 1000, told.notice().to())),
+                        () -> layer.name() + " gave " + told);
             } else {
                 require(line instanceof ResultLine.Failed, () -> layer.name() + " gave " + line);
             }

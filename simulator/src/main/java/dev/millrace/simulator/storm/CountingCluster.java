@@ -231,7 +231,7 @@ public final class CountingCluster {
             Invariants.check(counted.put(name, Objects.requireNonNull(count)) == null, name + " comes once");
             lastEndByQuery.put("n_" + name.stream(), window.end());
             longestWaitByEnd.merge(window.end(), world.wallMs() - window.end(), Math::max);
-        } else {
+        } else if (!(line instanceof ResultLine.StreamNotice)) {
             progress = ((ResultLine.Progress) line).time();
         }
     }

@@ -154,12 +154,20 @@ final class Desk {
 
     /** The list grows as time passes. */
     List<ResultLine> follow(Cursor... cursors) {
+        return followOn(nextNode(), cursors);
+    }
+
+    List<ResultLine> followOn(Host host, Cursor... cursors) {
+        return followOn(Objects.requireNonNull(host.node()), cursors);
+    }
+
+    private List<ResultLine> followOn(NodeApi node, Cursor... cursors) {
         List<ResultLine> lines = new ArrayList<>();
         Subscriber subscriber = (more, sent) -> {
             lines.addAll(more);
             sent.run();
         };
-        await(nextNode().subscribe(List.of(cursors), subscriber)).start();
+        await(node.subscribe(List.of(cursors), subscriber)).start();
         world.runFor(500);
         return lines;
     }

@@ -26,12 +26,14 @@ final class StallNoticesTest {
             + SUM.formatted("alert_sums", "TUMBLE(alert, window_end, INTERVAL '1 s')")
             + "CREATE QUERY over_sliding AS SELECT kw FROM sliding");
 
+    private Host leader;
     private Host entry;
 
     @BeforeEach
     void sendSteadily() {
-        String leader = desk.status().leader();
-        entry = desk.fleet.hosts().get(desk.fleet.hosts().get(1).address().equals(leader) ? 2 : 1);
+        String address = desk.status().leader();
+        leader = desk.fleet.hosts().stream().filter(host -> host.address().equals(address)).findAny().orElseThrow();
+        entry = desk.fleet.hosts().get(desk.fleet.hosts().get(1).equals(leader) ? 2 : 1);
         desk.world.every(200, () -> desk.sendThrough(entry));
         desk.world.runFor(3_000);
     }
@@ -46,7 +48,7 @@ final class StallNoticesTest {
 
     @Test
     void aLiveSubscriberIsToldOfEachPartOnceBeforeProgressPassesIt() {
-        List<ResultLine> lines = desk.follow(new Cursor("seconds", null));
+        List<ResultLine> lines = desk.followOn(leader, new Cursor("seconds", null));
         long stalledAt = stall();
 
         Notice whole = desk.notices("seconds").get(0);
@@ -125,7 +127,7 @@ final class StallNoticesTest {
     @Test
     void aQueryThatIsCreatedInAStallsWakeIsToldAndALaterOneIsNot() {
         desk.sql("DROP QUERY seconds");
-        List<ResultLine> lines = desk.follow(new Cursor("seconds", null));
+        List<ResultLine> lines = desk.followOn(leader, new Cursor("seconds", null));
         desk.world.runFor(1_000);
         entry.machine().pause();
         desk.world.runFor(1_500);

@@ -1,0 +1,82 @@
+package dev.millrace.simulator.check;
+
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.engine.time.Gap;
+import dev.millrace.records.Notice;
+import dev.millrace.simulator.history.History;
+import dev.millrace.simulator.history.Life;
+import dev.millrace.simulator.history.Session;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** No progress passes a stall before the subscribers of a query with windows have a notice of it, and each notice has a cause in the ticks. It follows {@link Final}. */
+final class ToldOfStalls implements Promise {
+    /** A notice of a bend in time ends at a whole second. */
+    private static final long ROUNDING_MS = 1000;
+
+    @Override
+    public void check(History history, Reference reference) {
+        for (Session session : history.sessions) {
+            if (!session.lines.isEmpty()) {
+                session.cursors.forEach(cursor -> checkName(session, cursor, history));
+            }
+        }
+    }
+
+    private void checkName(Session session, Cursor cursor, History history) {
+        List<Life> lives = history.livesOf(cursor.name());
+        long after = Objects.requireNonNullElseGet(cursor.after(), () -> ((ResultLine.Progress) session.lines.get(0).line()).time());
+        List<Gap> untold = new ArrayList<>();
+        lives.stream()
+                .filter(life -> life.spec().window() != null && !wasStopped(session, life))
+                .forEach(life -> stallsOf(life, history)
+                        .map(stall -> new Gap(
+                                Math.max(stall.from(), Math.max(after, life.startsAt())),
+                                Math.min(stall.to(), life.endsAt())))
+                        .filter(stall -> stall.from() < stall.to())
+                        .forEach(untold::add));
+        for (Session.Heard heard : session.lines) {
+            Notice notice = heard.line().noticeFor(cursor.name()).orElse(null);
+            if (notice != null) {
+                require(
+                        lives.stream().anyMatch(life -> hasCause(notice, life, history)),
+                        () -> cursor.name() + " in " + session + " got " + notice + " with no cause");
+                untold.replaceAll(stall -> notice.covers(stall.from()) ? new Gap(notice.to(), stall.to()) : stall);
+                untold.removeIf(stall -> stall.from() >= stall.to());
+            } else if (heard.line() instanceof ResultLine.Progress progress) {
+                require(
+                        untold.stream().allMatch(stall -> stall.from() >= progress.time()),
+                        () -> cursor.name() + " in " + session + ": " + progress + " passes one of " + untold);
+            }
+        }
+    }
+
+    private static boolean wasStopped(Session session, Life life) {
+        return session.lines.stream()
+                .anyMatch(heard -> heard.line() instanceof ResultLine.Stopped stopped
+                        && stopped.query().startsAt() == life.startsAt());
+    }
+
+    private static Stream<Gap> stallsOf(Life life, History history) {
+        Integer streamId = history.streamIds.get(life.spec().stream().name());
+        return Stream.concat(
+                history.marks.entrySet().stream().map(mark -> new Gap(mark.getKey(), mark.getValue())),
+                history.delays.stream()
+                        .filter(delay -> Objects.equals(streamId, delay.streamId()))
+                        .map(delay -> delay.span()));
+    }
+
+    private static boolean hasCause(Notice notice, Life life, History history) {
+        return switch (notice.cause()) {
+            case LATE -> false;
+            case LOST -> history.hasDoubtIn(notice.from(), notice.to());
+            case DELAYED ->
+                life.spec().window() != null
+                        && history.isMarkedIn(life.spec().stream(), notice.from() - ROUNDING_MS, notice.from() + 1)
+                        && history.isMarkedIn(life.spec().stream(), notice.to() - ROUNDING_MS, notice.to());
+        };
+    }
+}
