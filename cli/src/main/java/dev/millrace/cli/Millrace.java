@@ -8,6 +8,7 @@ import dev.millrace.cli.client.IngestCommand;
 import dev.millrace.cli.client.InitCommand;
 import dev.millrace.cli.client.KafkaCommand;
 import dev.millrace.cli.client.SqlCommand;
+import dev.millrace.cli.client.StandardOutput;
 import dev.millrace.cli.client.StandingCommand;
 import dev.millrace.cli.client.StatusCommand;
 import dev.millrace.cli.client.TableCommand;
@@ -83,8 +84,8 @@ public final class Millrace {
 
     /** Runs a command in this process, and returns its exit code. */
     public static int run(String... args) {
-        PrintWriter out = utf8(FileDescriptor.out);
-        PrintWriter err = utf8(FileDescriptor.err);
+        PrintWriter out = new StandardOutput();
+        PrintWriter err = new PrintWriter(new FileOutputStream(FileDescriptor.err), true, StandardCharsets.UTF_8);
         int code = run(out, err, args);
         if (code == CommandLine.ExitCode.OK && out.checkError() && outputIsAFile()) {
             err.println("millrace: could not write all the output");
@@ -110,10 +111,6 @@ public final class Millrace {
             return CommandLine.ExitCode.USAGE;
         }
         return commandLine(args).setOut(out).setErr(err).execute(args);
-    }
-
-    private static PrintWriter utf8(FileDescriptor stream) {
-        return new PrintWriter(new FileOutputStream(stream), true, StandardCharsets.UTF_8);
     }
 
     /** Reading a command's annotations is slow, so the others are left out when one is named. */

@@ -17,7 +17,6 @@ import dev.millrace.records.Condition;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.server.runtime.FreePorts;
-import dev.millrace.testkit.KnownBug;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.net.URI;
@@ -247,10 +246,9 @@ class ResumingTest {
 
     /** A follower of the new query could have the same cursor. */
     @Test
-    @KnownBug("E13")
-    void norDoesItSkipWindowsOnceThatClockHasPassedIt() throws InterruptedException {
+    void norDoesItSkipWindowsUntoldOnceThatClockHasPassedIt() throws InterruptedException {
         var outcome = run("tail", url, "caught_up", cursorFromBeforeItCameBack("caught_up", true));
-        assertThat(outcome.err() + outcome.out()).containsAnyOf("an earlier clock", "n=1");
+        assertThat(outcome.err() + outcome.out()).contains("caught_up  [short]  records or results were lost");
     }
 
     /** The name's second query gives one window, of a row from before the cursor, and is dropped too. */
@@ -564,13 +562,17 @@ class ResumingTest {
     }
 
     private static Process start(String... arguments) throws IOException {
+        return command(arguments).start();
+    }
+
+    static ProcessBuilder command(String... arguments) {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-cp",
                 System.getProperty("java.class.path"),
                 Millrace.class.getName()));
         command.addAll(List.of(arguments));
-        return new ProcessBuilder(command).start();
+        return new ProcessBuilder(command);
     }
 
     private static List<Integer> numbersIn(String stream) {

@@ -20,6 +20,8 @@ final class ResultLine {
     @Nullable
     String query;
 
+    String stream = "";
+
     @Nullable
     Refusal error;
 
@@ -62,6 +64,7 @@ final class ResultLine {
                 case "partial" -> line.partial = value == JsonToken.VALUE_TRUE;
                 case "going_on" -> readNames(parser, line.goingOn);
                 case "queries" -> readNames(parser, line.queries);
+                case "stream" -> line.stream = parser.getText();
                 case "short" -> line.shortfall = Json.readObject(parser);
                 case "at" -> line.at = parser.getLongValue();
                 case "lives" -> line.lives = Json.readObject(parser);

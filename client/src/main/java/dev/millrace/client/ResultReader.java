@@ -33,6 +33,7 @@ final class ResultReader implements LineFeed.Reader {
     private final SubscriptionListener listener;
     private final LineFeed feed;
     private final Window window = new Window();
+    private final ToldStretches told = new ToldStretches();
 
     /** Those that the present reply has named in frames. */
     private final List<Named> named = new ArrayList<>();
@@ -220,6 +221,9 @@ final class ResultReader implements LineFeed.Reader {
     private boolean onNotice(ResultLine line) {
         Notice notice = line.notice();
         if (line.query == null) {
+            if (!told.add(line.stream, notice, line.queries)) {
+                return false;
+            }
             IntStream concerned = line.queries.isEmpty()
                     ? IntStream.range(0, positions.size())
                     : line.queries.stream().mapToInt(positions::indexOf);

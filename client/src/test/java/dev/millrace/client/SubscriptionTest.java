@@ -93,6 +93,38 @@ class SubscriptionTest {
     }
 
     @Test
+    void noticesComeOnceAndTheirPositionsAndLivesAreResumedFrom() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(2)) {
+            Subscription subscription =
+                    cluster.client.subscribe(List.of(Cursor.fromStart("a"), Cursor.fromStart("b")), recorder);
+            String late = "{'query':'a','short':{'cause':'late','from':1,'to':2,'count':3},'at':70}\n";
+            String stall = "{'stream':'s','short':{'cause':'delayed','from':%d,'to':%d}}\n";
+            cluster.next()
+                    .write("{'progress':5,'notice_progress':50,'notices_after':{'b':60},'lives':{'a':4}}\n" + late
+                            + stall.formatted(10, 20) + stall.formatted(20, 30)
+                            + Received.error(ErrorCode.UNAVAILABLE));
+            Received second = cluster.next();
+            second.write(late + stall.formatted(10, 30)
+                    + "{'stream':'s','short':{'cause':'lost','from':10,'to':15},'queries':['b']}\n"
+                    + "{'query':'a','ends_at':80}\n{'query':'b','ends_at':80}\n");
+            subscription.await();
+
+            assertThat(second.json())
+                    .isEqualTo("{'queries':[{'name':'a','after':5,'notices_after':70,'life':4},"
+                            + "{'name':'b','after':5,'notices_after':60}]}");
+            assertThat(events)
+                    .filteredOn(event -> event.contains("lost"))
+                    .containsExactly(
+                            "a lost 1 2",
+                            "a lost 10 20",
+                            "b lost 10 20",
+                            "a lost 20 30",
+                            "b lost 20 30",
+                            "b lost 10 15");
+        }
+    }
+
+    @Test
     void valuesKeepTheirKindsHoweverTheLineIsSplit() throws Exception {
         try (FakeCluster cluster = new FakeCluster(1)) {
             Subscription subscription =

@@ -211,7 +211,7 @@ final class BulkWorkTest {
         subscription.start();
         subscription.askForProgress();
         alone.world.runFor(1_000);
-        assertThat(alone.lines).first().isEqualTo(new ResultLine.Progress(before));
+        assertThat(((ResultLine.Progress) alone.lines.get(0)).time()).isEqualTo(before);
         assertThat(alone.results()).containsExactly(names - 1L);
 
         alone.await(alone.ingest(0, 0, 1));

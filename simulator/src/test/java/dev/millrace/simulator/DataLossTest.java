@@ -257,7 +257,7 @@ class DataLossTest {
 
     private void assertThatFirstLineIsALossAround(long time) {
         assertThat(scene.lines)
-                .filteredOn(line -> !(line instanceof ResultLine.Progress))
+                .filteredOn(line -> !(line instanceof ResultLine.Progress || line instanceof ResultLine.StreamNotice))
                 .first()
                 .isInstanceOfSatisfying(
                         ResultLine.Lost.class, lost -> assertThat(time).isBetween(lost.from(), lost.to() - 1));

@@ -11,6 +11,7 @@ import dev.millrace.client.Subscription;
 import dev.millrace.client.SubscriptionListener;
 import dev.millrace.client.Window;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.Notice;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,14 @@ final class Subscriber implements SubscriptionListener {
         }
         session.ledger.addWindow(query, window.end(), digest.hash(), window.rowCount(), window.gap(), decodedAt);
         observer.onWindow(query, window);
+    }
+
+    /** Every window is checked against the acknowledged times, so a stall leaves none in doubt. */
+    @Override
+    public void onShort(String query, Notice notice) {
+        if (notice.cause() != Notice.Cause.DELAYED) {
+            SubscriptionListener.super.onShort(query, notice);
+        }
     }
 
     @Override

@@ -78,10 +78,15 @@ public final class TailCommand extends ClientCommand {
         if (count < 1) {
             throw misuse("--count must be at least 1");
         }
-        CursorFile saved = cursorFile == null ? null : new CursorFile(cursorFile);
-        if (saved != null) {
-            saved.checkSpellings(queries);
+        if (cursorFile == null) {
+            return follow(client, null);
         }
+        try (OutputFile output = out() instanceof StandardOutput ? OutputFile.at(StandardOutput.PATH) : null) {
+            return follow(client, new CursorFile(cursorFile, output, queries));
+        }
+    }
+
+    private int follow(MillraceClient client, @Nullable CursorFile saved) {
         Function<String, Optional<Cursor>> resumed = query -> saved == null ? Optional.empty() : saved.cursorOf(query);
         Iterator<Cursor> beginnings = beginningsOf(
                         queries.stream()

@@ -6,6 +6,7 @@ import dev.millrace.client.Subscription;
 import dev.millrace.client.SubscriptionListener;
 import dev.millrace.client.Window;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.Notice;
 import java.io.PrintWriter;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -78,7 +79,8 @@ final class TailPrinter implements SubscriptionListener {
             if (print(
                             json ? WindowText.asJson(window) : WindowText.forPeople(window, times),
                             window.query(),
-                            window.end())
+                            window.end(),
+                            false)
                     && --windowsLeft == 0) {
                 enough.complete(null);
             }
@@ -88,13 +90,33 @@ final class TailPrinter implements SubscriptionListener {
     @Override
     public void onLoss(String query, long from, long to) {
         unlessStopped(() -> print(
-                json ? WindowText.lossAsJson(query, from, to) : WindowText.lossForPeople(query, from, to), query, to));
+                json ? WindowText.lossAsJson(query, from, to) : WindowText.lossForPeople(query, from, to),
+                query,
+                to,
+                false));
+    }
+
+    @Override
+    public void onShort(String query, Notice notice) {
+        String text = json ? WindowText.asJson(query, notice) : WindowText.forPeople(query, notice);
+        unlessStopped(() -> print(text, query, notice.at(), true));
+    }
+
+    @Override
+    public void onLife(String query, long startsAt) {
+        CursorFile file = cursors;
+        if (file != null) {
+            unlessStopped(() -> file.setLife(query, startsAt));
+        }
     }
 
     @Override
     public void onRaised(Raised raised) {
         unlessStopped(() -> print(
-                json ? WindowText.asJson(raised) : WindowText.forPeople(raised, times), raised.query(), raised.asOf()));
+                json ? WindowText.asJson(raised) : WindowText.forPeople(raised, times),
+                raised.query(),
+                raised.asOf(),
+                false));
         note(raised.query() + ": keys raised as of " + Terminal.time(raised.asOf()) + ": "
                 + raised.rows().size());
     }
@@ -105,8 +127,7 @@ final class TailPrinter implements SubscriptionListener {
         Subscription followed = subscription;
         CursorFile file = cursors;
         if (file != null && followed != null) {
-            unlessStopped(() -> followed.cursors()
-                    .forEach(cursor -> cursor.after().ifPresent(after -> file.advance(cursor.query(), after))));
+            unlessStopped(() -> followed.cursors().forEach(file::advance));
         }
     }
 
@@ -141,14 +162,15 @@ final class TailPrinter implements SubscriptionListener {
         note("LIVE again, with nothing missed");
     }
 
-    private boolean print(String text, String query, long position) {
+    /** A notice with no position has 0. */
+    private boolean print(String text, String query, long position, boolean isNotice) {
         out.print(text);
         // This also flushes. An error means that the reader has gone, as head does, or that the disk is full.
         if (out.checkError()) {
             enough.complete(null);
             return false;
-        } else if (cursors != null) {
-            cursors.advance(query, position);
+        } else if (cursors != null && !(isNotice && position == 0)) {
+            cursors.onPrinted(query, position, isNotice);
         }
         return true;
     }
@@ -172,6 +194,9 @@ final class TailPrinter implements SubscriptionListener {
                 enough.complete(null);
                 if (isLocked) {
                     printing.unlock();
+                }
+                if (isLocked && !out.checkError()) {
+                    cursors.leaveOutput();
                 }
                 cursors.save();
             }

@@ -6,6 +6,7 @@ import dev.millrace.cli.output.Terminal;
 import dev.millrace.client.Raised;
 import dev.millrace.client.Window;
 import dev.millrace.engine.RaisedNow;
+import dev.millrace.records.Notice;
 import dev.millrace.records.text.WindowJson;
 import java.io.IOException;
 import java.util.List;
@@ -15,6 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A window as {@code tail} prints it. */
 final class WindowText {
+    /** What follows the name in a late notice, whose line begins with its position. */
+    static final String LATE = "  [late]  ";
+
+    /** The same in any other notice, which has no position. */
+    static final String SHORT = "  [short]  ";
+
     private WindowText() {}
 
     /** One line for each row. Values other than times are spelt as in JSON, so that the text "null" is not taken for NULL. */
@@ -37,6 +44,15 @@ final class WindowText {
     static String lossForPeople(String query, long from, long to) {
         return Terminal.plain(Terminal.time(to) + "  " + query + "  [lost]  results since " + Terminal.time(from)
                         + " may be missing")
+                + "\n";
+    }
+
+    static String forPeople(String query, Notice notice) {
+        String head = notice.at() == 0
+                ? Terminal.time(notice.to()) + "  " + query + SHORT
+                : Terminal.time(notice.at()) + "  " + query + LATE;
+        return Terminal.plain(head + notice.reason() + ", so results from " + Terminal.time(notice.from()) + " to "
+                        + Terminal.time(notice.to()) + " may be short or missing")
                 + "\n";
     }
 
@@ -70,6 +86,10 @@ final class WindowText {
             WindowJson.startRaised(raised.query(), raised.asOf(), raised.gap(), raised.heldBack(), out);
             endWithRows("raised", raised.rows(), out);
         });
+    }
+
+    static String asJson(String query, Notice notice) {
+        return JsonText.of(out -> WindowJson.writeNotice(query, notice, out)) + "\n";
     }
 
     static String lossAsJson(String query, long from, long to) {

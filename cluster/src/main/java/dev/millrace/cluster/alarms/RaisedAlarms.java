@@ -83,7 +83,8 @@ public final class RaisedAlarms {
             if (cursor.raised() && next.next() instanceof ResultLine.Raised raised) {
                 opening.add(new ResultLine.Raised(
                         namesakes.spell(raised.query(), cursor.name()), raised.asOf(), raised.keys()));
-                placed.add(new Cursor(cursor.name(), raised.asOf(), true).withLife(raised.query().startsAt()));
+                placed.add(new Cursor(cursor.name(), raised.asOf(), true)
+                        .withLife(raised.query().startsAt()));
             } else {
                 placed.add(new Cursor(
                         cursor.name(), cursor.after(), false, cursor.ended(), cursor.noticesAfter(), cursor.life()));

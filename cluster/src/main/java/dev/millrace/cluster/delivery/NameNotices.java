@@ -113,7 +113,8 @@ final class NameNotices implements CatalogFollower {
     /** Notices through this place are past their retention. They could have been about any earlier window. */
     void onDeleted(QueryInfo life, LateSource source, long place) {
         long from = Math.max(start.earliestStamp(), Math.max(0, life.completeFrom()));
-        // A cursor of the first kept window leads to a time that errs early, and nothing before that window concerns it.
+        // A cursor of the first kept window leads to a time that errs early, and nothing before that window concerns
+        // it.
         long closedEnd = start.earliestStamp() > 0 ? source.clock().endAt(place, view) : Math.max(from + 1, place);
         if (place > Math.max(deletedThrough, start.allAfter()) && closedEnd > from) {
             deletedThrough = place;

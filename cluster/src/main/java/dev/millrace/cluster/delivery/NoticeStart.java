@@ -26,18 +26,24 @@ record NoticeStart(long readAfter, long allAfter, long earliestStamp) {
             return after(given);
         }
         QueryInfo life = start.lives().get(0);
-        if (!start.fromNow() && start.after() <= life.givesEndsAfter() && !life.registration().takesOver()) {
+        if (!start.fromNow()
+                && start.after() <= life.givesEndsAfter()
+                && !life.registration().takesOver()) {
             return after(life.givesAfter());
         }
         long closedAt = start.fromNow() || start.cursor().raised()
                 ? view.time()
-                : Math.min(view.time(), Bookmark.of(life, Math.max(0, start.after() - 1), view).place());
+                : Math.min(
+                        view.time(),
+                        Bookmark.of(life, Math.max(0, start.after() - 1), view).place());
         WindowGrid grid = WindowGrid.of(life.registration().plan());
         long stamp = Math.max(0, grid.startOf(grid.firstEndAfter(Math.max(start.after(), life.givesEndsAfter()))));
         long readAfter = closedAt;
         for (LateSource source : LateSource.of(life, view)) {
             // No row from that stamp on is late before the first window that holds it has closed.
-            long end = source.twin().id() == Twin.idOf(life.id()) ? grid.firstEndAfter(stamp) - 1 : source.earliestStampFor(stamp);
+            long end = source.twin().id() == Twin.idOf(life.id())
+                    ? grid.firstEndAfter(stamp) - 1
+                    : source.earliestStampFor(stamp);
             readAfter = Math.min(readAfter, source.clock().placeOf(end, view));
         }
         return new NoticeStart(Math.max(readAfter, Math.min(closedAt, life.startsAt())), closedAt, stamp);

@@ -25,7 +25,8 @@ final class OtherLives {
         if (start.fromNow()
                 || after == 0
                 || (claimed != null
-                        && (claimed == Cursor.ANY_LIFE || kept.stream().anyMatch(life -> life.startsAt() == claimed)))) {
+                        && (claimed == Cursor.ANY_LIFE
+                                || kept.stream().anyMatch(life -> life.startsAt() == claimed)))) {
             return null;
         }
         QueryInfo first = start.lives().get(0);

@@ -43,7 +43,12 @@ final class Progress {
     private boolean openedMeasured;
 
     /** @param isResumed whether a user gave every cursor. Such a one resumes from the last progress, which must not take it back */
-    Progress(ClusterView view, List<Track> tracks, List<Start> starts, boolean isResumed, Supplier<ResultLine.@Nullable NoticeProgress> notices) {
+    Progress(
+            ClusterView view,
+            List<Track> tracks,
+            List<Start> starts,
+            boolean isResumed,
+            Supplier<ResultLine.@Nullable NoticeProgress> notices) {
         this.notices = notices;
         this.view = view;
         this.tracks = tracks;

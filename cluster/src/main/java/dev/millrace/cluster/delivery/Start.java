@@ -59,9 +59,8 @@ record Start(Cursor cursor, List<QueryInfo> lives, long after, boolean fromNow) 
         if (after < 0) {
             throw new MillraceException(ErrorCode.BAD_REQUEST, "\"after\" of query " + cursor.name() + " is negative");
         }
-        List<QueryInfo> fromOwn = lives.stream()
-                .dropWhile(life -> !isOf(cursor, life))
-                .toList();
+        List<QueryInfo> fromOwn =
+                lives.stream().dropWhile(life -> !isOf(cursor, life)).toList();
         lives = fromOwn.isEmpty() ? livesByTime(cursor, after, lives, view) : fromOwn;
         int first = 0;
         while (first < lives.size() - 1 && hasPassed(cursor, after, lives.get(first), lives.get(first + 1), view)) {

@@ -161,7 +161,7 @@ final class StreamNotices {
         });
     }
 
-    /** When one shard goes on without some batches, only it knows when they were accepted. Its own queries have exact {@code lost} lines. */
+    /** When one shard goes on without some batches, only it knows when they were accepted. It tells its own queries exactly. */
     private void tellLoss(Change.LossNamed loss, List<Audience> audience) {
         ShardId shard = loss.shard();
         Gap accepted = new Gap(loss.after(), loss.at());
@@ -182,7 +182,8 @@ final class StreamNotices {
 
     /** Those that a row which was accepted then, and was not late, could have had. */
     private Gap stampsOf(QueryInfo query, Gap accepted) {
-        Watermark rule = view.catalog().stream(query.registration().streamId()).schema().watermark();
+        Watermark rule =
+                view.catalog().stream(query.registration().streamId()).schema().watermark();
         WindowClock clock = query.clock();
         return query.measured() == null || rule == null
                 ? accepted

@@ -120,7 +120,8 @@ final class Subscriptions implements Ticks.Listener {
                         then.accept(after);
                     }
                 })
-                .start(List.of(new Start(new Cursor(query.key(), after), view.catalog().lives(query), after, false)));
+                .start(List.of(
+                        new Start(new Cursor(query.key(), after), view.catalog().lives(query), after, false)));
     }
 
     @Override

@@ -66,7 +66,9 @@ final class Track implements Reading, CatalogFollower {
         newestId = lives.lastKey();
         key = life.name().key();
         clientAfter = start.after();
-        knownLife = start.fromNow() || start.cursor().raised() ? null : start.cursor().life();
+        knownLife = start.fromNow() || start.cursor().raised()
+                ? null
+                : start.cursor().life();
         if (subscription.isForUser() && !Objects.equals(start.cursor().life(), life.startsAt())) {
             lostLife = LostLife.before(life, clientAfter, subscription.view());
             missed = lostLife == null ? OtherLives.missedBy(start, subscription.view()) : null;
@@ -260,7 +262,11 @@ final class Track implements Reading, CatalogFollower {
         if (through >= staysThrough()) {
             leaveLegs();
         }
-        if (stop != null && !stopped && stop.at() <= life.endsAt() && through >= stop.at() - 1 && subscription.hasToldNotices(this, stop.at() - 1)) {
+        if (stop != null
+                && !stopped
+                && stop.at() <= life.endsAt()
+                && through >= stop.at() - 1
+                && subscription.hasToldNotices(this, stop.at() - 1)) {
             stopped = true;
             leaveLegs();
             seemsOver = !hasLaterQuery();

@@ -70,7 +70,9 @@ final class TwinTrack implements Reading {
                 Math.min(
                         own == null ? Long.MAX_VALUE : own.stop().at() - 1,
                         above == null ? Long.MAX_VALUE : Twin.windowEnd(above.time() - 1)));
-        if (strand != null && view.shardMap().hasForked(life().id()) && !strand.stay().equals(stayAfter(through()))) {
+        if (strand != null
+                && view.shardMap().hasForked(life().id())
+                && !strand.stay().equals(stayAfter(through()))) {
             leaveLeg();
         }
     }
@@ -107,7 +109,8 @@ final class TwinTrack implements Reading {
 
     /** Whether its strand will have to be left, with no word from the catalog. */
     boolean hasAnEndInSight() {
-        return strand != null && (lastPlace != QueryInfo.NOT_DROPPED || strand.stay().through() != Stay.STILL_THERE);
+        return strand != null
+                && (lastPlace != QueryInfo.NOT_DROPPED || strand.stay().through() != Stay.STILL_THERE);
     }
 
     void leaveLeg() {

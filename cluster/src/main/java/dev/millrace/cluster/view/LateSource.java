@@ -74,7 +74,8 @@ public final class LateSource {
         for (int index = layers.size() - 1; index >= 0; index--) {
             long read = byId.getOrDefault(layers.get(index).query.id(), stamp);
             for (QueryInfo input : layers.get(index).inputs) {
-                byId.merge(input.id(), Spread.reachBackThrough(input.registration().wholePlan(), read), Math::min);
+                byId.merge(
+                        input.id(), Spread.reachBackThrough(input.registration().wholePlan(), read), Math::min);
             }
         }
         return byId.getOrDefault(Twin.queryOf(twin.id()), stamp);
@@ -82,7 +83,8 @@ public final class LateSource {
 
     private static LateRows inResultsOf(QueryInfo query, LateRows read, long acceptedBy) {
         LateRows rows = query.measured() == null ? spanning(read, acceptedBy - Twin.WINDOW_MS, acceptedBy) : read;
-        return spanning(rows, rows.from(), Spread.reachThrough(query.registration().wholePlan(), rows.to()));
+        return spanning(
+                rows, rows.from(), Spread.reachThrough(query.registration().wholePlan(), rows.to()));
     }
 
     private static LateRows spanning(LateRows rows, long from, long to) {

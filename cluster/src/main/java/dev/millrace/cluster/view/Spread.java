@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 /** How far rows that some queries lack reach through the layers above them. It remembers what it has found, so it is for one state of the catalog. */
 public final class Spread {
     /**
+     * What one query lacks.
+     *
      * @param streamId of the lowest query that lacks them
      * @param stamps in the rows that the query reads
      * @param isWindowed whether that query, or one between, puts rows into windows
@@ -38,7 +40,9 @@ public final class Spread {
         Gap own = lacking.apply(query);
         Hit hit = under(query);
         if (own != null) {
-            hit = hit == null ? new Hit(query.registration().streamId(), own, false) : hit.joinedWith(new Hit(hit.streamId, own, false));
+            hit = hit == null
+                    ? new Hit(query.registration().streamId(), own, false)
+                    : hit.joinedWith(new Hit(hit.streamId, own, false));
         }
         return hit == null || query.sizeMs() == 1 ? hit : new Hit(hit.streamId, hit.stamps, true);
     }

@@ -59,7 +59,10 @@ final class Seamless implements Promise {
                     checkNoDoubtIn(toldThrough, progress.time() - longestMs, history);
                 } else if (heard.line() instanceof ResultLine.StreamNotice told) {
                     require(
-                            history.isMarkedIn(replaced.stream, told.notice().from() - 1000, told.notice().to()),
+                            history.isMarkedIn(
+                                    replaced.stream,
+                                    told.notice().from() - 1000,
+                                    told.notice().to()),
                             () -> "it gave " + told);
                 } else {
                     require(heard.line() instanceof ResultLine.Failed, () -> "it gave " + heard.line());

@@ -120,7 +120,10 @@ final class Stacked implements Promise {
                 require(
                         history.streams.stream()
                                 .anyMatch(stream -> stream.name().equals(told.stream())
-                                        && history.isMarkedIn(stream, told.notice().from() - 1000, told.notice().to())),
+                                        && history.isMarkedIn(
+                                                stream,
+                                                told.notice().from() - 1000,
+                                                told.notice().to())),
                         () -> layer.name() + " gave " + told);
             } else {
                 require(line instanceof ResultLine.Failed, () -> layer.name() + " gave " + line);

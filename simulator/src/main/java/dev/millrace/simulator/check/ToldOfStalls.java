@@ -28,7 +28,9 @@ final class ToldOfStalls implements Promise {
 
     private void checkName(Session session, Cursor cursor, History history) {
         List<Life> lives = history.livesOf(cursor.name());
-        long after = Objects.requireNonNullElseGet(cursor.after(), () -> ((ResultLine.Progress) session.lines.get(0).line()).time());
+        long after = Objects.requireNonNullElseGet(
+                cursor.after(),
+                () -> ((ResultLine.Progress) session.lines.get(0).line()).time());
         List<Gap> untold = new ArrayList<>();
         lives.stream()
                 .filter(life -> life.spec().window() != null && !wasStopped(session, life))

@@ -65,7 +65,8 @@ final class LateNoticesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"HOP(s, ts, INTERVAL '1 s', INTERVAL '30 s')", "TUMBLE(q, window_end, INTERVAL '1' MINUTE)"})
+    @ValueSource(
+            strings = {"HOP(s, ts, INTERVAL '1 s', INTERVAL '30 s')", "TUMBLE(q, window_end, INTERVAL '1' MINUTE)"})
     void aNewSubscriberIsToldOfEarlierRowsThatAWindowToComeLacks(String from) {
         desk.sql(count("long", from));
         desk.send(T + 10_000);
@@ -116,8 +117,8 @@ final class LateNoticesTest {
                 .containsExactly(new Notice(Notice.Cause.LATE, T + 500, T + 1_000, 1, at));
         assertThat(Desk.noticesIn(lines, "both"))
                 .containsExactly(new Notice(Notice.Cause.LATE, T + 500, T + 5_000, 2, at));
-        List<ResultLine> stored = desk.follow(
-                new Cursor("both", 0L), new Cursor("also", 0L).withNoticesAfter(at), new Cursor("q", 0L));
+        List<ResultLine> stored =
+                desk.follow(new Cursor("both", 0L), new Cursor("also", 0L).withNoticesAfter(at), new Cursor("q", 0L));
         assertThat(Desk.noticesIn(stored, "both")).isEqualTo(Desk.noticesIn(lines, "both"));
         assertThat(Desk.noticesIn(stored, "also")).isEmpty();
     }
@@ -154,7 +155,7 @@ final class LateNoticesTest {
         desk.send(T + 10_000);
         List<ResultLine> live = desk.follow(new Cursor("r", 0L));
         for (int step = 1; step <= 40; step++) {
-            desk.send(T, T + 10_000 + 200 * step);
+            desk.send(T, T + 10_000 + 200L * step);
             desk.world.runFor(130);
             if (step == 10) {
                 desk.sql(count("r", "TUMBLE(" + source + ", INTERVAL '2 s')"));

@@ -32,7 +32,10 @@ final class StallNoticesTest {
     @BeforeEach
     void sendSteadily() {
         String address = desk.status().leader();
-        leader = desk.fleet.hosts().stream().filter(host -> host.address().equals(address)).findAny().orElseThrow();
+        leader = desk.fleet.hosts().stream()
+                .filter(host -> host.address().equals(address))
+                .findAny()
+                .orElseThrow();
         entry = desk.fleet.hosts().get(desk.fleet.hosts().get(1).equals(leader) ? 2 : 1);
         desk.world.every(200, () -> desk.sendThrough(entry));
         desk.world.runFor(3_000);
@@ -71,11 +74,10 @@ final class StallNoticesTest {
         stall();
         Notice direct = desk.notices("seconds").get(0);
 
-        List<ResultLine> lines = desk.follow(List.of(
-                        "alert", "over_alert", "seconds", "measured", "sliding", "alert_sums", "over_sliding")
-                .stream()
-                .map(name -> new Cursor(name, 0L))
-                .toArray(Cursor[]::new));
+        List<ResultLine> lines = desk.follow(
+                List.of("alert", "over_alert", "seconds", "measured", "sliding", "alert_sums", "over_sliding").stream()
+                        .map(name -> new Cursor(name, 0L))
+                        .toArray(Cursor[]::new));
 
         assertThat(Desk.only(ResultLine.StreamNotice.class, lines))
                 .containsExactly(
@@ -102,11 +104,9 @@ final class StallNoticesTest {
 
     @Test
     void everyNodeTellsTheSameAfterItsDiskIsLostAndTheQueryHasForkedOrBeenDropped() {
-        desk.outgrow(
-                desk.view(0).catalog().findLives("seconds").get(0),
-                List.of(new long[] {
-                    desk.view(0).catalog().findLives("seconds").get(0).id()
-                }));
+        desk.outgrow(desk.view(0).catalog().findLives("seconds").get(0), List.of(new long[] {
+            desk.view(0).catalog().findLives("seconds").get(0).id()
+        }));
         stall();
         Notice direct = desk.notices("seconds").get(0);
         Notice above = desk.notices("over_sliding").get(0);

@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WindowScan implements Source, Subscriber {
     private static final long POLL_MS = 5;
+    private static final long NOTICE_POLL_MS = 2;
     private static final long PATIENCE_S = 10;
 
     /** A row is held as bytes, and then as text too. */
@@ -43,6 +45,7 @@ final class WindowScan implements Source, Subscriber {
     private final KeptResults kept;
     private final WindowRange range;
     private final BlockingQueue<Delivered> deliveries = new LinkedBlockingQueue<>();
+    private final RangeNotices notices;
     private @Nullable CompletableFuture<Subscription> subscription;
     private Delivered delivered = new Delivered(Collections.emptyIterator(), () -> {});
     private ResultLine.@Nullable Window window;
@@ -76,6 +79,7 @@ final class WindowScan implements Source, Subscriber {
         this.kept = kept;
         this.range = range;
         reached = range.after();
+        notices = new RangeNotices(kept, range);
         longRow = context.reader().newPart();
         leftOver = context.reader().newPart();
     }
@@ -141,6 +145,11 @@ final class WindowScan implements Source, Subscriber {
     }
 
     private void take(ResultLine line) {
+        if (line instanceof ResultLine.StreamNotice shared) {
+            notices.add(shared.notice());
+            return;
+        }
+        notices.tell(context.notices());
         if (line instanceof ResultLine.Window next) {
             reach(next.end());
             if (next.end() <= range.through() && counts(next.query())) {
@@ -212,7 +221,11 @@ final class WindowScan implements Source, Subscriber {
             }
             open.askForProgress();
         }
-        throw SqlState.CANNOT_CONNECT_NOW.because(
+        throw stale();
+    }
+
+    private PgException stale() {
+        return SqlState.CANNOT_CONNECT_NOW.because(
                 "the results of " + kept.query().name().written() + " have stood at " + Values.time(reached) + " for "
                         + PATIENCE_S + " s, so the answer would be stale");
     }
@@ -221,11 +234,33 @@ final class WindowScan implements Source, Subscriber {
         if (subscription != null) {
             return subscription.join();
         }
-        subscription =
-                context.node().subscribe(List.of(new Cursor(kept.query().name().key(), range.after())), this);
+        List<Cursor> cursors = List.of(new Cursor(kept.query().name().key(), range.after()).withLife(Cursor.ANY_LIFE));
+        subscription = context.node().subscribe(cursors, this);
+        if (notices.mayHaveLateRows()) {
+            gatherNotices(context.node().subscribe(cursors, notices));
+        }
         Subscription open = context.interruption().await(subscription);
         open.start();
         return open;
+    }
+
+    private void gatherNotices(CompletableFuture<Subscription> asked) {
+        try {
+            Subscription open = context.interruption().await(asked);
+            open.start();
+            long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(PATIENCE_S);
+            while (!notices.gathered().isDone()) {
+                if (System.nanoTime() - deadline > 0) {
+                    throw stale();
+                }
+                context.interruption().check();
+                open.askForProgress();
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(NOTICE_POLL_MS));
+            }
+            context.interruption().await(notices.gathered());
+        } finally {
+            var unused = asked.thenAccept(Subscription::cancel);
+        }
     }
 
     private @Nullable Delivered poll() {

@@ -1,0 +1,139 @@
+package dev.millrace.cli;
+
+import static dev.millrace.cli.CommandsTest.succeed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.client.Cursor;
+import dev.millrace.client.MillraceClient;
+import dev.millrace.client.Producer;
+import dev.millrace.client.Subscription;
+import dev.millrace.client.SubscriptionListener;
+import dev.millrace.client.Window;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each client shows a late row, against a real node. The row is for the second of {@code q}'s many windows. */
+@Timeout(300)
+class NoticesTest {
+    private static final long T = 1_600_000_000_000L;
+    private static final int WINDOWS = 20_000;
+
+    @TempDir
+    static Path dir;
+
+    private static PostgresCluster cluster;
+    private static String url;
+    private static MillraceClient client;
+
+    @BeforeAll
+    static void sendALateRow() {
+        cluster = PostgresCluster.start(dir, 1, false);
+        url = "--url=http://127.0.0.1:" + cluster.port();
+        client = MillraceClient.connect(List.of(URI.create("http://127.0.0.1:" + cluster.port())));
+        client.sql("""
+                CREATE STREAM s (ts TIMESTAMP, k INT, WATERMARK FOR ts AS ts);
+                CREATE QUERY q AS SELECT k, COUNT(*) AS n FROM TUMBLE(s, ts, INTERVAL '1' SECOND) GROUP BY window_end, k;
+                CREATE QUERY above AS SELECT n FROM q WHERE n > 9""");
+        try (Producer producer = client.producer("s")) {
+            for (long second = 0; second <= WINDOWS; second++) {
+                var unused = producer.append(T + 1000 * second, 1);
+                unused = producer.append(T + 1000 * second, 2);
+            }
+        }
+        CompletableFuture<Void> told = new CompletableFuture<>();
+        try (Subscription subscription = client.subscribe(List.of(Cursor.fromStart("q")), new SubscriptionListener() {
+            @Override
+            public void onWindow(Window window) {
+                if (window.end() == T + 1000L * WINDOWS) {
+                    var unused = client.producer("s").append(T + 1500, 1);
+                }
+            }
+
+            @Override
+            public void onLoss(String query, long from, long to) {
+                assertThat(List.of(from, to)).containsExactly(T + 1500, T + 1501);
+                told.complete(null);
+            }
+        })) {
+            CompletableFuture.anyOf(told, subscription.done()).join();
+        }
+    }
+
+    @AfterAll
+    static void stopNode() {
+        client.close();
+        cluster.stop();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"q", "above"})
+    void aSelectTellsOfItIfItsRangeHasThatWindow(String query) {
+        String select = "SELECT n FROM " + query + " WHERE window_end ";
+        assertThat(succeed("sql", url, select + "> " + T + " LIMIT 1"))
+                .contains("notice: 1 row came late, so results of " + query + " may be short");
+        assertThat(succeed("sql", url, select + "<= " + (T + 1000))).doesNotContain("came late");
+        assertThat(succeed("sql", url, select + "> " + (T + 2000) + " LIMIT 1")).doesNotContain("came late");
+    }
+
+    @Test
+    void soDoesOneOverPostgresProtocol() throws SQLException {
+        try (Connection connection = cluster.connect(0, "", "");
+                Statement statement = connection.createStatement()) {
+            statement.execute("SELECT COUNT(*) FROM q");
+            assertThat((Throwable) statement.getWarnings()).hasMessageContaining("1 row came late");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void tailPrintsEachLineOnceToAFileThoughItIsKilled(boolean json) throws Exception {
+        Path output = Files.createFile(dir.resolve("output" + json));
+        int lineCount = (json ? 1 : 2) * WINDOWS + 1;
+        for (int enough : new int[] {50, WINDOWS / 4, WINDOWS / 2, lineCount}) {
+            Process tail = tailInto(output, json);
+            try {
+                while (tail.isAlive() && newlinesIn(output) < enough) {
+                    Thread.sleep(5);
+                }
+            } finally {
+                tail.destroyForcibly().onExit().join();
+            }
+        }
+
+        List<String> lines = Files.readAllLines(output);
+        assertThat(lines).hasSize(lineCount);
+        assertThat(lines.stream().distinct()).hasSize(lineCount);
+        assertThat(lines.stream().filter(line -> line.contains("late")))
+                .singleElement()
+                .asString()
+                .contains(json ? "\"count\":1},\"at\":" : "[late]  1 row came late");
+    }
+
+    private static long newlinesIn(Path file) throws IOException {
+        return Files.readString(file).chars().filter(each -> each == '\n').count();
+    }
+
+    private static Process tailInto(Path output, boolean json) throws IOException {
+        return ResumingTest.command(Stream.concat(
+                                Stream.of("tail", url, "q", "--from-start", "--cursor=" + output + ".cursor"),
+                                json ? Stream.of("--json") : Stream.of())
+                        .toArray(String[]::new))
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(output.toFile()))
+                .start();
+    }
+}
