@@ -219,15 +219,17 @@ final class HeldUpRowsTest {
         long from = desk.now();
         suffer(trouble, forMs);
         long to = desk.now();
-        desk.world.runFor(15_000);
+        // Within the grace for retries, no time is added for a backlog.
+        long backlogMs = forMs > 2_500 ? forMs : 0;
+        desk.world.runFor(15_000 + backlogMs);
 
         for (String name : List.of("q", "layered")) {
             assertThat(windows(name))
-                    .filteredOn(window -> window.end() >= from + 500 && window.start() < to + 200)
+                    .filteredOn(window -> window.end() >= from + 500 && window.start() < to + Math.max(200, backlogMs - 1_000))
                     .isNotEmpty()
                     .allMatch(ResultLine.Window::gap);
             assertThat(windows(name))
-                    .filteredOn(window -> window.end() < from || window.start() > to + 12_000)
+                    .filteredOn(window -> window.end() < from || window.start() > to + 12_000 + backlogMs)
                     .isNotEmpty()
                     .noneMatch(ResultLine.Window::gap);
         }
