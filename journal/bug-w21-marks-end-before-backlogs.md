@@ -62,3 +62,29 @@ already were (`norWhenItGainsNothingAndSomeOfItsRowsWereAlreadyThatLate`). To fo
 **Test.** `BacklogsTest`.
 
 **Cost.** Holds and marks last until the slowest producer has caught up. One that never does, or a straggler that first shows in a stall, marks its stream for 10 minutes. A node follows up to 8,192 producers at once. A stream with late rows adds a change to a tick about every 30 s.
+
+## Release 0.4.0: one rule in place of the guesses
+
+Everything above followed producers at their entry nodes, by how late they were and whether they gained. Each fix needed another exception, and nine cases stayed open. `Backlogs`,
+`Setbacks` and `Laggards` (479 lines) are gone. The sequencer now gets each request's sender and median stamp, and `SteadyProducers` applies the rule in docs/time.md. It needs no
+hand-over between nodes, and survives a restart because it is in the voters' state. What it does not wait for is told in notices.
+
+| Choice | Why |
+|---|---|
+| A steady producer is awaited again if it sends rows of the stall while the spell lasts | On a watermark that follows the data, a slow producer's first request may land before the quick one has moved the watermark, and so look on time |
+| An address that does so is awaited until it has sent no late request for 15 s | Several producers may share it, and the quick one would release the slow one at once. To treat every address so would add 15 s to each hold of a lone producer with no id |
+| Nothing is held until the watermark would pass an awaited producer's last stamp | Otherwise a stream with a delay of an hour would be held for 15 s after each hiccup, and so would one whose only producer had finished |
+| Silence counts from the stall's last sign | Producers that wait for an absent node are silent for as long as it is away |
+| Marks on `accepted_at` are lengthened second by second | Made at once, a mark of 10 minutes would hide the signs of the next stall |
+| Waiting for an absent node adds no time for a backlog, but its return does | After `declare-lost` no backlog comes |
+| The sender and the median go in a new submission, `StampedBatch` | Stored requests keep their components, and streams with no watermark pay nothing |
+
+Of `BacklogsTest`'s 54 cases, 45 passed before. Six of the other nine now end whole or marked. These do not:
+
+| Case | Now |
+|---|---|
+| A producer gains nothing for over 10 minutes | Told in notices |
+| All producers of a watermark on the data stay behind together, and one then catches up. This was marked before | Told in notices. To judge them by the clock would mark a paced replay for 10 minutes after every pause |
+| On `accepted_at`, the backlog lands later than as long again as the stall | Its windows count what was accepted, unmarked. No stamp tells it from a real burst |
+
+The first stall after an upgrade is the upgrade itself, when no producer is known to be steady yet. Its backlog gets the plain hold, and then notices.

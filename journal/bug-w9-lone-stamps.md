@@ -50,3 +50,6 @@ replays. Moving the watermark only as far as the open windows need would keep `p
 **Tests.** `DataClockTest`, `MeasuredAlarmTest` and `ReportedTimeFaultsTest`. What is left is in `WrongStampsTest`.
 
 **Cost.** The windows that a far later row closes come 2 s later. An entry node sorts each request whose stamps span over a minute, where that was a day.
+
+**After a restart, a replay's last row took over 20 s to close its windows.** The pause that it needs is four of the stream's usual intervals between requests, and the restart had counted as one.
+From the seventh edition an interval with a stall in it is skipped. Forgetting the pace altogether was rejected, since a slow live stream would then believe a wrong stamp after 2 s.

@@ -3,6 +3,9 @@
 BOUND_MS = 20_000
 # The most that retries are given after the bound.
 RETRIES_MS = 8_500
+# Signs that are closer together belong to one stall.
+_GRACE_MS = 3_500
+_LONGEST_BACKLOG_MS = 600_000
 _SLOW_MS = 500
 # A stall of half a second delays some pulse by at least this.
 _NOTICED_MS = 200
@@ -10,6 +13,17 @@ _NOTICED_MS = 200
 _DOUBT_MS = 530
 # The longest between two pulses of one node.
 _PULSE_GAP_MS = 300
+
+
+def _joined(spans):
+    """Signs belong to one stall while the retries of the last may still be coming."""
+    stalls = []
+    for start, end in sorted(spans):
+        if stalls and start <= stalls[-1][1] + _GRACE_MS:
+            stalls[-1][1] = max(stalls[-1][1], end)
+        else:
+            stalls.append([start, end])
+    return [(first, last) for first, last in stalls if last - first > _GRACE_MS / 2]
 
 
 class Holds:
@@ -23,6 +37,11 @@ class Holds:
         calls = [*events["pulse"], *events["attempt"]]
         waits = [(call.sent, call.got) for call in calls if call.got - call.sent > _NOTICED_MS]
         self._delays = self._signs + waits
+        self._backlogs = [
+            (last, last + min(last - first, _LONGEST_BACKLOG_MS))
+            for first, last in _joined(self._delays)
+            if any(begin < last and first < until for begin, until in self.spans)
+        ]
         self._silences = waits + [(call.sent, call.got) for call in calls if call.status == 0]
         self._ahead = [c.time for c in events["clock"] if any("ahead of the voters' clocks" in p for p in c.problems)]
 
@@ -37,6 +56,10 @@ class Holds:
         """A hold overlaps the span, and some client was kept waiting or refused in it or just before."""
         held = any(begin < end and start < until for begin, until in self.spans)
         return held and any(sent < end + _SLOW_MS and start < got + RETRIES_MS for sent, got in self._delays)
+
+    def may_have_had_a_backlog(self, start, end):
+        """A stall's marks go on for as long again as clients were kept waiting or refused, if a hold shows that it was one."""
+        return any(last < end and start < landed + RETRIES_MS for last, landed in self._backlogs)
 
     def may_have_begun_to_stall(self, end):
         """A hold is listed only once a stall is known, and marks reach back to its start. A client must have met it by then."""

@@ -197,7 +197,7 @@ def _may_have_been_delayed(evidence, line):
 def _may_delay(evidence, start, end):
     holds = evidence.holds
     stalled = holds.may_have_stalled(start, end) or holds.may_have_begun_to_stall(end)
-    return stalled or holds.may_not_have_waited(start, end)
+    return stalled or holds.may_have_had_a_backlog(start, end) or holds.may_not_have_waited(start, end)
 
 
 def only_gaps_mark_windows(evidence):
