@@ -42,8 +42,14 @@ final class CheckedSession implements Session {
     private final Backend node;
     private final Pass pass;
     private final Caller caller;
+    private final String client;
 
     CheckedSession(Backend node, Pass pass) {
+        this(node, pass, "");
+    }
+
+    private CheckedSession(Backend node, Pass pass, String client) {
+        this.client = client;
         this.node = node;
         this.pass = pass;
         caller = pass.caller();
@@ -52,6 +58,11 @@ final class CheckedSession implements Session {
     @Override
     public Caller caller() {
         return caller;
+    }
+
+    @Override
+    public Session from(String address) {
+        return new CheckedSession(node, pass, address);
     }
 
     @Override
@@ -88,7 +99,7 @@ final class CheckedSession implements Session {
     @Override
     public CompletableFuture<Ack> ingest(
             String stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number) {
-        CompletableFuture<Ack> reply = checked(() -> node.ingest(stream, format, body, own(number)), Role.INGEST);
+        CompletableFuture<Ack> reply = checked(() -> node.ingest(stream, format, body, own(number), client), Role.INGEST);
         if (reply.isCompletedExceptionally()) {
             node.watch(stream, reply);
         }

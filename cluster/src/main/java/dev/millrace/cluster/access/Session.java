@@ -24,6 +24,9 @@ public interface Session extends NodeApi {
 
     Caller caller();
 
+    /** This session, for requests from one address. Producers with no id are told apart by it. */
+    Session from(String client);
+
     /** As far as this node knows. A protocol must then give no more of what it has fetched. See {@link Gate#onRevocation}. */
     boolean isRevoked();
 

@@ -1,5 +1,6 @@
 package dev.millrace.server.http;
 
+import java.net.InetSocketAddress;
 import dev.millrace.cluster.access.Session;
 import dev.millrace.cluster.view.Role;
 import dev.millrace.records.ErrorCode;
@@ -24,10 +25,12 @@ final class Reception {
 
     private final Site site;
     private final Channel channel;
+    private final String client;
 
     Reception(Site site, Channel channel) {
         this.site = site;
         this.channel = channel;
+        client = channel.remoteAddress() instanceof InetSocketAddress remote ? remote.getHostString() : "";
     }
 
     /**
@@ -58,9 +61,9 @@ final class Reception {
                 ? site.gate().admitProducer(secret)
                 : site.gate().admit(secret);
         return admission.isDone()
-                ? admission.thenApply(session -> open(route, request.by(session)))
+                ? admission.thenApply(session -> open(route, request.by(session.from(client))))
                 : admission.handleAsync(
-                        (session, failure) -> open(route, request.by(Futures.join(admission))), request.thread());
+                        (session, failure) -> open(route, request.by(Futures.join(admission).from(client))), request.thread());
     }
 
     /** The session checks each call too. This spares reading the body of a request that it would refuse. */

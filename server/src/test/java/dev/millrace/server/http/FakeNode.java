@@ -50,6 +50,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A node with one stream, which records what it is asked and lets the test choose when and how it answers. */
 final class FakeNode implements Session, Gate {
+    volatile String client = "";
+
     final List<String> refusedStreams = new CopyOnWriteArrayList<>();
     static final Schema SCHEMA = new Schema(
             List.of(
@@ -277,6 +279,12 @@ final class FakeNode implements Session, Gate {
     @Override
     public boolean isRevoked() {
         return revoked;
+    }
+
+    @Override
+    public Session from(String address) {
+        client = address;
+        return this;
     }
 
     @Override
