@@ -1,5 +1,6 @@
 package dev.millrace.cluster.sequencer;
 
+import java.util.OptionalLong;
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
@@ -48,14 +49,13 @@ public final class HoldRule {
     /** Comes before the tick with this time judges any row, while the view still has the time of the one before. */
     void apply(Proposal proposal, long time) {
         boolean isThird = follows(Edition.THIRD, proposal);
-        boolean isSeventh = follows(Edition.SEVENTH, proposal);
         for (Decision decision : proposal.decisions()) {
             if (decision instanceof Decision.AllHeldUp all) {
                 view.catalog().liveStreams().stream()
                         .filter(stream -> all.pastBound() || all.overdueMs() > Patience.of(stream))
                         .forEach(stream -> cover(stream, time, 0, all.pastBound(), isThird));
                 if (isThird && (all.pastBound() || all.overdueMs() > Patience.MOST_MS)) {
-                    view.catalog().liveStreams().forEach(stream -> noteStall(stream, time, 0, isSeventh));
+                    view.catalog().liveStreams().forEach(stream -> noteStall(stream, proposal, time, 0));
                 }
             } else if (decision instanceof Decision.ClocksSeemFast fast) {
                 view.catalog().liveStreams().stream()
@@ -77,7 +77,7 @@ public final class HoldRule {
             } else if (envelope.submission() instanceof Submission.Stalled stalled) {
                 for (StreamInfo stream : streamsOf(stalled.sign())) {
                     cover(stream, time, stalled.sign().retryAfterMs(), false, isThird);
-                    noteStall(stream, time, stalled.sign().retryAfterMs(), isSeventh);
+                    noteStall(stream, proposal, time, stalled.sign().retryAfterMs());
                 }
             } else if (envelope.submission() instanceof Submission.LateAsUsual usual) {
                 noteLateness(usual, time);
@@ -98,7 +98,7 @@ public final class HoldRule {
         // Each mark ends at a whole second, so one tick in each is enough.
         if (until(time, 0) > until(view.time(), 0)) {
             view.stranded().forEach(stranded -> markStranded(stranded, time));
-            recovery.landingAfter(time + GRACE_MS).forEach(stream -> lengthenDelay(stream, time));
+            recovery.stillLanding().forEach(stream -> lengthenDelay(stream, time));
             recovery.forgetLapsed();
         }
         for (Decision decision : proposal.decisions()) {
@@ -123,11 +123,21 @@ public final class HoldRule {
         }
     }
 
-    private void noteStall(StreamInfo stream, long time, long waitMs, boolean isSeventh) {
+    private void noteStall(StreamInfo stream, Proposal proposal, long time, long waitMs) {
         markDelay(stream, until(time, waitMs));
-        if (isSeventh && takesRecords(stream)) {
-            recovery.noteStall(stream.id(), time, until(time, waitMs), true);
+        if (follows(Edition.SEVENTH, proposal) && takesRecords(stream)) {
+            recovery.noteStall(stream.id(), stalledSince(proposal, time), time, until(time, waitMs), OptionalLong.of(time + Math.min(waitMs, LONGEST_ASKED_WAIT_MS)));
         }
+    }
+
+    /** No backlog builds up in the time that a step of the clocks skips. */
+    private long stalledSince(Proposal proposal, long time) {
+        for (Decision decision : proposal.decisions()) {
+            if (decision instanceof Decision.OutOfStep off && off.kind() == Decision.OutOfStep.Kind.BENT && jumps(off, time)) {
+                return time - off.ranMs();
+            }
+        }
+        return view.sealedThrough();
     }
 
     /** Only for logs of release 0.3.0, whose ticks must come out the same. */
@@ -195,7 +205,7 @@ public final class HoldRule {
             if (takesRecords(stream) && (time <= stranded.anyStreamUntil() || streamIds.contains(stream.id()))) {
                 markDelay(stream, until(time, 0));
                 if (view.follows(Edition.SEVENTH)) {
-                    recovery.noteStall(stream.id(), time, until(time, 0), false);
+                    recovery.noteStall(stream.id(), view.time(), time, until(time, 0), OptionalLong.empty());
                 }
                 mark(stream, view.spells(stream.id()).holds().clockAt(view.time()), until(time, 0), true);
             }

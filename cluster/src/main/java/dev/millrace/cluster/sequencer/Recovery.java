@@ -1,5 +1,6 @@
 package dev.millrace.cluster.sequencer;
 
+import java.util.OptionalLong;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Spells;
 import dev.millrace.cluster.view.StreamInfo;
@@ -29,12 +30,12 @@ final class Recovery {
     /**
      * For each sign of a stall, before the tick with this time has been applied.
      *
-     * @param mayEnd false if the rows wait for a node that is away, whose return is a sign of its own
+     * @param endsAt when rows may flow again. It is empty if they wait for a node that is away, whose return is a sign of its own
      */
-    void noteStall(int streamId, long time, long until, boolean mayEnd) {
+    void noteStall(int streamId, long from, long time, long until, OptionalLong endsAt) {
         Stall last = stalls.get(streamId);
-        Stall stall = Stall.afterSign(last, streamId, view.sealedThrough(), time, until);
-        stalls.put(streamId, mayEnd ? stall.withBacklog() : stall);
+        Stall stall = Stall.afterSign(last, streamId, from, time, until);
+        stalls.put(streamId, endsAt.isPresent() ? stall.withBacklogFrom(endsAt.getAsLong()) : stall);
         if (last == null || Lane.WHOLE_SECONDS.epochEnd(time) > Lane.WHOLE_SECONDS.epochEnd(last.signAt())) {
             producers.awaitAll(streamId, view.time(), time);
         }
@@ -63,10 +64,10 @@ final class Recovery {
                 : streamIds.stream().map(view.catalog()::stream).toList();
     }
 
-    /** Once a second: the streams in which a backlog may be landing even after this time. */
-    List<StreamInfo> landingAfter(long time) {
+    /** Once a second: the streams whose marks on {@code accepted_at} would end before their backlogs have landed. */
+    List<StreamInfo> stillLanding() {
         return stalls.values().stream()
-                .filter(stall -> stall.backlogUntil() > time)
+                .filter(stall -> stall.backlogUntil() > view.spells(stall.streamId()).delayedBefore())
                 .map(stall -> view.catalog().stream(stall.streamId()))
                 .toList();
     }

@@ -22,9 +22,9 @@ record Stall(int streamId, long from, long signAt, long until, long backlogUntil
                 streamId, from <= last.until ? last.from : from, time, Math.max(until, last.until), last.backlogUntil);
     }
 
-    /** If it ends now, its backlog takes as long again. */
-    Stall withBacklog() {
-        long landedAt = signAt + Math.min(lengthMs(), LONGEST_BACKLOG_MS);
+    /** If rows flow again from this time, their backlog takes as long again. */
+    Stall withBacklogFrom(long endsAt) {
+        long landedAt = endsAt + Math.min(endsAt - from, LONGEST_BACKLOG_MS);
         return new Stall(streamId, from, signAt, until, Math.max(backlogUntil, landedAt));
     }
 

@@ -36,7 +36,7 @@ final class SteadyProducers {
     private static final int MOST = 200_000;
 
     /**
-     * @param stamp the median of its last request that was on time, or that came while it was awaited
+     * @param stamp the median of its last request that was on time
      * @param strayAt when it last sent a late request while it was not awaited
      */
     record Producer(long id, long onTimeSince, long onTimeAt, long stamp, long strayAt) {}

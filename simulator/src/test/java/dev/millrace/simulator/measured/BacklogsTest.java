@@ -5,6 +5,7 @@ import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.ON_DATA;
 import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.count;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.access.Backend;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.records.Notice;
@@ -336,6 +337,54 @@ final class BacklogsTest {
         assertWholeOrMarked();
     }
 
+    @Test
+    void norWhenOnlyTheirAddressesTellThemApartAndTheSlowOneRests() {
+        define(false);
+        new Gateway(null, 1, 0, 0).send(0);
+        Gateway slow = new Gateway(null, 1, 200, 0);
+        slow.address = "192.0.2.2";
+        slow.send(0);
+        pauseAll(8_000);
+        slow.roundTripMs = 7_000;
+        desk.world.runFor(25_000);
+        assertThat(desk.status().problems()).singleElement().asString().contains("still behind after a stall: 1.");
+        slow.roundTripMs = 100;
+        desk.world.runFor(40_000);
+
+        assertWholeOrMarked();
+    }
+
+    @Test
+    void aProducerThatEndedInTheStallIsWaitedForFifteenSecondsAndMarksNothing() {
+        begin(false);
+        Gateway ending = new Gateway("ending", 1, 200, 0);
+        ending.send(0);
+        pauseAll(2_000);
+        ending.roundTripMs = 3_600_000;
+        long resumedAt = desk.now();
+        desk.world.runFor(30_000);
+
+        assertThat(desk.view(0).spells(0).holds().lastUntil() - resumedAt).isBetween(15_000L, 20_000L);
+        assertThat(desk.view(0).spells(0).markedBefore()).isZero();
+    }
+
+    @Test
+    void aThousandProducersThatComeAndGoBeginNoHold() {
+        define(false);
+        Random random = new Random(1);
+        for (int round = 0; round < 40; round++) {
+            for (int producer = 25 * round; producer < 25 * round + 1_000; producer++) {
+                long ageMs = random.nextInt(100) < 5 ? 5_000 : random.nextInt(500);
+                sendOnce(producer % 3, new ProducerNumber("meter" + producer, round), desk.now() - ageMs);
+                desk.world.runFor(producer % 2);
+            }
+        }
+
+        assertThat(desk.view(0).nextOffset(0)).isGreaterThan(39_000);
+        assertThat(desk.view(0).spells(0).holds().all()).isEmpty();
+        assertThat(desk.view(0).spells(0).delayedBefore()).isZero();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void norAfterTheReturnOfTheOnlyNodeThatTheGatewayKnows(boolean followsData) {
@@ -409,16 +458,27 @@ final class BacklogsTest {
         });
     }
 
-    @KnownBug("W21")
     @Test
     void alsoIfTheBacklogLandsOnlyAfterAWhile() {
+        begin(false);
+        assertArrivalsAreMarked(this::landLate);
+    }
+
+    /** With no stamps to go by, it must land within as long again as the stall. */
+    @Test
+    void evenWithNoWatermark() {
         beginWith("");
         assertArrivalsAreMarked(slow -> {
-            pauseAll(15_000);
-            slow.roundTripMs = PERIOD_MS;
-            desk.world.runFor(10_000);
-            slow.roundTripMs = 200;
+            landLate(slow);
+            slow.roundTripMs = 50;
         });
+    }
+
+    private void landLate(Gateway slow) {
+        pauseAll(15_000);
+        slow.roundTripMs = PERIOD_MS;
+        desk.world.runFor(10_000);
+        slow.roundTripMs = 200;
     }
 
     @Test
@@ -602,6 +662,7 @@ final class BacklogsTest {
         @Nullable
         String id;
 
+        String address = "192.0.2.1";
         Host entry;
         long roundTripMs;
         private final long ageMs;
@@ -628,7 +689,7 @@ final class BacklogsTest {
                     () -> desk.fleet.call(
                             "ingest",
                             entry,
-                            node -> node.ingest("s", RecordFormat.NDJSON, rows, numbered),
+                            node -> ((Backend) node).ingest("s", RecordFormat.NDJSON, rows, numbered, address),
                             ack -> send(number + 1),
                             error -> send(number, rows, 100 + roundTripMs)));
         }
