@@ -99,7 +99,8 @@ final class CheckedSession implements Session {
     @Override
     public CompletableFuture<Ack> ingest(
             String stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number) {
-        CompletableFuture<Ack> reply = checked(() -> node.ingest(stream, format, body, own(number), client), Role.INGEST);
+        CompletableFuture<Ack> reply =
+                checked(() -> node.ingest(stream, format, body, own(number), client), Role.INGEST);
         if (reply.isCompletedExceptionally()) {
             node.watch(stream, reply);
         }

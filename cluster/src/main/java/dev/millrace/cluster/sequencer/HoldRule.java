@@ -1,6 +1,5 @@
 package dev.millrace.cluster.sequencer;
 
-import java.util.OptionalLong;
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
@@ -16,6 +15,7 @@ import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.records.Watermark;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -126,14 +126,21 @@ public final class HoldRule {
     private void noteStall(StreamInfo stream, Proposal proposal, long time, long waitMs) {
         markDelay(stream, until(time, waitMs));
         if (follows(Edition.SEVENTH, proposal) && takesRecords(stream)) {
-            recovery.noteStall(stream.id(), stalledSince(proposal, time), time, until(time, waitMs), OptionalLong.of(time + Math.min(waitMs, LONGEST_ASKED_WAIT_MS)));
+            recovery.noteStall(
+                    stream.id(),
+                    stalledSince(proposal, time),
+                    time,
+                    until(time, waitMs),
+                    OptionalLong.of(time + Math.min(waitMs, LONGEST_ASKED_WAIT_MS)));
         }
     }
 
     /** No backlog builds up in the time that a step of the clocks skips. */
     private long stalledSince(Proposal proposal, long time) {
         for (Decision decision : proposal.decisions()) {
-            if (decision instanceof Decision.OutOfStep off && off.kind() == Decision.OutOfStep.Kind.BENT && jumps(off, time)) {
+            if (decision instanceof Decision.OutOfStep off
+                    && off.kind() == Decision.OutOfStep.Kind.BENT
+                    && jumps(off, time)) {
                 return time - off.ranMs();
             }
         }

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.sequencer;
 
-import java.util.OptionalLong;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Spells;
 import dev.millrace.cluster.view.StreamInfo;
@@ -9,6 +8,7 @@ import dev.millrace.records.Watermark;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +67,8 @@ final class Recovery {
     /** Once a second: the streams whose marks on {@code accepted_at} would end before their backlogs have landed. */
     List<StreamInfo> stillLanding() {
         return stalls.values().stream()
-                .filter(stall -> stall.backlogUntil() > view.spells(stall.streamId()).delayedBefore())
+                .filter(stall ->
+                        stall.backlogUntil() > view.spells(stall.streamId()).delayedBefore())
                 .map(stall -> view.catalog().stream(stall.streamId()))
                 .toList();
     }

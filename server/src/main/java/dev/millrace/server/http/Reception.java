@@ -1,6 +1,5 @@
 package dev.millrace.server.http;
 
-import java.net.InetSocketAddress;
 import dev.millrace.cluster.access.Session;
 import dev.millrace.cluster.view.Role;
 import dev.millrace.records.ErrorCode;
@@ -11,6 +10,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.List;
@@ -63,7 +63,9 @@ final class Reception {
         return admission.isDone()
                 ? admission.thenApply(session -> open(route, request.by(session.from(client))))
                 : admission.handleAsync(
-                        (session, failure) -> open(route, request.by(Futures.join(admission).from(client))), request.thread());
+                        (session, failure) ->
+                                open(route, request.by(Futures.join(admission).from(client))),
+                        request.thread());
     }
 
     /** The session checks each call too. This spares reading the body of a request that it would refuse. */

@@ -225,7 +225,8 @@ final class HeldUpRowsTest {
 
         for (String name : List.of("q", "layered")) {
             assertThat(windows(name))
-                    .filteredOn(window -> window.end() >= from + 500 && window.start() < to + Math.max(200, backlogMs - 1_000))
+                    .filteredOn(window ->
+                            window.end() >= from + 500 && window.start() < to + Math.max(200, backlogMs - 1_000))
                     .isNotEmpty()
                     .allMatch(ResultLine.Window::gap);
             assertThat(windows(name))
