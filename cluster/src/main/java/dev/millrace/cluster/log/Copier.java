@@ -1,5 +1,8 @@
 package dev.millrace.cluster.log;
 
+import org.jspecify.annotations.Nullable;
+import java.util.HashSet;
+import java.util.Set;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
@@ -18,7 +21,11 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Makes this node's batches durable. No tick knows of a batch yet, so giving up on one is always safe. */
+/**
+ * Makes this node's batches durable. No tick knows of a batch yet, so giving up on one is always safe.
+ *
+ * <p>Two holders must sync a batch. With five voters a third must also have taken it, though its disk is not awaited.
+ */
 final class Copier {
     private static final long GIVE_UP_MS = 4_000;
 
@@ -39,6 +46,7 @@ final class Copier {
     private final Loop loop;
     private final Clock clock;
     private final Messenger messenger;
+    private final ClusterView view;
     private final HolderChoice choice;
     private final Map<BatchId, Attempt> attempts = new HashMap<>();
     private final StageDelay delay;
@@ -48,12 +56,19 @@ final class Copier {
         this.loop = environment.loop();
         this.clock = environment.clock();
         this.messenger = messenger;
+        this.view = view;
         this.delay = new StageDelay(clock);
         this.choice = new HolderChoice(view, clock, messenger.health());
         messenger.on(Copy.CopyWanted.class, (from, wanted) -> {
             Attempt attempt = attempts.get(wanted.id());
             if (attempt != null) {
                 attempt.onWanted(from);
+            }
+        });
+        messenger.on(Copy.CopyTaken.class, (from, taken) -> {
+            Attempt attempt = attempts.get(taken.id());
+            if (attempt != null) {
+                attempt.onTaken(from);
             }
         });
         messenger.on(Copy.CopyReceipt.class, (from, receipt) -> {
@@ -96,9 +111,14 @@ final class Copier {
         private final StageDelay.Visit visit = delay.begin();
         private final List<Member> tried = new ArrayList<>();
         private final List<Member> synced = new ArrayList<>();
+
+        /** Those that have the batch, whether or not they have synced it. */
+        private final Set<String> takers = new HashSet<>();
+
         private final Map<Member, Copy.Verdict> refusals = new HashMap<>();
         private final List<String> inquired = new ArrayList<>(0);
         private Loop.Timer timer = () -> {};
+        private boolean isSynced;
 
         Attempt(Member self, Copy copy, Consumer<Durable> onDurable, Consumer<MillraceException> onFailure) {
             this.self = self;
@@ -109,6 +129,9 @@ final class Copier {
 
         void start() {
             tried.add(self);
+            if (self.isActive()) {
+                takers.add(self.address());
+            }
             // A node that is leaving keeps a copy for the queries to run on, but that copy does not count.
             int wanted = ClusterView.COPIES + (self.isActive() ? 0 : 1);
             while (tried.size() < wanted) {
@@ -130,6 +153,11 @@ final class Copier {
             }
         }
 
+        void onTaken(String from) {
+            takers.add(from);
+            finishIfSafe();
+        }
+
         void onVerdict(String from, Copy.Verdict verdict) {
             inquired.remove(from);
             for (Member holder : List.copyOf(tried)) {
@@ -145,23 +173,49 @@ final class Copier {
 
         private void onSynced(Member holder) {
             refusals.remove(holder);
+            takers.add(holder.address());
+            if (isSynced) {
+                finishIfSafe();
+                return;
+            }
             synced.add(holder);
             if (choice.areEnough(synced)) {
                 // Any between the first and the last are in the first one's rack, and must not take the last one's
                 // place among the holders.
                 synced.retainAll(List.of(synced.get(0), holder));
-                finish();
-                onDurable.accept(new Durable(
-                        holders(), synced.stream().mapToInt(Member::incarnation).toArray()));
+                isSynced = true;
+                if (!finishIfSafe()) {
+                    // The third may be slow, and waiting to find that out would delay the producer.
+                    recruit(true);
+                }
             }
+        }
+
+        private boolean finishIfSafe() {
+            if (!isSynced || (HolderChoice.awaitsThird(view) && takers.size() < ClusterView.COPIES && mayFindThird())) {
+                return false;
+            }
+            finish();
+            onDurable.accept(
+                    new Durable(holders(), synced.stream().mapToInt(Member::incarnation).toArray()));
+            return true;
+        }
+
+        /** Only the log's word that a node is down counts. This node's own would be wrong just when it is cut off. */
+        private boolean mayFindThird() {
+            return Stream.concat(tried.stream(), Stream.ofNullable(nextToTry()))
+                    .filter(each -> !takers.contains(each.address()) && !refusals.containsKey(each))
+                    .map(each -> view.member(each.id()))
+                    .anyMatch(each -> each.up() && each.isActive());
         }
 
         private void onRefused(Member holder, Copy.Verdict verdict) {
             refusals.put(holder, verdict);
+            takers.remove(holder.address());
             List<Member> willing = tried.stream()
                     .filter(each -> each.isActive() && !refusals.containsKey(each))
                     .toList();
-            if (recruit(true) || choice.areEnough(willing)) {
+            if (finishIfSafe() || recruit(true) || choice.areEnough(willing)) {
                 return;
             }
             finish();
@@ -176,6 +230,9 @@ final class Copier {
 
         private void waitFor(long delayMs) {
             timer = loop.schedule(delayMs, () -> {
+                if (finishIfSafe()) {
+                    return;
+                }
                 long waitedMs = clock.steadyMs() - startMs;
                 if (waitedMs >= GIVE_UP_MS) {
                     finish();
@@ -188,7 +245,7 @@ final class Copier {
                         .filter(holder -> !synced.contains(holder) && holder.id() != self.id())
                         .forEach(holder -> inquired.add(holder.address()));
                 messenger.sendAll(inquired, new Copy.CopyInquiry(copy.id()));
-                recruit(waitedMs >= TRY_ANYBODY_AFTER_MS);
+                recruit(isSynced || waitedMs >= TRY_ANYBODY_AFTER_MS);
                 waitFor(Math.min(2 * delayMs, GIVE_UP_MS - waitedMs));
             });
         }
@@ -197,8 +254,12 @@ final class Copier {
             return copy.rows().length() / BYTES_PER_EXTRA_MS;
         }
 
+        private @Nullable Member nextToTry() {
+            return tried.size() < MAX_TRIED ? choice.pick(self, synced, tried) : null;
+        }
+
         private boolean recruit(boolean evenIfSlow) {
-            Member next = tried.size() < MAX_TRIED ? choice.pick(self, synced, tried) : null;
+            Member next = nextToTry();
             if (next == null || !(evenIfSlow || choice.isPrompt(next))) {
                 return false;
             }
@@ -220,6 +281,7 @@ final class Copier {
         private int[] holders() {
             List<Member> others = new ArrayList<>(tried.subList(1, tried.size()));
             others.sort(Comparator.comparing((Member holder) -> !synced.contains(holder))
+                    .thenComparing(holder -> HolderChoice.awaitsThird(view) && !takers.contains(holder.address()))
                     .thenComparing(refusals::containsKey)
                     .thenComparing(holder -> !Placement.isInNewRack(holder, synced)));
             int count = ClusterView.COPIES - (self.isActive() ? 1 : 0);

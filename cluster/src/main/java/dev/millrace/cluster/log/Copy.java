@@ -18,6 +18,9 @@ record Copy(BatchId id, int streamId, long retentionMs, long latestTime, Bytes r
 
     record CopyReceipt(BatchId id, Verdict verdict) {}
 
+    /** The holder has the copy in memory, and is writing it. Only a cluster that awaits a third holder sends it. */
+    record CopyTaken(BatchId id) {}
+
     /** Follows an unanswered copy down the same connection, so it arrives first only if the copy was lost. */
     record CopyInquiry(BatchId id) implements Bulk {}
 
