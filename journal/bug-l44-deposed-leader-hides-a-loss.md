@@ -28,6 +28,6 @@ records that the successor acknowledged.
 | Drop the uncommitted ticks | They may have committed after all, so that loses acknowledged records |
 | Have a successor wait until no such tick is possible | Every failover would take over 100 ms longer |
 
-**Test.** `LostEndTest.norDoesOneThatRanOnWhileItWasCutOff`.
+**Test.** `DeposedLeaderTest`. At each of ten moments of the cut, the successor's first records came 1 to 51 ms before the `lost` line.
 
 **Cost.** Each `lost` notice starts a tick or two earlier.

@@ -1,12 +1,12 @@
 package dev.millrace.simulator;
 
-import dev.millrace.simulator.world.FakeDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.Node;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.records.Ack;
 import dev.millrace.simulator.fleet.Host;
+import dev.millrace.simulator.world.FakeDisk;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -84,7 +84,9 @@ class StaggeredPartitionTest {
             disk.setCapacityBytes(disk.usedBytes() + (32 << 20));
         }
         scene.world.runFor(3_000);
-        assertThat(status(leader).problems()).filteredOn(problem -> problem.contains("takes no records")).hasSize(3);
+        assertThat(status(leader).problems())
+                .filteredOn(problem -> problem.contains("takes no records"))
+                .hasSize(3);
 
         assertThat(scene.await(scene.ingest(leader, 1, 1)).accepted()).isOne();
     }

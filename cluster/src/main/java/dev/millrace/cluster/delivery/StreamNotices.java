@@ -164,7 +164,7 @@ final class StreamNotices {
     /** When one shard goes on without some batches, only it knows when they were accepted. It tells its own queries exactly. */
     private void tellLoss(Change.LossNamed loss, List<Audience> audience) {
         ShardId shard = loss.shard();
-        Gap accepted = new Gap(loss.after(), loss.at());
+        Gap accepted = new Gap(view.losses().toldFrom(loss), loss.at());
         Spread spread = new Spread(view, query -> {
             boolean lacks = shard == null ? !isReader(query) : view.shardMap().hasHad(shard, query);
             return lacks && ranIn(query, accepted) ? stampsOf(query, accepted) : null;

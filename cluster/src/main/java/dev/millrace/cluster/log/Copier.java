@@ -1,8 +1,5 @@
 package dev.millrace.cluster.log;
 
-import org.jspecify.annotations.Nullable;
-import java.util.HashSet;
-import java.util.Set;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
@@ -16,10 +13,13 @@ import dev.millrace.records.MillraceException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes this node's batches durable. No tick knows of a batch yet, so giving up on one is always safe.
@@ -196,8 +196,8 @@ final class Copier {
                 return false;
             }
             finish();
-            onDurable.accept(
-                    new Durable(holders(), synced.stream().mapToInt(Member::incarnation).toArray()));
+            onDurable.accept(new Durable(
+                    holders(), synced.stream().mapToInt(Member::incarnation).toArray()));
             return true;
         }
 
