@@ -529,11 +529,15 @@ components:
               after:
                 type: [integer, "null"]
                 description: The last window_end or progress handled. 0 is the query's start, and none is now
+              notices_after:
+                type: [integer, "null"]
+                description: The last at or notice_progress handled. With none, late notices begin where after closed
+              life: {type: [integer, "null"], description: The name's last entry in lives}
               raised: {type: boolean, description: Begin with what an alarm has raised}
               ended: {type: boolean, description: "If the name is unknown, await its next query"}
     ResultLine:
       type: object
-      description: A window, a loss, progress, what is raised, a query's end, or an error
+      description: A window, a loss, a notice, progress, what is raised, a query's end, or an error
       properties:
         query: {type: string}
         window_start: {$ref: "#/components/schemas/Time"}
@@ -544,6 +548,20 @@ components:
         progress: {$ref: "#/components/schemas/Time"}
         log_progress: {$ref: "#/components/schemas/Time"}
         after: {type: object, additionalProperties: {$ref: "#/components/schemas/Time"}}
+        notice_progress: {$ref: "#/components/schemas/Time"}
+        notices_after: {type: object, additionalProperties: {$ref: "#/components/schemas/Time"}}
+        lives: {type: object, additionalProperties: {$ref: "#/components/schemas/Time"}}
+        short:
+          type: object
+          description: The windows that overlap this span may lack rows
+          properties:
+            cause: {type: string, enum: [late, delayed, lost]}
+            from: {$ref: "#/components/schemas/Time"}
+            to: {$ref: "#/components/schemas/Time"}
+            count: {type: integer, format: int64, description: Of late rows}
+        at: {$ref: "#/components/schemas/Time"}
+        stream: {type: string}
+        queries: {$ref: "#/components/schemas/Texts"}
         as_of: {$ref: "#/components/schemas/Time"}
         raised: {$ref: "#/components/schemas/Objects"}
         held_back: {type: integer, description: How many keys a gap leaves in doubt}

@@ -2,6 +2,9 @@ import dev.millrace.client.Cursor;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.client.Producer;
 import dev.millrace.client.Subscription;
+import dev.millrace.client.SubscriptionListener;
+import dev.millrace.client.Window;
+import dev.millrace.records.Notice;
 import java.net.URI;
 import java.util.List;
 
@@ -17,8 +20,17 @@ public class Sags {
             client.sql("""
                     CREATE STREAM readings (meter_id BIGINT, feeder_id INT, kw DOUBLE, voltage DOUBLE);
                     CREATE QUERY java_sags AS SELECT meter_id, voltage FROM readings WHERE voltage < 207""");
-            Subscription sags = client.subscribe(
-                    List.of(Cursor.fromStart("java_sags")), window -> System.out.println(window.rows()));
+            Subscription sags = client.subscribe(List.of(Cursor.fromStart("java_sags")), new SubscriptionListener() {
+                @Override
+                public void onWindow(Window window) {
+                    System.out.println(window.rows());
+                }
+
+                @Override
+                public void onShort(String query, Notice notice) {
+                    System.err.println("Results may lack rows: " + notice.reason());
+                }
+            });
 
             // A producer batches and retries. Closing it waits until every row is saved.
             try (Producer producer = client.producer("readings")) {

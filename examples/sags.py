@@ -27,12 +27,14 @@ readings = [
 number = {"Producer-Id": str(uuid.uuid4()), "Producer-Seq": "0"}
 post("/v1/streams/readings/records", "application/x-ndjson", "\n".join(map(json.dumps, readings)), number).close()
 
-# To resume on any node, give the last "window_end" or "progress" as "after".
+# To resume on any node, give the last "window_end" or "progress" as "after". docs/http.md has the rest of a cursor.
 cursors = {"queries": [{"name": "python_sags", "after": 0}]}
 with post("/v1/subscribe", "application/json", json.dumps(cursors)) as lines:
     for line in map(json.loads, lines):
         if "error" in line:
             sys.exit(line["error"]["message"])
+        if "short" in line or "lost" in line:
+            print("Results may lack rows:", line, file=sys.stderr)
         if "rows" in line:
             print(line["rows"])
             break

@@ -17,5 +17,5 @@ meter_id,feeder_id,kw,voltage
 2,17,3.1,198.4
 END
 
-# A subscription stays open, so this leaves it at the first line with rows.
-curl -sN "$url/v1/subscribe" -d '{"queries": [{"name": "curl_sags", "after": 0}]}' | grep -m 1 '"rows"'
+# A subscription stays open, so this leaves it at the first line with rows. A notice of missing rows has "short" or "lost".
+curl -sN "$url/v1/subscribe" -d '{"queries": [{"name": "curl_sags", "after": 0}]}' | sed -n '/"short":/p; /"lost":/p; /"rows"/{p;q;}'

@@ -315,6 +315,10 @@ FORGERIES = [
     ),
     ("losses_have_a_cause", _adding("line", content={"query": "q", "lost": {"from": 1030, "to": 1040}})),
     ("losses_have_a_cause", _adding("line", content={"query": "h", "lost": {"from": 1039, "to": 1040}})),
+    *(
+        ("notices_have_a_cause", _adding("line", content={"query": "q", "short": notice, "at": 2000}))
+        for notice in ({"cause": cause, "from": 1030, "to": 1040} for cause in ("late", "delayed", "lost"))
+    ),
     ("large_windows_equal_the_serial_run", _adding("heavy", times=[1005], heard={"big": []}, split=[])),
     ("splits_change_no_result", _adding("heavy", times=[1005], heard={"big": [[1006, "0"]]}, split=["big"])),
     ("layers_equal_the_serial_run", _in_story("peak", lambda lines, line: line["rows"][0].update(n=2))),

@@ -83,6 +83,26 @@ def losses_have_a_cause(evidence):
             yield unless(end > story.until or all(loss in each for each in losses), lambda: f"{loss} came only once")
 
 
+def notices_have_a_cause(evidence):
+    """A late one is the same on every node, and begins at the stamp of a late row. No run loses records."""
+    stamps = {
+        row["accepted_at"] if row["seen"] is None else row["seen"]
+        for rows in evidence.expectations.rows.values()
+        for row in rows
+        if row["late"]
+    }
+    first_heard = {}
+    for line in evidence.lines:
+        if notice := line.get("short"):
+            if notice["cause"] == "late":
+                first = first_heard.setdefault((line["query"], line["at"]), notice)
+                yield unless(notice == first, lambda: f"{line} was also {first}")
+                yield unless(notice["from"] in stamps, lambda: f"{line} begins at no late row")
+            else:
+                kept = notice["cause"] == "delayed" and _may_have_stalled(evidence, notice["from"] - 1000, notice["to"])
+                yield unless(kept, lambda: f"{line} has no cause")
+
+
 def alarms_tell_of_marked_windows(evidence):
     """Where a query's window is marked, an alarm's that encloses it has a marked result or is in a `lost` line."""
     marked, told = defaultdict(set), defaultdict(list)
@@ -270,6 +290,7 @@ CHECKS = [
     rows_sent_on_time_count_or_are_marked,
     slow_requests_mark_their_windows,
     losses_have_a_cause,
+    notices_have_a_cause,
     alarms_tell_of_marked_windows,
     only_gaps_mark_windows,
     every_gap_marks_its_windows,

@@ -89,10 +89,10 @@ class Target:
             return [json.loads(line) for line in lines]
 
     def first_line(self, *queries, after=0):
-        """The first that is not progress."""
+        """The first that is neither progress nor a notice."""
         with api.subscribe(self.url(), dict.fromkeys(queries, after), TIMEOUT_S) as lines:
             for line in map(json.loads, lines):
-                if "progress" not in line or api.now() > lines.sent + TIMEOUT_S * 1000:
+                if not line.keys() & {"progress", "short"} or api.now() > lines.sent + TIMEOUT_S * 1000:
                     return line
         return {}
 

@@ -62,11 +62,11 @@ def results(run, random, names, until):
 
 
 def gather(url, cursors, lines, seconds, until=None):
-    """Like `follow`, but adds the queries' own lines to a list. A query that has ended has got there."""
+    """Like `follow`, but adds the queries' own lines, but notices, to a list. A query that has ended has got there."""
     heard, _ = _listen(url, dict(cursors), seconds, until)
     for line in (json.loads(text) for _, text in heard):
         _advance(cursors, line)
-        if "query" in line:
+        if "query" in line and "short" not in line:
             lines.append(line)
     ended = {line["query"] for line in lines if "ends_at" in line or "error" in line}
     return until is not None and all(after >= until or name in ended for name, after in cursors.items())

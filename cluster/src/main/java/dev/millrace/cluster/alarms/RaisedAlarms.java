@@ -84,6 +84,7 @@ public final class RaisedAlarms {
                 opening.add(new ResultLine.Raised(
                         namesakes.spell(raised.query(), cursor.name()), raised.asOf(), raised.keys()));
                 placed.add(new Cursor(cursor.name(), raised.asOf(), true)
+                        .withNoticesAfter(cursor.noticesAfter())
                         .withLife(raised.query().startsAt()));
             } else {
                 placed.add(new Cursor(

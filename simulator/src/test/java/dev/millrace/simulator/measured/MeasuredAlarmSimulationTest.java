@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
+import dev.millrace.records.Notice;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;
@@ -55,6 +56,7 @@ final class MeasuredAlarmSimulationTest {
     /** A window, or with no values a loss. */
     private record Told(long start, long end, boolean gap, List<Object> values) {}
 
+    private final Map<String, Notice> notices = new TreeMap<>();
     private final Map<String, NavigableMap<Long, Told>> told = new TreeMap<>();
     private final List<Follower> followers = new ArrayList<>();
     private Fleet fleet;
@@ -257,7 +259,10 @@ final class MeasuredAlarmSimulationTest {
             } else if (line instanceof ResultLine.Progress progress) {
                 cursor = Math.max(cursor, progress.time());
                 logTime = Math.max(logTime, Objects.requireNonNullElse(progress.logTime(), progress.time()));
-            } else {
+            } else if (line instanceof ResultLine.QueryNotice told) {
+                assertThat(notices.computeIfAbsent(name + " at " + told.notice().at(), key -> told.notice()))
+                        .isEqualTo(told.notice());
+            } else if (!(line instanceof ResultLine.StreamNotice)) {
                 assertThat(line).isInstanceOf(ResultLine.Failed.class);
             }
         }
