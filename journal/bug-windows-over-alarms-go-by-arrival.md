@@ -15,6 +15,7 @@ millisecond broke its hold. Over a subquery that alarm is now merged, and otherw
 | Stamp an alarm's rows by `at` in the derived stream | Its watermark would have to follow the stream's, with all its holds and marks. And `at` can be behind that watermark, after a shortened hold, a backdated one or a `CLEAR`, so some changes would be late for no fault of the data |
 | Merge a named query too | Its reader would no longer stop, or be dropped, with it |
 | Merge every filtering subquery | A reader that names `window_end` needs the windows, and all others would only change their plans |
+| Merge every alarm over such a subquery | With no watermark and no `FOR` nothing was wrong, and its `at` and reported row would change. Seed 215 showed that |
 | A notice at `CREATE` | The windows would still be wrong |
 
 **Cost.** A `CREATE` that 0.3.0 took may now be refused, or go by stamps. Repeating it for a query that exists changes nothing.

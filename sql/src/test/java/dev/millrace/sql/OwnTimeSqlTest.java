@@ -99,7 +99,14 @@ final class OwnTimeSqlTest {
     }
 
     @Test
-    void soMustALagOverRecords() {
+    void anAlarmWithNoTimeToFollowStillReadsItsSubquery() {
+        assertThat(compile("ALARM q ON (SELECT * FROM plain) PER k RAISE WHEN v < 207")
+                        .derived())
+                .isNotNull();
+    }
+
+    @Test
+    void aLagOverRecordsMustSayThatItGoesByArrival() {
         String lag = "QUERY q AS SELECT LAG(v) OVER (ORDER BY %s) AS was FROM %s";
         for (String input : List.of("low", "(SELECT v FROM m)")) {
             assertThatThrownBy(() -> compile(lag.formatted("window_end", input)))

@@ -121,9 +121,10 @@ final class Layers {
 
     Planned plan(AlarmContext alarm) {
         Origin written = originOf(alarm.source(), alarm.alias, alarm.join());
-        Origin origin = MergedSubquery.judgesRows(alarm) || wantsMeasuredTime(alarm.source(), written)
-                ? written.mergedIfPossible()
-                : written;
+        boolean needsRecords =
+                MergedSubquery.judgesRows(alarm) && (hasOwnTime(written) || MergedSubquery.hasTimers(alarm));
+        Origin origin =
+                needsRecords || wantsMeasuredTime(alarm.source(), written) ? written.mergedIfPossible() : written;
         if (Window.sessionGapMs(alarm.source().window()) != null) {
             throw SqlErrors.bad(
                     alarm.source().start,

@@ -57,6 +57,10 @@ final class MergedSubquery {
         return alarm.source().window() == null && !AlarmPlanner.hasAggregate(alarm) && !namesABound(alarm);
     }
 
+    static boolean hasTimers(AlarmContext alarm) {
+        return alarm.silence != null || alarm.trigger().stream().anyMatch(trigger -> trigger.hold() != null);
+    }
+
     static boolean lagsByArrival(ParserRuleContext item) {
         return Aggregates.hasPart(
                 item,
