@@ -30,6 +30,8 @@ Only an operator knows which it is. Unless all are on loopback, nodes with `--jo
 | Listen for longer | The others may be down for any time |
 | `init` on loopback too | Every example and test would need it, and no deployment is there |
 
+The nodes of a warm-up found unasked, though on a secure node they listen on its own host. At first they too waited for `init`, which left such nodes cold.
+
 A script that runs `init` at every boot undoes the protection, and the manual says so.
 
 ## The tests

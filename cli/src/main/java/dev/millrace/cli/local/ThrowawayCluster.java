@@ -115,9 +115,18 @@ public final class ThrowawayCluster {
         long bytes = Math.min(MOST_BYTES_EACH, Runtime.getRuntime().maxMemory() / HEAP_PARTS);
         int cores = Math.min(MOST_CORES_EACH, Runtime.getRuntime().availableProcessors());
         for (Address address : addresses) {
+            // A secure node's host need not be loopback, and nobody would run init for these.
+            boolean awaitsInit = false;
             nodes.add(new RunningNode(
                     new NodeConfig(
-                            folder.resolve("node-" + nodes.size()), address, addresses, null, router, null, false),
+                            folder.resolve("node-" + nodes.size()),
+                            address,
+                            addresses,
+                            null,
+                            router,
+                            null,
+                            false,
+                            awaitsInit),
                     identity,
                     new RunningNode.Means(new MemoryAccount(bytes), cores, SHARD_BUDGET, this::fail),
                     CompletableFuture.completedFuture(null)));
