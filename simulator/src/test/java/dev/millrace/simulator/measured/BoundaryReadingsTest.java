@@ -1,5 +1,6 @@
 package dev.millrace.simulator.measured;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -146,6 +147,40 @@ final class BoundaryReadingsTest {
         desk.world.runFor(15_000);
         send(desk, 30, 5900, 5950);
         assertThat(shown(desk, "q")).isEqualTo("15: 100 1, 30: 800 1");
+    }
+
+    /** The watermark stands this far past a window's end, so the other node goes on from each side of the held record. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 200, 201})
+    void anotherNodeGoesOnFromWhereverTheWriterWas(int pastMs) {
+        Desk desk = new Desk(STREAM + "CREATE QUERY q AS SELECT INCREASE(v), COUNT(*)" + QUARTERS + "WHERE k = 1 GROUP BY window_end, k");
+        send(desk, 0, 5000, 5100);
+        desk.send(null, "{\"ts\":" + (T + 15 * MINUTE + pastMs) + "}");
+        desk.world.runFor(4_000);
+        desk.writer().kill();
+        desk.world.runFor(40_000);
+        send(desk, 30, 5900, 5950);
+        assertThat(shown(desk, "q")).isEqualTo("15: 100 1, 30: 800 1");
+    }
+
+    @Test
+    void aSubqueryThatOnlyFiltersKeepsTheStamps() {
+        Desk desk = new Desk(STREAM + "CREATE QUERY q AS WITH good AS (SELECT ts, k, v FROM s WHERE v > 0)"
+                + " SELECT INCREASE(v) FROM TUMBLE(good, ts, INTERVAL '15' MINUTE) GROUP BY window_end, k");
+        send(desk, 0, 5000, 5100, 5900, 5950);
+        assertThat(shown(desk, "q")).isEqualTo("15: 100, 30: 800");
+    }
+
+    @Test
+    void aReaderJoinsATableAsItWasWhenTheWatermarkPassedTheEnd() {
+        Desk desk = new Desk(STREAM + USED
+                + "CREATE TABLE prices (id INT PRIMARY KEY, price INT); INSERT INTO prices VALUES (1, 2);"
+                + "CREATE QUERY bill AS SELECT used * price FROM q JOIN prices ON id = 1");
+        send(desk, 0, 5000, 5100);
+        desk.world.runFor(1_000);
+        desk.sql("UPDATE prices SET price = 3 WHERE id = 1");
+        send(desk, 30, 5900);
+        assertThat(shown(desk, "bill")).isEqualTo("15: 300");
     }
 
     @Test
