@@ -35,7 +35,7 @@ export function drawAlarms(parent, alarms, wanted, { brief, note, isOwn }) {
       alarms.doubt && html("p", { class: "notice" }, `STALE: ${alarms.doubt}`),
       stopped.map(([name, why]) => html("p", { class: "notice" }, `${name} has stopped: ${why}`)),
       lost.map((name) =>
-        html("p", { class: "notice" }, `${name} may have missed a change: records were lost, made late or in doubt.`),
+        html("p", { class: "notice" }, `${name} may have missed a change: records were lost or made late.`),
       ),
       !isOwn && shortfalls(alarms.notices.recent),
     ),

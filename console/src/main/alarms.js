@@ -122,6 +122,10 @@ export class Alarms {
     this.notices.take(received, (name) => this.#asAsked(name));
     const line = { ...received, query: this.#asAsked(received.query) };
     this.#opening.take(line);
+    if (line.lost) {
+      // As a notice, it outlasts the next reading.
+      this.notices.take({ query: line.query, short: { cause: "lost", ...line.lost } }, (name) => name);
+    }
     if (line.progress !== undefined) {
       this.raised = this.#opening;
       this.#progress = Math.max(this.#progress, line.progress);

@@ -6,7 +6,7 @@ import { stopwatch } from "./time.js";
 const REASONS = {
   late: (count) => `${counted(count, "row")} came late`,
   delayed: () => "the cluster delayed rows",
-  lost: () => "records or results may have been lost",
+  lost: () => "records may have been lost, or are in doubt",
 };
 
 export class Notices {

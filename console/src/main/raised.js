@@ -25,7 +25,7 @@ export class Raised {
   counts = new Map();
   /** The message of each alarm that has stopped, by name. */
   stopped = new Map();
-  /** The alarms that may have missed a change because records were lost or made late, where no row says so. */
+  /** The alarms whose reading has the mark, and no row to show it on. */
   lost = new Set();
   /** The rows that have all these words in their alarm's name or their key are the last to be let go. */
   words = [];
@@ -58,8 +58,6 @@ export class Raised {
       if (line.gap && line.raised?.length === 0) {
         this.lost.add(line.query);
       }
-    } else if (line.lost) {
-      this.lost.add(line.query);
     } else if (line.error) {
       this.#forget(line.query);
       this.stopped.set(line.query, line.error.message);

@@ -1,17 +1,16 @@
 package dev.millrace.simulator.measured;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
-import dev.millrace.simulator.fleet.Host;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * INCREASE for meters that are read just as a window ends. A window is shown as the minute of its end and its values, with a ! if it has the
@@ -61,6 +60,18 @@ final class BoundaryReadingsTest {
         desk.send(null, reading(T + 15 * MINUTE, 5101));
         desk.send(null, reading(T + 15 * MINUTE + 1, 5102));
         assertThat(shown(desk, "q")).isEqualTo("15: 101");
+    }
+
+    @Test
+    void aReadingThatComesAfterItsWindowHasClosedIsTold() {
+        Desk desk = new Desk(STREAM + USED);
+        send(desk, 0, 5000, 5100);
+        desk.world.runFor(4_000);
+        desk.send(null, reading(T + 15 * MINUTE + 1, 5101));
+        desk.world.runFor(4_000);
+        desk.send(null, reading(T + 15 * MINUTE, 5100));
+        assertThat(shown(desk, "q")).isEqualTo("15: 100");
+        assertThat(desk.notices("q")).singleElement().matches(notice -> notice.covers(T + 15 * MINUTE));
     }
 
     @Test
@@ -137,14 +148,7 @@ final class BoundaryReadingsTest {
                 + "WHERE k = 1 GROUP BY window_end, k");
         send(desk, 0, 5000, 5100);
         desk.send(null, "{\"ts\":" + (T + 15 * MINUTE + 1) + "}");
-        desk.world.runFor(25_000);
-        desk.fleet.hosts().forEach(host -> {
-            host.hold();
-            host.machine().kill();
-        });
-        desk.world.runFor(1_000);
-        desk.fleet.hosts().forEach(Host::release);
-        desk.world.runFor(15_000);
+        desk.restartFromCheckpoints();
         send(desk, 30, 5900, 5950);
         assertThat(shown(desk, "q")).isEqualTo("15: 100 1, 30: 800 1");
     }
@@ -153,7 +157,8 @@ final class BoundaryReadingsTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 200, 201})
     void anotherNodeGoesOnFromWhereverTheWriterWas(int pastMs) {
-        Desk desk = new Desk(STREAM + "CREATE QUERY q AS SELECT INCREASE(v), COUNT(*)" + QUARTERS + "WHERE k = 1 GROUP BY window_end, k");
+        Desk desk = new Desk(STREAM + "CREATE QUERY q AS SELECT INCREASE(v), COUNT(*)" + QUARTERS
+                + "WHERE k = 1 GROUP BY window_end, k");
         send(desk, 0, 5000, 5100);
         desk.send(null, "{\"ts\":" + (T + 15 * MINUTE + pastMs) + "}");
         desk.world.runFor(4_000);

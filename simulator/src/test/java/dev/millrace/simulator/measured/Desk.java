@@ -113,6 +113,18 @@ final class Desk {
                 view(0).topology().primaryOf(derived.input(0, view(0).catalog()).shard()));
     }
 
+    /** Waits until every shard has saved its state, and then kills and starts every node. */
+    void restartFromCheckpoints() {
+        world.runFor(25_000);
+        fleet.hosts().forEach(host -> {
+            host.hold();
+            host.machine().kill();
+        });
+        world.runFor(1_000);
+        fleet.hosts().forEach(Host::release);
+        world.runFor(15_000);
+    }
+
     ClusterView view(int node) {
         return ((Node) Objects.requireNonNull(fleet.hosts().get(node).node())).view();
     }

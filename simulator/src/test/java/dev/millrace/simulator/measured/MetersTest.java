@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
-import dev.millrace.simulator.fleet.Host;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -139,14 +138,7 @@ final class MetersTest {
     void aDropoutIsRememberedThroughARestartOfEveryNode() {
         Desk desk = new Desk(INTEGERS + "CREATE QUERY q" + USED);
         send(desk, 0, "9100 9101 0 0 0");
-        desk.world.runFor(25_000);
-        desk.fleet.hosts().forEach(host -> {
-            host.hold();
-            host.machine().kill();
-        });
-        desk.world.runFor(1_000);
-        desk.fleet.hosts().forEach(Host::release);
-        desk.world.runFor(15_000);
+        desk.restartFromCheckpoints();
         send(desk, 5, "9103");
         assertThat(shown(desk, "q")).isEqualTo("1!, 2!");
     }
