@@ -5,6 +5,7 @@ import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.ON_DATA;
 import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.count;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.simulator.check.Repeatable;
 import dev.millrace.cluster.access.Backend;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
@@ -13,7 +14,6 @@ import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
-import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
@@ -188,9 +188,8 @@ final class BacklogsTest {
         assertWholeOrMarked();
     }
 
-    @KnownBug("W21")
     @Test
-    void norWhenAllStayBehindTogetherAndOneThenCatchesUpFirst() {
+    void subscribersAreToldWhenAllStayBehindTogetherAndOneThenCatchesUpFirst() {
         define(true);
         List<Gateway> both = List.of(new Gateway("one", 0, 100, 0), new Gateway("other", 1, 100, 0));
         both.forEach(gateway -> gateway.send(0));
@@ -255,9 +254,8 @@ final class BacklogsTest {
         assertWholeOrMarked();
     }
 
-    @KnownBug("W21")
     @Test
-    void norWhenItGainsNothingForOverTenMinutes() {
+    void subscribersAreToldOnceItHasGainedNothingForTenMinutes() {
         begin(false);
         gainNothingFor(620_000);
 
@@ -588,6 +586,7 @@ final class BacklogsTest {
         desk = new Desk(
                 (followsData ? ON_DATA : ON_CLOCK) + count("q", "TUMBLE(s, ts, INTERVAL '1 s') WHERE kw IS NULL"));
         start = desk.now() - desk.now() % 1_000 + 2_000;
+        Repeatable.watch(desk.fleet);
     }
 
     private void sendOnce(int entry, @Nullable ProducerNumber number, long stamp) {

@@ -8,6 +8,7 @@ import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.seen;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.millrace.simulator.check.Repeatable;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.records.Ack;
@@ -30,7 +31,7 @@ final class StatedProgressTest {
 
     @Test
     void aSourceThatKeepsUpHoldsNothing() {
-        desk = new Desk(ON_CLOCK + countPer("1 s"));
+        begin(ON_CLOCK + countPer("1 s"));
         keepUp("a", 10_000);
         state("a", SentThrough.END);
         desk.world.runFor(10_000);
@@ -41,7 +42,7 @@ final class StatedProgressTest {
 
     @Test
     void theClockWaitsForASourceThatStartsAgainUnderANewId() {
-        desk = new Desk(ON_CLOCK + countPer("1 s"));
+        begin(ON_CLOCK + countPer("1 s"));
         long start = desk.now() / 1_000 * 1_000 + 1_000;
         move("first", "", "1", SentThrough.of(start));
         desk.world.runFor(8_000);
@@ -59,7 +60,7 @@ final class StatedProgressTest {
 
     @Test
     void aSourceThatStaysAwayIsMarkedAndThenGivenUp() {
-        desk = new Desk(ON_CLOCK + countPer("1 s"));
+        begin(ON_CLOCK + countPer("1 s"));
         long start = desk.now();
         desk.send(start + 10_000, start + 50_000);
         state("a", SentThrough.of(start));
@@ -75,7 +76,7 @@ final class StatedProgressTest {
 
     @Test
     void theDataWaitsForItsSlowestSourceThroughALongRestart() {
-        desk = new Desk(ON_DATA + countPer("1 s"));
+        begin(ON_DATA + countPer("1 s"));
         state("slow", SentThrough.of(HISTORY));
         state("quick", SentThrough.of(HISTORY + 30_000));
         desk.send(HISTORY, HISTORY + 30_000);
@@ -94,7 +95,7 @@ final class StatedProgressTest {
 
     @Test
     void whatTheDataClosesOnceASourceIsGivenUpIsMarked() {
-        desk = new Desk(ON_DATA + countPer("1 s"));
+        begin(ON_DATA + countPer("1 s"));
         state("silent", SentThrough.of(HISTORY));
         desk.send(HISTORY, HISTORY + 30_000);
         desk.world.runFor(55_000);
@@ -106,7 +107,7 @@ final class StatedProgressTest {
 
     @Test
     void neitherARefusedMoveNorAStrayRepeatStatesAnything() {
-        desk = new Desk(ON_DATA + countPer("1 s"));
+        begin(ON_DATA + countPer("1 s"));
         ProducerNumber early = new ProducerNumber("a", 99, new Condition.Stated(SentThrough.of(HISTORY), null, true));
         desk.send(early, "");
         state("a", SentThrough.END);
@@ -120,7 +121,7 @@ final class StatedProgressTest {
 
     @Test
     void aTimeFromAWrongClockCountsOnlyForMaxAhead() {
-        desk = new Desk(ON_CLOCK + countPer("1 s"));
+        begin(ON_CLOCK + countPer("1 s"));
         state("a", SentThrough.of(desk.now() + 86_400_000));
         for (int turn = 0; turn < 7; turn++) {
             desk.world.runFor(10_000);
@@ -144,6 +145,11 @@ final class StatedProgressTest {
         desk.sql("DROP STREAM t");
 
         assertThat(state("more", SentThrough.of(0)).accepted()).isZero();
+    }
+
+    private void begin(String statements) {
+        desk = new Desk(statements);
+        Repeatable.watch(desk.fleet);
     }
 
     private void keepUp(String id, long forMs) {
