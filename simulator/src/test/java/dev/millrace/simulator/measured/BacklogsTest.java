@@ -5,7 +5,6 @@ import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.ON_DATA;
 import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.count;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.simulator.check.Repeatable;
 import dev.millrace.cluster.access.Backend;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
@@ -13,6 +12,7 @@ import dev.millrace.records.Notice;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.simulator.check.Repeatable;
 import dev.millrace.simulator.fleet.Host;
 import java.nio.charset.StandardCharsets;
 import java.util.List;

@@ -8,7 +8,6 @@ import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.seen;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.millrace.simulator.check.Repeatable;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.records.Ack;
@@ -18,6 +17,7 @@ import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.SentThrough;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.simulator.check.Repeatable;
 import dev.millrace.simulator.fleet.Host;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
