@@ -12,6 +12,6 @@ end at a window that the new rule judges. Silences were already kept. A hold tha
 | Keep every hold without judging it | A key would raise on a reading that the new rule lets pass |
 | Keep every key's latest reading, so that a looser rule raises at once | A quiet key would need memory. Such a key had nothing pending, and a new alarm does not raise it either |
 
-**Cost.** A key on hold keeps a copy of the values that its alarm reads.
+**Cost.** A key on hold keeps a copy of the values that its alarm reads. Ten alarms over 6 million readings, with 5% of the keys on hold, took `run` 9.4 and 11.3 s, against 9.5 and 9.8 s before, on a busy machine.
 
 **Tests.** `ReplacedAlarmTest`. The simulator replaces alarms at random, and its serial alarm now keeps their holds.

@@ -29,7 +29,8 @@ watermark goes on for the length of the hold, and is still nearer to there than 
 raise early after every real hole. A watermark on the clock needs none of this, since it reaches any stamp that counts within `max_ahead`.
 
 **A hold that a wrong stamp ends** (N7) gave an early change with no mark. From the seventh edition that change is marked. Waiting for the watermark was rejected for the reason in the table. A change that
-needs no hold stays unmarked, since the reading's value causes it, whatever its stamp.
+needs no hold stays unmarked, since the reading's value causes it, whatever its stamp. Sound stamps are marked too while they await belief. In eight replays of sparse readings, seven had no mark. One, with
+30 meters that each sent its own requests, had 13 marked results before the stream had learnt its step. The five requests of 20 rows after a bulk load were marked as well.
 
 **What is left.** A wrong stamp that is the last thing sent before a pause is believed. No rule can mend that while a later row
 ends a replay: until the pause is over, the two logs are the same bytes. One needs the last windows closed and unmarked, and the other needs them open. A closed window is final,
