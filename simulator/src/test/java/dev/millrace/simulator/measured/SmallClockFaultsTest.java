@@ -1,5 +1,6 @@
 package dev.millrace.simulator.measured;
 
+import dev.millrace.records.Notice;
 import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.ON_CLOCK;
 import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.count;
 import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.countPer;
@@ -92,9 +93,7 @@ final class SmallClockFaultsTest {
         assertThat(desk.view(0).spells(0).markedBefore()).isLessThan(desk.now());
     }
 
-    @KnownBug("W13")
-    @Test
-    void theFirstRowsOfANewClusterOnFastClocksAreToldOf() {
+    @Test void theFirstRowsOfANewClusterOnFastClocksAreToldOf() {
         Desk desk = new Desk(ON_CLOCK + countPer("1 s"));
         // What the nodes see if their clocks are 4 s fast.
         desk.world.runFor(5_000);
@@ -104,8 +103,9 @@ final class SmallClockFaultsTest {
             desk.world.runFor(1_000);
         }
 
-        assertThat(desk.follow(new Cursor("q", 0L)))
-                .anyMatch(line -> line instanceof ResultLine.Lost lost && lost.from() <= first && first < lost.to());
+        List<Notice> late = desk.notices("q").stream().filter(notice -> notice.cause() == Notice.Cause.LATE).toList();
+assertThat(late.stream().mapToLong(Notice::count).sum()).isEqualTo(15);
+assertThat(LongStream.range(0, 15)).allMatch(second -> late.stream().anyMatch(notice -> notice.covers(first + second * 1_000)));
     }
 
     @Test
@@ -214,23 +214,21 @@ final class SmallClockFaultsTest {
                 .isGreaterThan(desk.view(0).time());
     }
 
-    @KnownBug("W13")
-    @Test
-    void rowsThatFastClocksMakeLateAreToldOfThoughOthersAreOnTime() {
-        Desk desk = restartedWithClocksAhead(1_500);
-        desk.world.runFor(45_000);
+    /** Depending on the moment, the row's window is open or closed. */
+@ParameterizedTest
+@ValueSource(longs = {0, 250, 500, 750})
+void rowsThatFastClocksMakeLateCountOrAreToldThoughOthersAreOnTime(long laterMs) { Desk desk = restartedWithClocksAhead(1_500); desk.world.runFor(45_000 + laterMs);
         desk.send(desk.now());
         desk.world.runFor(3_000);
         long stamp = desk.now() - 900;
-        desk.send(stamp);
-        desk.world.runFor(4_000);
+        assertThat(desk.send(stamp).late()).isOne(); desk.world.runFor(4_000);
 
-        assertThat(desk.follow(new Cursor("q", stamp)))
-                .anyMatch(line -> line instanceof ResultLine.Window || line instanceof ResultLine.Lost);
-    }
+List<ResultLine> lines = desk.follow(new Cursor("q", stamp));
+long counted = Desk.windowsIn(lines).stream().filter(window -> window.start() <= stamp && stamp < window.end()).mapToLong(window -> window.values().get(0)).sum();
+long told = Desk.noticesIn(lines, "q").stream().filter(notice -> notice.covers(stamp)).mapToLong(Notice::count).sum();
+assertThat(counted + told).isOne(); }
 
-    @ParameterizedTest
-    @CsvSource({"-90, 3", "90, 3", "-40, 3", "-90, 1", "90, 1", "90, 2", "-130, 3", "130, 3", "-400, 3"})
+@ParameterizedTest @CsvSource({"-90, 3", "90, 3", "-40, 3", "-90, 1", "90, 1", "90, 2", "-130, 3", "130, 3", "-400, 3"})
     void aSmallStepStretchesNoWindowThatIsNotMarked(long stepMs, int nodes) {
         Desk desk = new Desk(ON_CLOCK + count("q", "TUMBLE(s, accepted_at, INTERVAL '200 ms')"));
         String leader = desk.status().leader();

@@ -1,5 +1,6 @@
 package dev.millrace.simulator.measured;
 
+import dev.millrace.records.Notice;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.delivery.Cursor;
@@ -26,10 +27,16 @@ final class Watcher {
     final Map<String, Long> began = new TreeMap<>();
 
     final Map<String, List<Result>> results = new TreeMap<>();
-    final List<QueryInfo> stopped = new ArrayList<>();
+    final Map<String, List<Notice>> lateNotices = new TreeMap<>();
+
+/** Of each name, the notice cursor that it was first told of. */
+final Map<String, Long> noticesBegan = new TreeMap<>();
+
+final List<QueryInfo> stopped = new ArrayList<>();
 
     private final Map<String, Long> cursors = new TreeMap<>();
-    private @Nullable Subscription subscription;
+    private final Map<String, Long> noticeCursors = new TreeMap<>();
+private @Nullable Subscription subscription;
     private int connection;
     long logTime;
 
@@ -37,9 +44,9 @@ final class Watcher {
         this.fleet = fleet;
         this.names = names;
         for (String name : names) {
-            results.put(name, new ArrayList<>());
+            results.put(name, new ArrayList<>()); lateNotices.put(name, new ArrayList<>());
             if (!fromNow) {
-                began.put(name, 0L);
+                began.put(name, 0L); noticesBegan.put(name, 0L);
             }
         }
         cursors.putAll(began);
@@ -52,7 +59,7 @@ final class Watcher {
             subscription.cancel();
         }
         List<Cursor> asked =
-                names.stream().map(name -> new Cursor(name, cursors.get(name))).toList();
+                names.stream().map(name -> new Cursor(name, cursors.get(name)).withNoticesAfter(noticeCursors.get(name))).toList();
         Subscriber subscriber = (lines, sent) -> {
             if (current == connection) {
                 lines.forEach(this::take);
@@ -86,7 +93,16 @@ final class Watcher {
             assertThat(window.end()).isGreaterThan(cursors.get(name));
             cursors.put(name, window.end());
             results.get(name).add(new Result(window.start(), window.end(), window.isPartial(), Desk.valuesOf(window)));
-        } else if (line instanceof ResultLine.Progress progress) {
+        } else if (line instanceof ResultLine.QueryNotice told && told.notice().cause() == Notice.Cause.LATE) {
+String name = told.query().name().written();
+assertThat(told.notice().at()).isGreaterThan(noticeCursors.getOrDefault(name, 0L));
+noticeCursors.put(name, told.notice().at());
+lateNotices.get(name).add(told.notice());
+} else if (line instanceof ResultLine.Progress progress) {
+if (progress.notices() != null) {
+progress.notices().ahead().forEach((name, at) -> noticeCursors.merge(name, at, Math::max));
+names.forEach(name -> noticeCursors.merge(name, progress.notices().time(), Math::max));
+noticeCursors.forEach(noticesBegan::putIfAbsent); }
             progress.ahead().forEach(cursor -> cursors.merge(cursor.name(), cursor.after(), Math::max));
             names.forEach(name -> cursors.merge(name, progress.time(), Math::max));
             cursors.forEach(began::putIfAbsent);
