@@ -20,7 +20,7 @@ So a twin has no plan, no entry in the catalog or the log, and no state until a 
 
 | Detail | Why |
 |---|---|
-| An entry says after what time its queries must end | Rows that come just after a `DROP`, in the same epoch, still reach the shard for the other queries of the fold |
+| An entry has a time at which its queries must be in force | Rows that come just after a `DROP` or just before a handover, in the same epoch, must not count for the wrong definition. Without it, a replacement told of 41 rows for 40 |
 | A twin's last window ends with its query | Otherwise the rows of the last second would be untold |
 | The view keeps a dropped derived stream's inputs | A dropped reader can still be followed from its start |
 | A twin is kept for the longest retention above it, and so is its dropped query's entry in the catalog | A reader may keep a day of results from an input that keeps a minute |

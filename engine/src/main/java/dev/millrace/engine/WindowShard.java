@@ -41,6 +41,9 @@ public interface WindowShard {
     /** The query gives the windows that end at or before {@code endsAt}, and then its state is freed. */
     void end(long queryId, long endsAt);
 
+/** The twin of a query that takes over tells only of the rows that are accepted from this time on. No checkpoint keeps the time. */
+void takeOver(long queryId, long time);
+
     /**
      * In each result that closes after this time, the alarm follows the plan's rule, which has the same rows. Its raised keys
      * stay, and so does each hold whose reading meets the new rule. A checkpoint keeps no rule, so before a restore the alarm is added with the one in force.

@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Each row that a query matches counts in all its windows if none has closed, and is otherwise in its twin. The reference takes one row at
- * a time. The engine gets them with queries that start and end inside epochs, through several graphs, combining and restores.
+ * a time. The engine gets them with queries that start, take over and end inside epochs, through several graphs, combining and restores.
  */
 final class LateRowsTest {
     private static final long HOUR = 3_600_000;
@@ -84,7 +84,7 @@ final class LateRowsTest {
         final long least;
         final long band;
         final boolean byKey;
-        long endsAt = Long.MAX_VALUE;
+        long tellsFrom; long endsAt = Long.MAX_VALUE;
 
         Query(RegisteredQuery registered, String text, long least, long band, boolean byKey) {
             this.registered = registered;
@@ -192,15 +192,18 @@ final class LateRowsTest {
                                     windows.get(random.nextInt(windows.size())),
                                     least,
                                     byKey ? ", k" : "");
-            queries.add(new Query(
-                    stream.query(queries.size(), now, 1, text), text, least, banded == null ? -1 : band, byKey));
+            RegisteredQuery created = stream.query(queries.size(), now, 1, text);
+boolean takesOver = !created.isAlarm() && random.nextInt(4) == 0;
+Query query = new Query(new RegisteredQuery(created.id(), 0, 0, created.lane(), 0, now, created.encodedPlan(), takesOver, Long.MIN_VALUE), text, least, banded == null ? -1 : band, byKey);
+query.tellsFrom = takesOver ? now + random.nextInt(3000) : 0;
+queries.add(query);
         }
 
         Map<Long, LateRows> expectedNotices(Query query) {
             Map<Long, LateRows> notices = new TreeMap<>();
             for (Batch batch : seenBy(query)) {
                 for (Row row : batch.rows) {
-                    if (row.value >= query.least && batch.acceptedAt >= upgradedAt && isLeftOut(query, batch, row)) {
+                    if (row.value >= query.least && batch.acceptedAt >= Math.max(upgradedAt, query.tellsFrom) && isLeftOut(query, batch, row)) {
                         long stamp = Objects.requireNonNullElse(row.stamp, batch.acceptedAt);
                         notices.merge(
                                 Math.min(query.endsAt, batch.acceptedAt / 1000 * 1000 + 1000),
@@ -313,14 +316,15 @@ final class LateRowsTest {
             MegaGraph graph = Engine.newGraph(1);
             graph.changeRulesAt(Edition.SEVENTH, upgradedAt);
             own.forEach(query -> graph.add(query.registered));
-            own.forEach(query -> graph.end(query.registered.id(), query.endsAt));
+            own.forEach(query -> graph.takeOver(query.registered.id(), query.tellsFrom));
+own.forEach(query -> graph.end(query.registered.id(), query.endsAt));
             return graph;
         }
 
         private WindowShard shardOf(Lane lane, List<Query> own, long time) {
             WindowShard shard = Engine.newShard(lane);
             shard.changeRulesAt(Edition.SEVENTH, upgradedAt);
-            own.stream().filter(query -> query.endsAt > time).forEach(query -> shard.add(query.registered));
+            own.stream().filter(query -> query.endsAt > time).forEach(query -> shard.add(query.registered)); own.forEach(query -> shard.takeOver(query.registered.id(), query.tellsFrom));
             return shard;
         }
 

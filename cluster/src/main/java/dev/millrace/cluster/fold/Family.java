@@ -1,5 +1,6 @@
 package dev.millrace.cluster.fold;
 
+import java.util.OptionalLong;
 import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
@@ -38,7 +39,7 @@ final class Family {
     private static final int PAUSES_OF_A_LONG_STEP = 32;
 
     /** A query, and {@link ShardMap#foldsUntil} for it. */
-    record Tenure(long queryId, long until) {}
+    record Tenure(long queryId, OptionalLong tookOverAt, long until) {}
 
     final FoldLine line;
 
@@ -236,7 +237,7 @@ final class Family {
             graph.pauseWith(this::pause);
             editions.forEach(graph::changeRulesAt);
             queries.forEach(graph::add);
-            tenures.forEach(tenure -> graph.end(tenure.queryId(), tenure.until()));
+            for (Tenure tenure : tenures) { tenure.tookOverAt().ifPresent(time -> graph.takeOver(tenure.queryId(), time)); graph.end(tenure.queryId(), tenure.until()); }
         });
         return made;
     }

@@ -22,16 +22,17 @@ final class FoundingQueries {
     static Consumer<MegaGraph> in(ClusterView view) {
         List<RegisteredQuery> added = new ArrayList<>();
         Map<Long, Long> ends = new LinkedHashMap<>();
-        for (QueryInfo query : view.catalog().queries()) {
+        Map<Long, Long> handovers = new LinkedHashMap<>();
+for (QueryInfo query : view.catalog().queries()) {
             if (!query.shard().isForked()) {
                 added.add(query.registration());
-                noteEnd(query.id(), view, ends);
+                noteEnd(query.id(), view, ends); view.catalog().tookOverAt(query).ifPresent(time -> handovers.put(query.id(), time));
             }
         }
         Map<Edition, Long> editions = view.editions();
         return graph -> {
             editions.forEach(graph::changeRulesAt);
-            added.forEach(graph::add);
+            added.forEach(graph::add); handovers.forEach(graph::takeOver);
             ends.forEach(graph::end);
         };
     }
@@ -45,7 +46,9 @@ final class FoundingQueries {
                     && !created.query().shard().isForked()) {
                 RegisteredQuery query = created.query().registration();
                 updates.add(new Backlog.Update(query.streamId(), graph -> graph.add(query)));
-            } else if (change instanceof Change.QueryDropped dropped) {
+            } else if (change instanceof Change.QueryHandedOver handover) { long heirId = handover.understudyId();
+updates.add(new Backlog.Update(streamOf(heirId, view), graph -> graph.takeOver(heirId, handover.time())));
+} else if (change instanceof Change.QueryDropped dropped) {
                 ends.put(dropped.queryId(), dropped.endsAt());
             } else if (change instanceof Change.QueryStopped stopped) {
                 ends.put(stopped.queryId(), stopped.time());
@@ -59,18 +62,14 @@ final class FoundingQueries {
             } else if (change instanceof Change.Cut cut) {
                 updates.add(new Backlog.Update(Backlog.EVERY_STREAM, graph -> graph.forgetEndedBy(cut.time())));
             }
-            ends.forEach((id, end) -> {
-                QueryInfo query = view.catalog().query(id);
-                int streamId = query == null
-                        ? Backlog.EVERY_STREAM
-                        : query.registration().streamId();
-                updates.add(new Backlog.Update(streamId, graph -> graph.end(id, end)));
-            });
+            ends.forEach((id, end) -> updates.add(new Backlog.Update(streamOf(id, view), graph -> graph.end(id, end))));
         }
         return updates;
     }
 
-    private static void noteEnd(long queryId, ClusterView view, Map<Long, Long> ends) {
+    private static int streamOf(long queryId, ClusterView view) { QueryInfo query = view.catalog().query(queryId); return query == null ? Backlog.EVERY_STREAM : query.registration().streamId(); }
+
+private static void noteEnd(long queryId, ClusterView view, Map<Long, Long> ends) {
         QueryInfo query = view.catalog().query(queryId);
         long until = query == null ? Long.MAX_VALUE : view.shardMap().foldsUntil(query.shard(), query);
         if (until != Long.MAX_VALUE) {

@@ -175,7 +175,9 @@ final class Windows {
         step(() -> shard.end(queryId, endsAt));
     }
 
-    void handOver(Change.HandoverBackdated backdated, long tickTime) {
+    void takeOver(long queryId, long time) { step(() -> shard.takeOver(queryId, time)); }
+
+void handOver(Change.HandoverBackdated backdated, long tickTime) {
         step(() -> handovers.add(backdated.queryId(), backdated.end(), tickTime));
     }
 

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.view;
 
+import java.util.OptionalLong;
 import dev.millrace.engine.Twin;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.records.Invariants;
@@ -206,7 +207,12 @@ public final class Catalog {
         return stopped == null ? query.endsAt() : Math.min(query.endsAt(), stopped.time());
     }
 
-    /** The stops of the queries and replacements that are neither dropped nor started again. */
+    /** The time of the tick in which it took over. A handover that is backdated gives windows from earlier. Empty if there has been none. */
+public OptionalLong tookOverAt(QueryInfo heir) {
+return !heir.registration().takesOver() || heir.isUnderstudy() ? OptionalLong.empty()
+: OptionalLong.of(lives(heir.name()).stream().filter(life -> life.id() < heir.id()).mapToLong(QueryInfo::endsAt).reduce(heir.givesAfter(), Math::max)); }
+
+/** The stops of the queries and replacements that are neither dropped nor started again. */
     public Stream<Change.QueryStopped> standingStops() {
         return stops.values().stream()
                 .filter(stopped -> !queries.get(stopped.queryId()).isDropped());

@@ -1,5 +1,7 @@
 package dev.millrace.cluster.view;
 
+import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.sql.plan.Cadence;
 import dev.millrace.engine.LateRows;
 import dev.millrace.engine.Twin;
 import java.util.Comparator;
@@ -83,8 +85,11 @@ public final class LateSource {
 
     private static LateRows inResultsOf(QueryInfo query, LateRows read, long acceptedBy) {
         LateRows rows = query.measured() == null ? spanning(read, acceptedBy - Twin.WINDOW_MS, acceptedBy) : read;
-        return spanning(
-                rows, rows.from(), Spread.reachThrough(query.registration().wholePlan(), rows.to()));
+        QueryPlan plan = query.registration().wholePlan();
+Cadence windows = Cadence.of(plan);
+// A counter's step to a reading on a window's edge belongs to the window that ends there.
+long trailMs = rows.from() % windows.slideMs() == 0 ? windows.timing().trailMs() : 0;
+return spanning(rows, rows.from() - trailMs, Spread.reachThrough(plan, rows.to()));
     }
 
     private static LateRows spanning(LateRows rows, long from, long to) {

@@ -1,5 +1,6 @@
 package dev.millrace.engine.fold;
 
+import dev.millrace.engine.sharing.LateEntry;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.match.MatchSink;
@@ -127,10 +128,11 @@ abstract class FoldTable {
         }
     }
 
-    final void addLate(RowBlock block, int[] rows, int[] foldSlots, int count, FoldWorkspace work) {
+    /** @param time that of the rows' {@link LateEntry.Audience} */
+final void addLate(RowBlock block, int[] rows, int[] foldSlots, int count, long time, FoldWorkspace work) {
         for (int i = 0; i < count; i++) {
             int entry = entryOf(foldSlots[i], block.acceptedAt);
-            openLate(entry, block.acceptedAt);
+            openLate(entry, time);
             late.add(entry, block.stampOf(rows[i]));
         }
         work.effort.add(count * LATE_MATCH_WORK);
@@ -248,14 +250,10 @@ abstract class FoldTable {
         }
     }
 
-    /** With the looser entries that it feeds. No query of a fold ends between two rows of its entry. */
-    private void openLate(int entry, long acceptedAt) {
+    /** With the looser entries that it feeds. All the rows of an entry are seen by the same queries. */
+private void openLate(int entry, long time) {
         for (int rung = entry; rung != NO_ENTRY && !late.isOpen(rung); rung = looserEntries[rung]) {
-            late.open(
-                    rung,
-                    Math.max(
-                            template.lane.epochStart(acceptedAt),
-                            template.folds.get(slots[rung]).lastEndBy(acceptedAt)));
+            late.open(rung, time);
         }
     }
 

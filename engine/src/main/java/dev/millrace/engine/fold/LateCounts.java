@@ -10,20 +10,20 @@ final class LateCounts {
     private static final int COUNT = 0;
     private static final int FROM = 1;
     private static final int TO = 2;
-    private static final int ENDING_AFTER = 3;
+    private static final int TIME = 3;
     private static final int FIELDS = 4;
 
     private long[] fields = LongArrays.EMPTY_ARRAY;
     private int used;
 
     /** Comes before the entry's first rows. The time is that of their {@link LateEntry.Audience}. */
-    void open(int entry, long endingAfter) {
+    void open(int entry, long time) {
         int at = entry * FIELDS;
         used = Math.max(used, at + FIELDS);
         fields = LongArrays.grow(fields, used);
         fields[at + FROM] = Long.MAX_VALUE;
         fields[at + TO] = Long.MIN_VALUE;
-        fields[at + ENDING_AFTER] = endingAfter;
+        fields[at + TIME] = time;
     }
 
     void add(int entry, long stamp) {
@@ -43,7 +43,7 @@ final class LateCounts {
     LateEntry of(int entry, long queryId) {
         int at = entry * FIELDS;
         return new LateEntry(
-                new LateEntry.Audience(queryId, fields[at + ENDING_AFTER]),
+                new LateEntry.Audience(queryId, fields[at + TIME]),
                 new LateRows(fields[at + COUNT], fields[at + FROM], fields[at + TO]));
     }
 

@@ -64,7 +64,7 @@ public final class MergedPlans implements MegaGraph {
     /** For each lane, the sizes of its last partials. */
     private final Map<Lane, int[]> partialSizes = new EnumMap<>(Lane.class);
 
-    /** The folds that had a query start or end inside an epoch, by when. */
+    /** The folds that had a query start, take over or end inside an epoch, by when. */
     private final NavigableMap<Long, List<SharedFold>> changes = new TreeMap<>();
 
     /** The folds that may have to leave the index or come back, by when. */
@@ -121,7 +121,9 @@ public final class MergedPlans implements MegaGraph {
     }
 
     @Override
-    public void forgetEndedBy(long time) {
+public void takeOver(long queryId, long time) { Optional.ofNullable(queries.get(queryId)).ifPresent(member -> noteChange(member, time)); }
+
+@Override public void forgetEndedBy(long time) {
         while (!ending.isEmpty() && ending.first().endsAt <= time) {
             SharedFold.Member member = Objects.requireNonNull(ending.pollFirst());
             queries.remove(member.query.id());

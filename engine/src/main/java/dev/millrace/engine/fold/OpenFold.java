@@ -1,5 +1,6 @@
 package dev.millrace.engine.fold;
 
+import java.util.Objects;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.MegaGraph;
@@ -29,7 +30,11 @@ final class OpenFold implements MegaGraph.Fold, Destination {
 
     private final List<Map<Template, FoldTable>> tablesBySlice = new ArrayList<>();
     private long acceptedAt;
-    private long bytes;
+    
+/** No query starts, takes over or ends after this and by {@link #acceptedAt}. */
+private long unchangedSince;
+
+private long bytes;
     private boolean hasTables;
     private boolean spent;
     private @Nullable Overflow overflow;
@@ -74,6 +79,7 @@ final class OpenFold implements MegaGraph.Fold, Destination {
                     .forEach(folds -> folds.forEach(this::closeEntry));
         }
         acceptedAt = time;
+unchangedSince = Math.max(lane.epochStart(time), Objects.requireNonNullElse(changes.floorKey(time), 0L));
     }
 
     @Override
@@ -99,7 +105,7 @@ final class OpenFold implements MegaGraph.Fold, Destination {
     @Override
     public void addLate(Template template, RowBlock block, int[] rows, int[] slots, int count) {
         if (hasLeastKeys()) {
-            tableOf(template, 0).addLate(block, rows, slots, count, work);
+            tableOf(template, 0).addLate(block, rows, slots, count, unchangedSince, work);
         }
     }
 

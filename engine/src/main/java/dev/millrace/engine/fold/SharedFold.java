@@ -46,7 +46,6 @@ final class SharedFold {
 
     private @Nullable Member newest;
     private int endless;
-    private long lastForgottenEnd;
 
     /** How many of the other members end at each time. There may be 100,000, and most folds never have one. */
     private @Nullable TreeMap<Long, Integer> ends;
@@ -79,7 +78,6 @@ final class SharedFold {
 
     /** Returns whether any query is left. */
     boolean leave(Member member) {
-        lastForgottenEnd = Math.max(lastForgottenEnd, member.endsAt);
         count(member.endsAt, -1);
         if (member.older != null) {
             member.older.newer = member.newer;
@@ -95,12 +93,6 @@ final class SharedFold {
 
     boolean hasEndedBy(long time) {
         return endless == 0 && (ends == null || ends.higherKey(time) == null);
-    }
-
-    /** The latest end of one of its queries at or before this time, or 0. None that has left ended later. */
-    long lastEndBy(long time) {
-        Long end = ends == null ? null : ends.floorKey(time);
-        return Math.max(lastForgottenEnd, end == null ? 0 : end);
     }
 
     /** Its queries that have not ended by then, oldest first. */

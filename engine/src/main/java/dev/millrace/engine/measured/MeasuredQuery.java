@@ -16,6 +16,9 @@ final class MeasuredQuery {
 
     boolean takesOver;
 
+/** Its twin tells of the rows that are accepted from this time on. */
+long tellsFrom;
+
     /** How many rows it has given at its latest place. */
     private long rowsAtPlace;
 

@@ -179,7 +179,7 @@ final class MeasuredStream {
         long sizeMs = ((QueryPlan.Windowed) plan.source()).sizeMs();
         Cohort cohort = panes.cohortFor(query, plan.source());
         MeasuredQuery measured = new MeasuredQuery(query.id(), sizeMs, cohort);
-        measured.takesOver = query.takesOver();
+        measured.takesOver = query.takesOver(); measured.tellsFrom = query.takesOver() ? Long.MAX_VALUE : 0;
         cohort.queries.add(measured);
         queries.put(query.id(), measured);
         inner.add(
@@ -208,7 +208,9 @@ final class MeasuredStream {
         }
     }
 
-    void order(Consumer<Shard> order) {
+    void takeOver(long queryId, long time) { queries.get(queryId).tellsFrom = time; }
+
+void order(Consumer<Shard> order) {
         order.accept(inner);
     }
 
@@ -352,7 +354,7 @@ final class MeasuredStream {
                 .filter(cohort -> cohort.startsAt <= newest.startsAt)
                 .flatMap(cohort -> cohort.queries.stream())
                 .filter(query -> !query.shed)
-                .map(query -> new FoldReader(query.id, query.endsAt))
+                .map(query -> new FoldReader(query.id, query.tellsFrom, query.endsAt))
                 .toList();
     }
 

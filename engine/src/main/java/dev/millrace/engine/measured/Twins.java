@@ -24,7 +24,7 @@ final class Twins {
     /** For a query's id, the unshed queries of its fold that started no later. */
     private final LongFunction<List<FoldReader>> readers;
 
-    /** What this epoch's partials have brought. A query's end in the epoch may be told after them, so they wait until it is over. */
+    /** What this epoch's partials have brought. A handover or an end in the epoch may be told after them, so they wait until it is over. */
     private final Map<Audience, LateRows> merged = new HashMap<>();
 
     private final Long2ObjectSortedMap<Window> open = new Long2ObjectAVLTreeMap<>();
@@ -110,7 +110,7 @@ final class Twins {
 
     private void tell(Audience audience, LateRows rows) {
         for (FoldReader reader : readers.apply(audience.queryId())) {
-            if (reader.endsAt() > audience.endingAfter()) {
+            if (reader.tellsFrom() <= audience.time() && audience.time() < reader.endsAt()) {
                 add(reader, Twin.windowEnd(mergedEpochEnd - 1), rows);
             }
         }

@@ -11,8 +11,8 @@ import dev.millrace.records.wire.ByteWriter;
  * @param audience which of the fold's queries were live when the rows were accepted
  */
 public record LateEntry(Audience audience, LateRows rows) {
-    /** Those that started no later than this query, and end after this time, which is no earlier than the epoch's start. */
-    public record Audience(long queryId, long endingAfter) {}
+    /** Those that started no later than this query, and at this time had taken over, if they do, and not ended. */
+    public record Audience(long queryId, long time) {}
 
     public static LateEntry of(PartialEntry entry) {
         ByteReader in = new ByteReader(entry.body());
@@ -21,7 +21,7 @@ public record LateEntry(Audience audience, LateRows rows) {
     }
 
     public void write(ByteWriter out) {
-        ByteWriter body = new ByteWriter().putUnsigned(audience.endingAfter).putRaw(rows.toRow());
+        ByteWriter body = new ByteWriter().putUnsigned(audience.time).putRaw(rows.toRow());
         new PartialEntry(Twin.idOf(audience.queryId), 0, body.view()).write(out);
     }
 }

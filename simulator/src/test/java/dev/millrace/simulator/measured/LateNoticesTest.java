@@ -167,8 +167,7 @@ final class LateNoticesTest {
         List<Notice> heard = Desk.noticesIn(live, "r");
         assertThat(heard).isEqualTo(desk.notices("r"));
         assertThat(heard).map(Notice::at).isSorted().doesNotHaveDuplicates();
-        // In the second of the handover, a row may be late for each of two definitions.
-        assertThat(countOf(heard)).isBetween(40L, source.startsWith("q") ? 40L : 47L);
+        assertThat(countOf(heard)).isEqualTo(40);
     }
 
     @Test

@@ -47,7 +47,7 @@ final class LeftOutRowsTest {
                 "QUERY q AS SELECT INCREASE(kw) FROM TUMBLE(s, ts, INTERVAL '1 s') GROUP BY window_end",
                 "QUERY q AS SELECT DISTINCT ts, kw FROM s",
                 "ALARM q ON s RAISE WHEN kw > 0",
-                "ALARM q ON s PER kw RAISE WHEN SILENT FOR 5 SECONDS TIMED BY ts",
+                "ALARM q ON s PER kw TIMED BY ts RAISE WHEN SILENT FOR 5 SECONDS",
                 "ALARM q ON TUMBLE(s, ts, INTERVAL '1 s') RAISE WHEN COUNT(*) > 0"
             })
     void rowsWithNoUsableStampAreTold(String definition) {
@@ -64,7 +64,13 @@ final class LeftOutRowsTest {
     }
 
     @Test
-    void aRowIsJoinedBeforeItIsJudged() {
+void aCountersReadingOnAnEdgeIsToldForTheWindowThatEndsThere() {
+Desk desk = new Desk(ON_CLOCK + "CREATE QUERY q AS SELECT INCREASE(kw) FROM TUMBLE(s, ts, INTERVAL '1 s') GROUP BY window_end");
+sendOld(desk);
+
+assertThat(lateIn(desk, "q")).singleElement().matches(notice -> notice.covers(HISTORY - 1) && notice.covers(HISTORY)); }
+
+@Test void aRowIsJoinedBeforeItIsJudged() {
         Desk desk = new Desk(ON_CLOCK
                 + "CREATE TABLE t (kw INT PRIMARY KEY, site INT); INSERT INTO t VALUES (1, 17);"
                 + "CREATE QUERY q AS SELECT COUNT(*) FROM TUMBLE(s, ts, INTERVAL '1 s') JOIN t USING (kw) WHERE site = 17 GROUP BY window_end");
@@ -84,11 +90,10 @@ final class LeftOutRowsTest {
     void theRowsOfAQuerysLastMomentAreTold(String drop) {
         Desk desk = new Desk(ON_CLOCK + countPer("1 s"));
         desk.world.runFor(1_000 - desk.now() % 1_000);
-        Ack ack = desk.send(HISTORY);
-        desk.sql(drop);
-        desk.world.runFor(2_000);
+        desk.send(HISTORY); desk.sql(drop); desk.world.runFor(2_000);
 
-        assertThat(lateIn(desk, "q")).containsExactly(notice(HISTORY, ack));
+long endsAt = desk.view(0).catalog().findLives("q").get(0).endsAt();
+assertThat(lateIn(desk, "q")).containsExactly(new Notice(Notice.Cause.LATE, HISTORY, HISTORY + 1, 1, endsAt));
     }
 
     @Test

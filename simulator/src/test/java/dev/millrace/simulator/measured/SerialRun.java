@@ -114,7 +114,7 @@ Map<Long, Long> endsByAt = new TreeMap<>();
 for (Query query : lives) {
 forEachMatch(query, (row, acceptedAt) -> {
 if (query.windows.slideMs > 0 && isLeftOut(row, acceptedAt, query)) {
-long at = acceptedAt / 1000 * 1000 + 1000;
+long at = Math.min(query.endsAt, acceptedAt / 1000 * 1000 + 1000);
 long stamp = Objects.requireNonNullElse(row.ts, acceptedAt);
 Windows under = query.windows.under;
 stampsByAt.computeIfAbsent(at, absent -> new LongSummaryStatistics()).accept(stamp);
