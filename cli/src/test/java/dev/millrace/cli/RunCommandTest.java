@@ -134,18 +134,26 @@ class RunCommandTest {
             Outcome outcome = run("run", sql, data, "--epoch=s", "--json");
             assertThat(outcome.out())
                     .isEqualTo("{\"query\":\"q\",\"window_start\":31000,\"window_end\":31001,\"rows\":[{\"k\":3}]}\n");
-            assertThat(outcome.err()).contains("late or with no time: 1", "r_late"); } }
+            assertThat(outcome.err()).contains("late or with no time: 1", "r_late");
+        }
+    }
 
-@Test
-void aLateRowCountsInOpenWindowsAndOtherwiseItsQueryIsNamed() throws IOException {
-String data = write("log.csv", "accepted_at,ts,v\n10,10,1\n30,30,2\n31,11,4\n");
-String sum = "CREATE QUERY %s AS SELECT SUM(v) AS v FROM TUMBLE(r, ts, INTERVAL '%s') GROUP BY window_end;";
-for (String watermark : WATERMARKS.subList(1, 3)) {
-String sql = READINGS.formatted(watermark) + sum.formatted("coarse", "1 minute") + sum.formatted("fine", "1 s")
-+ "CREATE QUERY above AS SELECT v FROM fine";
-Outcome outcome = run("run", write("q.sql", sql), data, "--epoch=s", "--json");
-assertThat(outcome.out()).contains("\"v\":7").doesNotContain("\"v\":4");
-assertThat(outcome.err()).contains("fine: late rows left out: 1, stamped from 1970-01-01T00:00:11Z", "above: late rows left out: 1").doesNotContain("coarse"); } }
+    @Test
+    void aLateRowCountsInOpenWindowsAndOtherwiseItsQueryIsNamed() throws IOException {
+        String data = write("log.csv", "accepted_at,ts,v\n10,10,1\n30,30,2\n31,11,4\n");
+        String sum = "CREATE QUERY %s AS SELECT SUM(v) AS v FROM TUMBLE(r, ts, INTERVAL '%s') GROUP BY window_end;";
+        for (String watermark : WATERMARKS.subList(1, 3)) {
+            String sql = READINGS.formatted(watermark) + sum.formatted("coarse", "1 minute")
+                    + sum.formatted("fine", "1 s") + "CREATE QUERY above AS SELECT v FROM fine";
+            Outcome outcome = run("run", write("q.sql", sql), data, "--epoch=s", "--json");
+            assertThat(outcome.out()).contains("\"v\":7").doesNotContain("\"v\":4");
+            assertThat(outcome.err())
+                    .contains(
+                            "fine: late rows left out: 1, stamped from 1970-01-01T00:00:11Z",
+                            "above: late rows left out: 1")
+                    .doesNotContain("coarse");
+        }
+    }
 
     @Test
     void aWindowThatALogLeftOpenIsPartialAndRaisesNoAlarm() throws IOException {

@@ -26,8 +26,8 @@ public interface MegaGraph {
     /** Records accepted at or after {@code endsAt} no longer matter to the query, and cost it nothing. The earliest end counts. */
     void end(long queryId, long endsAt);
 
-/** From this time on, the query's twin tells of the rows that it leaves out. It comes as an {@link #end} does. */
-void takeOver(long queryId, long time);
+    /** From this time on, the query's twin tells of the rows that it leaves out. It comes as an {@link #end} does. */
+    void takeOver(long queryId, long time);
 
     /** Frees the queries that ended at or before this instant. No earlier batch will come again. */
     void forgetEndedBy(long time);

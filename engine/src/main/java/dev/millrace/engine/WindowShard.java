@@ -41,8 +41,8 @@ public interface WindowShard {
     /** The query gives the windows that end at or before {@code endsAt}, and then its state is freed. */
     void end(long queryId, long endsAt);
 
-/** The twin of a query that takes over tells only of the rows that are accepted from this time on. No checkpoint keeps the time. */
-void takeOver(long queryId, long time);
+    /** The twin of a query that takes over tells only of the rows that are accepted from this time on. No checkpoint keeps the time. */
+    void takeOver(long queryId, long time);
 
     /**
      * In each result that closes after this time, the alarm follows the plan's rule, which has the same rows. Its raised keys

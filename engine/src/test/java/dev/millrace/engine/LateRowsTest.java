@@ -84,7 +84,8 @@ final class LateRowsTest {
         final long least;
         final long band;
         final boolean byKey;
-        long tellsFrom; long endsAt = Long.MAX_VALUE;
+        long tellsFrom;
+        long endsAt = Long.MAX_VALUE;
 
         Query(RegisteredQuery registered, String text, long least, long band, boolean byKey) {
             this.registered = registered;
@@ -193,17 +194,33 @@ final class LateRowsTest {
                                     least,
                                     byKey ? ", k" : "");
             RegisteredQuery created = stream.query(queries.size(), now, 1, text);
-boolean takesOver = !created.isAlarm() && random.nextInt(4) == 0;
-Query query = new Query(new RegisteredQuery(created.id(), 0, 0, created.lane(), 0, now, created.encodedPlan(), takesOver, Long.MIN_VALUE), text, least, banded == null ? -1 : band, byKey);
-query.tellsFrom = takesOver ? now + random.nextInt(3000) : 0;
-queries.add(query);
+            boolean takesOver = !created.isAlarm() && random.nextInt(4) == 0;
+            Query query = new Query(
+                    new RegisteredQuery(
+                            created.id(),
+                            0,
+                            0,
+                            created.lane(),
+                            0,
+                            now,
+                            created.encodedPlan(),
+                            takesOver,
+                            Long.MIN_VALUE),
+                    text,
+                    least,
+                    banded == null ? -1 : band,
+                    byKey);
+            query.tellsFrom = takesOver ? now + random.nextInt(3000) : 0;
+            queries.add(query);
         }
 
         Map<Long, LateRows> expectedNotices(Query query) {
             Map<Long, LateRows> notices = new TreeMap<>();
             for (Batch batch : seenBy(query)) {
                 for (Row row : batch.rows) {
-                    if (row.value >= query.least && batch.acceptedAt >= Math.max(upgradedAt, query.tellsFrom) && isLeftOut(query, batch, row)) {
+                    if (row.value >= query.least
+                            && batch.acceptedAt >= Math.max(upgradedAt, query.tellsFrom)
+                            && isLeftOut(query, batch, row)) {
                         long stamp = Objects.requireNonNullElse(row.stamp, batch.acceptedAt);
                         notices.merge(
                                 Math.min(query.endsAt, batch.acceptedAt / 1000 * 1000 + 1000),
@@ -317,14 +334,15 @@ queries.add(query);
             graph.changeRulesAt(Edition.SEVENTH, upgradedAt);
             own.forEach(query -> graph.add(query.registered));
             own.forEach(query -> graph.takeOver(query.registered.id(), query.tellsFrom));
-own.forEach(query -> graph.end(query.registered.id(), query.endsAt));
+            own.forEach(query -> graph.end(query.registered.id(), query.endsAt));
             return graph;
         }
 
         private WindowShard shardOf(Lane lane, List<Query> own, long time) {
             WindowShard shard = Engine.newShard(lane);
             shard.changeRulesAt(Edition.SEVENTH, upgradedAt);
-            own.stream().filter(query -> query.endsAt > time).forEach(query -> shard.add(query.registered)); own.forEach(query -> shard.takeOver(query.registered.id(), query.tellsFrom));
+            own.stream().filter(query -> query.endsAt > time).forEach(query -> shard.add(query.registered));
+            own.forEach(query -> shard.takeOver(query.registered.id(), query.tellsFrom));
             return shard;
         }
 

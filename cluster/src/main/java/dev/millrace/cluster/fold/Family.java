@@ -1,6 +1,5 @@
 package dev.millrace.cluster.fold;
 
-import java.util.OptionalLong;
 import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
@@ -13,6 +12,7 @@ import dev.millrace.engine.time.Edition;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -237,7 +237,10 @@ final class Family {
             graph.pauseWith(this::pause);
             editions.forEach(graph::changeRulesAt);
             queries.forEach(graph::add);
-            for (Tenure tenure : tenures) { tenure.tookOverAt().ifPresent(time -> graph.takeOver(tenure.queryId(), time)); graph.end(tenure.queryId(), tenure.until()); }
+            for (Tenure tenure : tenures) {
+                tenure.tookOverAt().ifPresent(time -> graph.takeOver(tenure.queryId(), time));
+                graph.end(tenure.queryId(), tenure.until());
+            }
         });
         return made;
     }

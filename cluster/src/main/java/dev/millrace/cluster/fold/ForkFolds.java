@@ -178,7 +178,10 @@ final class ForkFolds {
         if (change instanceof Change.QueryCreated created) {
             return created.query().shard().isForked();
         } else if (change instanceof Change.QueryDropped dropped) {
-            return dropped.shard().isForked() || view.shardMap().hasForked(dropped.queryId()); } else if (change instanceof Change.QueryHandedOver handover) { return view.shardMap().hasForked(handover.understudyId()); }
+            return dropped.shard().isForked() || view.shardMap().hasForked(dropped.queryId());
+        } else if (change instanceof Change.QueryHandedOver handover) {
+            return view.shardMap().hasForked(handover.understudyId());
+        }
         return change instanceof Change.ShardSplit
                 || change instanceof Change.ForkStaged
                 || change instanceof Change.QueryStopped;
@@ -224,7 +227,8 @@ final class ForkFolds {
                 .toList();
         for (ShardId shard : inOrderOfKey) {
             List<Family.Tenure> tenures = map.queriesOf(shard).stream()
-                    .map(query -> new Family.Tenure(query.id(), view.catalog().tookOverAt(query), map.foldsUntil(shard, query)))
+                    .map(query -> new Family.Tenure(
+                            query.id(), view.catalog().tookOverAt(query), map.foldsUntil(shard, query)))
                     .toList();
             Kinship kinship = newest.get(tenures);
             if (kinship == null || tenures.isEmpty() || !follows(shard, kinship, map)) {

@@ -23,16 +23,18 @@ final class FoundingQueries {
         List<RegisteredQuery> added = new ArrayList<>();
         Map<Long, Long> ends = new LinkedHashMap<>();
         Map<Long, Long> handovers = new LinkedHashMap<>();
-for (QueryInfo query : view.catalog().queries()) {
+        for (QueryInfo query : view.catalog().queries()) {
             if (!query.shard().isForked()) {
                 added.add(query.registration());
-                noteEnd(query.id(), view, ends); view.catalog().tookOverAt(query).ifPresent(time -> handovers.put(query.id(), time));
+                noteEnd(query.id(), view, ends);
+                view.catalog().tookOverAt(query).ifPresent(time -> handovers.put(query.id(), time));
             }
         }
         Map<Edition, Long> editions = view.editions();
         return graph -> {
             editions.forEach(graph::changeRulesAt);
-            added.forEach(graph::add); handovers.forEach(graph::takeOver);
+            added.forEach(graph::add);
+            handovers.forEach(graph::takeOver);
             ends.forEach(graph::end);
         };
     }
@@ -46,9 +48,11 @@ for (QueryInfo query : view.catalog().queries()) {
                     && !created.query().shard().isForked()) {
                 RegisteredQuery query = created.query().registration();
                 updates.add(new Backlog.Update(query.streamId(), graph -> graph.add(query)));
-            } else if (change instanceof Change.QueryHandedOver handover) { long heirId = handover.understudyId();
-updates.add(new Backlog.Update(streamOf(heirId, view), graph -> graph.takeOver(heirId, handover.time())));
-} else if (change instanceof Change.QueryDropped dropped) {
+            } else if (change instanceof Change.QueryHandedOver handover) {
+                long heirId = handover.understudyId();
+                updates.add(
+                        new Backlog.Update(streamOf(heirId, view), graph -> graph.takeOver(heirId, handover.time())));
+            } else if (change instanceof Change.QueryDropped dropped) {
                 ends.put(dropped.queryId(), dropped.endsAt());
             } else if (change instanceof Change.QueryStopped stopped) {
                 ends.put(stopped.queryId(), stopped.time());
@@ -67,9 +71,12 @@ updates.add(new Backlog.Update(streamOf(heirId, view), graph -> graph.takeOver(h
         return updates;
     }
 
-    private static int streamOf(long queryId, ClusterView view) { QueryInfo query = view.catalog().query(queryId); return query == null ? Backlog.EVERY_STREAM : query.registration().streamId(); }
+    private static int streamOf(long queryId, ClusterView view) {
+        QueryInfo query = view.catalog().query(queryId);
+        return query == null ? Backlog.EVERY_STREAM : query.registration().streamId();
+    }
 
-private static void noteEnd(long queryId, ClusterView view, Map<Long, Long> ends) {
+    private static void noteEnd(long queryId, ClusterView view, Map<Long, Long> ends) {
         QueryInfo query = view.catalog().query(queryId);
         long until = query == null ? Long.MAX_VALUE : view.shardMap().foldsUntil(query.shard(), query);
         if (until != Long.MAX_VALUE) {

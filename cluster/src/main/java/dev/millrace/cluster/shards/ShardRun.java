@@ -163,7 +163,8 @@ final class ShardRun {
     private void add(QueryInfo query, RegisteredQuery registration) {
         List<Gap> missed = new ArrayList<>(ticks.view().losses().missedBy(query, ticks.view()));
         missed.addAll(ticks.view().missedRows().spansOf(query));
-        windows.add(registration, missed); ticks.view().catalog().tookOverAt(query).ifPresent(time -> windows.takeOver(query.id(), time));
+        windows.add(registration, missed);
+        ticks.view().catalog().tookOverAt(query).ifPresent(time -> windows.takeOver(query.id(), time));
         if (registration.keepsLatestRows()) {
             Optional.ofNullable(ticks.view().catalog().stream(registration.streamId())
                             .schema()
@@ -424,8 +425,9 @@ final class ShardRun {
             } else if (change instanceof Change.RuleReplaced rule && isOurs(rule.queryId())) {
                 windows.changeRule(rule);
                 awaitsSeal = awaitsSeal || timesArrivals(rule);
-            } else if (change instanceof Change.QueryHandedOver handover && isOurs(handover.understudyId())) { windows.takeOver(handover.understudyId(), handover.time());
-} else if (change instanceof Change.HandoverBackdated backdated && isOurs(backdated.queryId())) {
+            } else if (change instanceof Change.QueryHandedOver handover && isOurs(handover.understudyId())) {
+                windows.takeOver(handover.understudyId(), handover.time());
+            } else if (change instanceof Change.HandoverBackdated backdated && isOurs(backdated.queryId())) {
                 windows.handOver(backdated, tick.time());
             } else if (change instanceof Change.AlarmHandled handled && isOurs(handled.queryId())) {
                 windows.handle(handled);

@@ -175,9 +175,11 @@ final class Windows {
         step(() -> shard.end(queryId, endsAt));
     }
 
-    void takeOver(long queryId, long time) { step(() -> shard.takeOver(queryId, time)); }
+    void takeOver(long queryId, long time) {
+        step(() -> shard.takeOver(queryId, time));
+    }
 
-void handOver(Change.HandoverBackdated backdated, long tickTime) {
+    void handOver(Change.HandoverBackdated backdated, long tickTime) {
         step(() -> handovers.add(backdated.queryId(), backdated.end(), tickTime));
     }
 

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.view;
 
-import java.util.OptionalLong;
 import dev.millrace.engine.Twin;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.records.Invariants;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -208,11 +208,16 @@ public final class Catalog {
     }
 
     /** The time of the tick in which it took over. A handover that is backdated gives windows from earlier. Empty if there has been none. */
-public OptionalLong tookOverAt(QueryInfo heir) {
-return !heir.registration().takesOver() || heir.isUnderstudy() ? OptionalLong.empty()
-: OptionalLong.of(lives(heir.name()).stream().filter(life -> life.id() < heir.id()).mapToLong(QueryInfo::endsAt).reduce(heir.givesAfter(), Math::max)); }
+    public OptionalLong tookOverAt(QueryInfo heir) {
+        return !heir.registration().takesOver() || heir.isUnderstudy()
+                ? OptionalLong.empty()
+                : OptionalLong.of(lives(heir.name()).stream()
+                        .filter(life -> life.id() < heir.id())
+                        .mapToLong(QueryInfo::endsAt)
+                        .reduce(heir.givesAfter(), Math::max));
+    }
 
-/** The stops of the queries and replacements that are neither dropped nor started again. */
+    /** The stops of the queries and replacements that are neither dropped nor started again. */
     public Stream<Change.QueryStopped> standingStops() {
         return stops.values().stream()
                 .filter(stopped -> !queries.get(stopped.queryId()).isDropped());

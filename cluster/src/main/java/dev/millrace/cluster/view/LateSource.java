@@ -1,9 +1,9 @@
 package dev.millrace.cluster.view;
 
-import dev.millrace.sql.plan.QueryPlan;
-import dev.millrace.sql.plan.Cadence;
 import dev.millrace.engine.LateRows;
 import dev.millrace.engine.Twin;
+import dev.millrace.sql.plan.Cadence;
+import dev.millrace.sql.plan.QueryPlan;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -86,10 +86,10 @@ public final class LateSource {
     private static LateRows inResultsOf(QueryInfo query, LateRows read, long acceptedBy) {
         LateRows rows = query.measured() == null ? spanning(read, acceptedBy - Twin.WINDOW_MS, acceptedBy) : read;
         QueryPlan plan = query.registration().wholePlan();
-Cadence windows = Cadence.of(plan);
-// A counter's step to a reading on a window's edge belongs to the window that ends there.
-long trailMs = rows.from() % windows.slideMs() == 0 ? windows.timing().trailMs() : 0;
-return spanning(rows, rows.from() - trailMs, Spread.reachThrough(plan, rows.to()));
+        Cadence windows = Cadence.of(plan);
+        // A counter's step to a reading on a window's edge belongs to the window that ends there.
+        long trailMs = rows.from() % windows.slideMs() == 0 ? windows.timing().trailMs() : 0;
+        return spanning(rows, rows.from() - trailMs, Spread.reachThrough(plan, rows.to()));
     }
 
     private static LateRows spanning(LateRows rows, long from, long to) {

@@ -1,9 +1,9 @@
 package dev.millrace.engine.fold;
 
-import dev.millrace.engine.sharing.LateEntry;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.match.MatchSink;
+import dev.millrace.engine.sharing.LateEntry;
 import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.wire.ByteWriter;
@@ -129,7 +129,7 @@ abstract class FoldTable {
     }
 
     /** @param time that of the rows' {@link LateEntry.Audience} */
-final void addLate(RowBlock block, int[] rows, int[] foldSlots, int count, long time, FoldWorkspace work) {
+    final void addLate(RowBlock block, int[] rows, int[] foldSlots, int count, long time, FoldWorkspace work) {
         for (int i = 0; i < count; i++) {
             int entry = entryOf(foldSlots[i], block.acceptedAt);
             openLate(entry, time);
@@ -251,7 +251,7 @@ final void addLate(RowBlock block, int[] rows, int[] foldSlots, int count, long 
     }
 
     /** With the looser entries that it feeds. All the rows of an entry are seen by the same queries. */
-private void openLate(int entry, long time) {
+    private void openLate(int entry, long time) {
         for (int rung = entry; rung != NO_ENTRY && !late.isOpen(rung); rung = looserEntries[rung]) {
             late.open(rung, time);
         }

@@ -121,9 +121,12 @@ public final class MergedPlans implements MegaGraph {
     }
 
     @Override
-public void takeOver(long queryId, long time) { Optional.ofNullable(queries.get(queryId)).ifPresent(member -> noteChange(member, time)); }
+    public void takeOver(long queryId, long time) {
+        Optional.ofNullable(queries.get(queryId)).ifPresent(member -> noteChange(member, time));
+    }
 
-@Override public void forgetEndedBy(long time) {
+    @Override
+    public void forgetEndedBy(long time) {
         while (!ending.isEmpty() && ending.first().endsAt <= time) {
             SharedFold.Member member = Objects.requireNonNull(ending.pollFirst());
             queries.remove(member.query.id());

@@ -1,6 +1,5 @@
 package dev.millrace.engine.fold;
 
-import java.util.Objects;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.MegaGraph;
@@ -15,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A partial that is being built: a table for each template that has had a match, in each slice of the keys. */
@@ -30,11 +30,11 @@ final class OpenFold implements MegaGraph.Fold, Destination {
 
     private final List<Map<Template, FoldTable>> tablesBySlice = new ArrayList<>();
     private long acceptedAt;
-    
-/** No query starts, takes over or ends after this and by {@link #acceptedAt}. */
-private long unchangedSince;
 
-private long bytes;
+    /** No query starts, takes over or ends after this and by {@link #acceptedAt}. */
+    private long unchangedSince;
+
+    private long bytes;
     private boolean hasTables;
     private boolean spent;
     private @Nullable Overflow overflow;
@@ -79,7 +79,7 @@ private long bytes;
                     .forEach(folds -> folds.forEach(this::closeEntry));
         }
         acceptedAt = time;
-unchangedSince = Math.max(lane.epochStart(time), Objects.requireNonNullElse(changes.floorKey(time), 0L));
+        unchangedSince = Math.max(lane.epochStart(time), Objects.requireNonNullElse(changes.floorKey(time), 0L));
     }
 
     @Override

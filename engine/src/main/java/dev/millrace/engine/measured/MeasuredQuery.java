@@ -16,8 +16,8 @@ final class MeasuredQuery {
 
     boolean takesOver;
 
-/** Its twin tells of the rows that are accepted from this time on. */
-long tellsFrom;
+    /** Its twin tells of the rows that are accepted from this time on. */
+    long tellsFrom;
 
     /** How many rows it has given at its latest place. */
     private long rowsAtPlace;

@@ -179,7 +179,8 @@ final class MeasuredStream {
         long sizeMs = ((QueryPlan.Windowed) plan.source()).sizeMs();
         Cohort cohort = panes.cohortFor(query, plan.source());
         MeasuredQuery measured = new MeasuredQuery(query.id(), sizeMs, cohort);
-        measured.takesOver = query.takesOver(); measured.tellsFrom = query.takesOver() ? Long.MAX_VALUE : 0;
+        measured.takesOver = query.takesOver();
+        measured.tellsFrom = query.takesOver() ? Long.MAX_VALUE : 0;
         cohort.queries.add(measured);
         queries.put(query.id(), measured);
         inner.add(
@@ -208,9 +209,11 @@ final class MeasuredStream {
         }
     }
 
-    void takeOver(long queryId, long time) { queries.get(queryId).tellsFrom = time; }
+    void takeOver(long queryId, long time) {
+        queries.get(queryId).tellsFrom = time;
+    }
 
-void order(Consumer<Shard> order) {
+    void order(Consumer<Shard> order) {
         order.accept(inner);
     }
 

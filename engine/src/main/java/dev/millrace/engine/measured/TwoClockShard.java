@@ -138,9 +138,12 @@ public final class TwoClockShard implements WindowShard {
     }
 
     @Override
-public void takeOver(long queryId, long time) { Optional.ofNullable(streamsByQuery.get(queryId)).ifPresent(stream -> stream.takeOver(queryId, time)); }
+    public void takeOver(long queryId, long time) {
+        Optional.ofNullable(streamsByQuery.get(queryId)).ifPresent(stream -> stream.takeOver(queryId, time));
+    }
 
-@Override public void changeRule(long queryId, long time, byte[] encodedPlan) {
+    @Override
+    public void changeRule(long queryId, long time, byte[] encodedPlan) {
         QueryPlan plan = Codec.of(QueryPlan.class).decode(Bytes.of(encodedPlan));
         boolean keepsHolds = rules.appliesToClose(Edition.SEVENTH, time);
         order(queryId, time, shard -> shard.changeRule(queryId, (QueryPlan.Alarm) plan, keepsHolds));

@@ -23,10 +23,11 @@ final class LeftOutRowsTest {
 
     @Test
     void aLateRowCountsInTheQueriesWhoseWindowsAreOpen() {
-        Desk desk = new Desk(ON_DATA
-                + countPer("1 minute")
-                + ReportedTimeFaultsTest.count("fine", "TUMBLE(s, ts, INTERVAL '1 s')")
-                + "CREATE QUERY other AS SELECT COUNT(*) FROM TUMBLE(s, ts, INTERVAL '1 s') WHERE kw = 2 GROUP BY window_end");
+        Desk desk = new Desk(
+                ON_DATA
+                        + countPer("1 minute")
+                        + ReportedTimeFaultsTest.count("fine", "TUMBLE(s, ts, INTERVAL '1 s')")
+                        + "CREATE QUERY other AS SELECT COUNT(*) FROM TUMBLE(s, ts, INTERVAL '1 s') WHERE kw = 2 GROUP BY window_end");
         desk.send(HISTORY + 30_000);
         Ack ack = desk.send(HISTORY + 5);
         desk.send(HISTORY + 70_000);
@@ -64,16 +65,22 @@ final class LeftOutRowsTest {
     }
 
     @Test
-void aCountersReadingOnAnEdgeIsToldForTheWindowThatEndsThere() {
-Desk desk = new Desk(ON_CLOCK + "CREATE QUERY q AS SELECT INCREASE(kw) FROM TUMBLE(s, ts, INTERVAL '1 s') GROUP BY window_end");
-sendOld(desk);
-
-assertThat(lateIn(desk, "q")).singleElement().matches(notice -> notice.covers(HISTORY - 1) && notice.covers(HISTORY)); }
-
-@Test void aRowIsJoinedBeforeItIsJudged() {
+    void aCountersReadingOnAnEdgeIsToldForTheWindowThatEndsThere() {
         Desk desk = new Desk(ON_CLOCK
-                + "CREATE TABLE t (kw INT PRIMARY KEY, site INT); INSERT INTO t VALUES (1, 17);"
-                + "CREATE QUERY q AS SELECT COUNT(*) FROM TUMBLE(s, ts, INTERVAL '1 s') JOIN t USING (kw) WHERE site = 17 GROUP BY window_end");
+                + "CREATE QUERY q AS SELECT INCREASE(kw) FROM TUMBLE(s, ts, INTERVAL '1 s') GROUP BY window_end");
+        sendOld(desk);
+
+        assertThat(lateIn(desk, "q"))
+                .singleElement()
+                .matches(notice -> notice.covers(HISTORY - 1) && notice.covers(HISTORY));
+    }
+
+    @Test
+    void aRowIsJoinedBeforeItIsJudged() {
+        Desk desk = new Desk(
+                ON_CLOCK
+                        + "CREATE TABLE t (kw INT PRIMARY KEY, site INT); INSERT INTO t VALUES (1, 17);"
+                        + "CREATE QUERY q AS SELECT COUNT(*) FROM TUMBLE(s, ts, INTERVAL '1 s') JOIN t USING (kw) WHERE site = 17 GROUP BY window_end");
         Ack matched = desk.send(HISTORY);
         desk.sql("INSERT INTO t VALUES (1, 18); ALTER STREAM s ADD COLUMN phase INT");
         desk.send(HISTORY + 1);
@@ -90,10 +97,12 @@ assertThat(lateIn(desk, "q")).singleElement().matches(notice -> notice.covers(HI
     void theRowsOfAQuerysLastMomentAreTold(String drop) {
         Desk desk = new Desk(ON_CLOCK + countPer("1 s"));
         desk.world.runFor(1_000 - desk.now() % 1_000);
-        desk.send(HISTORY); desk.sql(drop); desk.world.runFor(2_000);
+        desk.send(HISTORY);
+        desk.sql(drop);
+        desk.world.runFor(2_000);
 
-long endsAt = desk.view(0).catalog().findLives("q").get(0).endsAt();
-assertThat(lateIn(desk, "q")).containsExactly(new Notice(Notice.Cause.LATE, HISTORY, HISTORY + 1, 1, endsAt));
+        long endsAt = desk.view(0).catalog().findLives("q").get(0).endsAt();
+        assertThat(lateIn(desk, "q")).containsExactly(new Notice(Notice.Cause.LATE, HISTORY, HISTORY + 1, 1, endsAt));
     }
 
     @Test
@@ -143,9 +152,10 @@ assertThat(lateIn(desk, "q")).containsExactly(new Notice(Notice.Cause.LATE, HIST
 
     @Test
     void aReaderKeepsTheNoticesOfAnInputWithAShorterRetention() {
-        Desk desk = new Desk(ON_CLOCK
-                + "CREATE QUERY brief WITH (retention = '10 s') AS SELECT COUNT(*) AS n FROM TUMBLE(s, ts, INTERVAL '1 s') GROUP BY window_end;"
-                + "CREATE QUERY q WITH (retention = '10 minutes') AS SELECT SUM(n) FROM TUMBLE(brief, window_end, INTERVAL '2 s') GROUP BY window_end");
+        Desk desk = new Desk(
+                ON_CLOCK
+                        + "CREATE QUERY brief WITH (retention = '10 s') AS SELECT COUNT(*) AS n FROM TUMBLE(s, ts, INTERVAL '1 s') GROUP BY window_end;"
+                        + "CREATE QUERY q WITH (retention = '10 minutes') AS SELECT SUM(n) FROM TUMBLE(brief, window_end, INTERVAL '2 s') GROUP BY window_end");
         QueryInfo brief = desk.view(0).catalog().findLives("brief").get(0);
         Notice own = sendOld(desk);
         Notice widened = new Notice(Notice.Cause.LATE, HISTORY, HISTORY + 1_000, 1, own.at());

@@ -1,17 +1,17 @@
 package dev.millrace.simulator.measured;
 
-import java.util.function.ObjLongConsumer;
-import java.util.LongSummaryStatistics;
-import dev.millrace.records.Notice;
 import dev.millrace.records.Ack;
+import dev.millrace.records.Notice;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -91,7 +91,12 @@ final class SerialRun {
 
     List<Result> results(Query query, long now) {
         Map<Long, List<Reading>> rowsByEnd = new TreeMap<>();
-        forEachMatch(query, (row, acceptedAt) -> endsOf(row, acceptedAt, query).forEach(end -> rowsByEnd.computeIfAbsent(end, unused -> new ArrayList<>()).add(row)));
+        forEachMatch(
+                query,
+                (row, acceptedAt) -> endsOf(row, acceptedAt, query)
+                        .forEach(end -> rowsByEnd
+                                .computeIfAbsent(end, unused -> new ArrayList<>())
+                                .add(row)));
         long until = Math.min(now, query.endsAt);
         long completeFrom = followsData ? believed.lowerEntry(query.startsAt).getValue() + 1 : query.startsAt;
         List<Result> results = new ArrayList<>();
@@ -108,26 +113,45 @@ final class SerialRun {
     }
 
     /** For the lives of one name. A subquery's stamps reach to the end of its windows. */
-List<Notice> notices(List<Query> lives) {
-Map<Long, LongSummaryStatistics> stampsByAt = new TreeMap<>();
-Map<Long, Long> endsByAt = new TreeMap<>();
-for (Query query : lives) {
-forEachMatch(query, (row, acceptedAt) -> {
-if (query.windows.slideMs > 0 && isLeftOut(row, acceptedAt, query)) {
-long at = Math.min(query.endsAt, acceptedAt / 1000 * 1000 + 1000);
-long stamp = Objects.requireNonNullElse(row.ts, acceptedAt);
-Windows under = query.windows.under;
-stampsByAt.computeIfAbsent(at, absent -> new LongSummaryStatistics()).accept(stamp);
-endsByAt.merge(at, under == null ? stamp + 1 : under.endsHolding(stamp).max().orElseThrow(), Math::max); } }); }
-List<Notice> notices = new ArrayList<>();
-stampsByAt.forEach((at, stamps) -> notices.add(new Notice(Notice.Cause.LATE, stamps.getMin(), endsByAt.get(at), stamps.getCount(), at)));
-return notices; }
+    List<Notice> notices(List<Query> lives) {
+        Map<Long, LongSummaryStatistics> stampsByAt = new TreeMap<>();
+        Map<Long, Long> endsByAt = new TreeMap<>();
+        for (Query query : lives) {
+            forEachMatch(query, (row, acceptedAt) -> {
+                if (query.windows.slideMs > 0 && isLeftOut(row, acceptedAt, query)) {
+                    long at = Math.min(query.endsAt, acceptedAt / 1000 * 1000 + 1000);
+                    long stamp = Objects.requireNonNullElse(row.ts, acceptedAt);
+                    Windows under = query.windows.under;
+                    stampsByAt
+                            .computeIfAbsent(at, absent -> new LongSummaryStatistics())
+                            .accept(stamp);
+                    endsByAt.merge(
+                            at,
+                            under == null
+                                    ? stamp + 1
+                                    : under.endsHolding(stamp).max().orElseThrow(),
+                            Math::max);
+                }
+            });
+        }
+        List<Notice> notices = new ArrayList<>();
+        stampsByAt.forEach((at, stamps) ->
+                notices.add(new Notice(Notice.Cause.LATE, stamps.getMin(), endsByAt.get(at), stamps.getCount(), at)));
+        return notices;
+    }
 
-private void forEachMatch(Query query, ObjLongConsumer<Reading> action) {
-for (Sent sent : log) { long acceptedAt = sent.ack.acceptedAt();
-for (Reading row : sent.rows) { if (acceptedAt >= query.startsAt && acceptedAt < query.endsAt && row.key >= query.leastKey) { action.accept(row, acceptedAt); } } } }
+    private void forEachMatch(Query query, ObjLongConsumer<Reading> action) {
+        for (Sent sent : log) {
+            long acceptedAt = sent.ack.acceptedAt();
+            for (Reading row : sent.rows) {
+                if (acceptedAt >= query.startsAt && acceptedAt < query.endsAt && row.key >= query.leastKey) {
+                    action.accept(row, acceptedAt);
+                }
+            }
+        }
+    }
 
-private LongStream endsOf(Reading row, long acceptedAt, Query query) {
+    private LongStream endsOf(Reading row, long acceptedAt, Query query) {
         if (query.windows.slideMs == 0) {
             return isLate(row, acceptedAt) ? LongStream.of(acceptedAt + 1) : LongStream.empty();
         }

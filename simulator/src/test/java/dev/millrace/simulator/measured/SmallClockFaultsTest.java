@@ -1,6 +1,5 @@
 package dev.millrace.simulator.measured;
 
-import dev.millrace.records.Notice;
 import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.ON_CLOCK;
 import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.count;
 import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.countPer;
@@ -8,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.records.Notice;
 import dev.millrace.simulator.fleet.Host;
-import dev.millrace.testkit.KnownBug;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -93,7 +92,8 @@ final class SmallClockFaultsTest {
         assertThat(desk.view(0).spells(0).markedBefore()).isLessThan(desk.now());
     }
 
-    @Test void theFirstRowsOfANewClusterOnFastClocksAreToldOf() {
+    @Test
+    void theFirstRowsOfANewClusterOnFastClocksAreToldOf() {
         Desk desk = new Desk(ON_CLOCK + countPer("1 s"));
         // What the nodes see if their clocks are 4 s fast.
         desk.world.runFor(5_000);
@@ -103,9 +103,12 @@ final class SmallClockFaultsTest {
             desk.world.runFor(1_000);
         }
 
-        List<Notice> late = desk.notices("q").stream().filter(notice -> notice.cause() == Notice.Cause.LATE).toList();
-assertThat(late.stream().mapToLong(Notice::count).sum()).isEqualTo(15);
-assertThat(LongStream.range(0, 15)).allMatch(second -> late.stream().anyMatch(notice -> notice.covers(first + second * 1_000)));
+        List<Notice> late = desk.notices("q").stream()
+                .filter(notice -> notice.cause() == Notice.Cause.LATE)
+                .toList();
+        assertThat(late.stream().mapToLong(Notice::count).sum()).isEqualTo(15);
+        assertThat(LongStream.range(0, 15))
+                .allMatch(second -> late.stream().anyMatch(notice -> notice.covers(first + second * 1_000)));
     }
 
     @Test
@@ -215,20 +218,31 @@ assertThat(LongStream.range(0, 15)).allMatch(second -> late.stream().anyMatch(no
     }
 
     /** Depending on the moment, the row's window is open or closed. */
-@ParameterizedTest
-@ValueSource(longs = {0, 250, 500, 750})
-void rowsThatFastClocksMakeLateCountOrAreToldThoughOthersAreOnTime(long laterMs) { Desk desk = restartedWithClocksAhead(1_500); desk.world.runFor(45_000 + laterMs);
+    @ParameterizedTest
+    @ValueSource(longs = {0, 250, 500, 750})
+    void rowsThatFastClocksMakeLateCountOrAreToldThoughOthersAreOnTime(long laterMs) {
+        Desk desk = restartedWithClocksAhead(1_500);
+        desk.world.runFor(45_000 + laterMs);
         desk.send(desk.now());
         desk.world.runFor(3_000);
         long stamp = desk.now() - 900;
-        assertThat(desk.send(stamp).late()).isOne(); desk.world.runFor(4_000);
+        assertThat(desk.send(stamp).late()).isOne();
+        desk.world.runFor(4_000);
 
-List<ResultLine> lines = desk.follow(new Cursor("q", stamp));
-long counted = Desk.windowsIn(lines).stream().filter(window -> window.start() <= stamp && stamp < window.end()).mapToLong(window -> window.values().get(0)).sum();
-long told = Desk.noticesIn(lines, "q").stream().filter(notice -> notice.covers(stamp)).mapToLong(Notice::count).sum();
-assertThat(counted + told).isOne(); }
+        List<ResultLine> lines = desk.follow(new Cursor("q", stamp));
+        long counted = Desk.windowsIn(lines).stream()
+                .filter(window -> window.start() <= stamp && stamp < window.end())
+                .mapToLong(window -> window.values().get(0))
+                .sum();
+        long told = Desk.noticesIn(lines, "q").stream()
+                .filter(notice -> notice.covers(stamp))
+                .mapToLong(Notice::count)
+                .sum();
+        assertThat(counted + told).isOne();
+    }
 
-@ParameterizedTest @CsvSource({"-90, 3", "90, 3", "-40, 3", "-90, 1", "90, 1", "90, 2", "-130, 3", "130, 3", "-400, 3"})
+    @ParameterizedTest
+    @CsvSource({"-90, 3", "90, 3", "-40, 3", "-90, 1", "90, 1", "90, 2", "-130, 3", "130, 3", "-400, 3"})
     void aSmallStepStretchesNoWindowThatIsNotMarked(long stepMs, int nodes) {
         Desk desk = new Desk(ON_CLOCK + count("q", "TUMBLE(s, accepted_at, INTERVAL '200 ms')"));
         String leader = desk.status().leader();

@@ -1,6 +1,5 @@
 package dev.millrace.simulator.measured;
 
-import dev.millrace.records.Notice;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.delivery.Cursor;
@@ -8,6 +7,7 @@ import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.records.Notice;
 import dev.millrace.simulator.fleet.Fleet;
 import dev.millrace.simulator.measured.SerialRun.Result;
 import dev.millrace.simulator.workload.WholeWindows;
@@ -29,14 +29,14 @@ final class Watcher {
     final Map<String, List<Result>> results = new TreeMap<>();
     final Map<String, List<Notice>> lateNotices = new TreeMap<>();
 
-/** Of each name, the notice cursor that it was first told of. */
-final Map<String, Long> noticesBegan = new TreeMap<>();
+    /** Of each name, the notice cursor that it was first told of. */
+    final Map<String, Long> noticesBegan = new TreeMap<>();
 
-final List<QueryInfo> stopped = new ArrayList<>();
+    final List<QueryInfo> stopped = new ArrayList<>();
 
     private final Map<String, Long> cursors = new TreeMap<>();
     private final Map<String, Long> noticeCursors = new TreeMap<>();
-private @Nullable Subscription subscription;
+    private @Nullable Subscription subscription;
     private int connection;
     long logTime;
 
@@ -44,9 +44,11 @@ private @Nullable Subscription subscription;
         this.fleet = fleet;
         this.names = names;
         for (String name : names) {
-            results.put(name, new ArrayList<>()); lateNotices.put(name, new ArrayList<>());
+            results.put(name, new ArrayList<>());
+            lateNotices.put(name, new ArrayList<>());
             if (!fromNow) {
-                began.put(name, 0L); noticesBegan.put(name, 0L);
+                began.put(name, 0L);
+                noticesBegan.put(name, 0L);
             }
         }
         cursors.putAll(began);
@@ -58,8 +60,9 @@ private @Nullable Subscription subscription;
         if (subscription != null) {
             subscription.cancel();
         }
-        List<Cursor> asked =
-                names.stream().map(name -> new Cursor(name, cursors.get(name)).withNoticesAfter(noticeCursors.get(name))).toList();
+        List<Cursor> asked = names.stream()
+                .map(name -> new Cursor(name, cursors.get(name)).withNoticesAfter(noticeCursors.get(name)))
+                .toList();
         Subscriber subscriber = (lines, sent) -> {
             if (current == connection) {
                 lines.forEach(this::take);
@@ -94,15 +97,17 @@ private @Nullable Subscription subscription;
             cursors.put(name, window.end());
             results.get(name).add(new Result(window.start(), window.end(), window.isPartial(), Desk.valuesOf(window)));
         } else if (line instanceof ResultLine.QueryNotice told && told.notice().cause() == Notice.Cause.LATE) {
-String name = told.query().name().written();
-assertThat(told.notice().at()).isGreaterThan(noticeCursors.getOrDefault(name, 0L));
-noticeCursors.put(name, told.notice().at());
-lateNotices.get(name).add(told.notice());
-} else if (line instanceof ResultLine.Progress progress) {
-if (progress.notices() != null) {
-progress.notices().ahead().forEach((name, at) -> noticeCursors.merge(name, at, Math::max));
-names.forEach(name -> noticeCursors.merge(name, progress.notices().time(), Math::max));
-noticeCursors.forEach(noticesBegan::putIfAbsent); }
+            String name = told.query().name().written();
+            assertThat(told.notice().at()).isGreaterThan(noticeCursors.getOrDefault(name, 0L));
+            noticeCursors.put(name, told.notice().at());
+            lateNotices.get(name).add(told.notice());
+        } else if (line instanceof ResultLine.Progress progress) {
+            if (progress.notices() != null) {
+                progress.notices().ahead().forEach((name, at) -> noticeCursors.merge(name, at, Math::max));
+                names.forEach(
+                        name -> noticeCursors.merge(name, progress.notices().time(), Math::max));
+                noticeCursors.forEach(noticesBegan::putIfAbsent);
+            }
             progress.ahead().forEach(cursor -> cursors.merge(cursor.name(), cursor.after(), Math::max));
             names.forEach(name -> cursors.merge(name, progress.time(), Math::max));
             cursors.forEach(began::putIfAbsent);

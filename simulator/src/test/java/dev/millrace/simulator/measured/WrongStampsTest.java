@@ -1,37 +1,38 @@
 package dev.millrace.simulator.measured;
 
-import dev.millrace.cluster.delivery.ResultLine;
-import dev.millrace.cluster.delivery.Cursor;
-import dev.millrace.records.Notice;
-import java.util.List;
 import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.HISTORY;
 import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.ON_DATA;
 import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.countPer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.records.Notice;
 import dev.millrace.simulator.fleet.Host;
-import dev.millrace.testkit.KnownBug;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** One row has a stamp that is far ahead of all the others. */
 final class WrongStampsTest {
     /** It cannot be told from the row that ends a replay, so it is believed. */
-@Test
-void theRowsThatAWrongStampMakesLateAfterAPauseAreTold() {
+    @Test
+    void theRowsThatAWrongStampMakesLateAfterAPauseAreTold() {
         Desk desk = new Desk(ON_DATA + countPer("1 s"));
         desk.send(LongStream.range(HISTORY, HISTORY + 100).toArray());
         desk.send(HISTORY + 20 * ReportedTimeFaultsTest.HOUR);
         desk.world.runFor(5_000);
 
         List<ResultLine> live = desk.follow(new Cursor("q", 0L));
-desk.send(HISTORY + 100, HISTORY + 5_000);
-desk.world.runFor(2_000);
+        desk.send(HISTORY + 100, HISTORY + 5_000);
+        desk.world.runFor(2_000);
 
-assertThat(Desk.windowsIn(live)).containsExactly(ReportedTimeFaultsTest.seen(HISTORY, HISTORY + 1_000, 100));
-assertThat(Desk.noticesIn(live, "q")).singleElement()
-.extracting(Notice::cause, Notice::from, Notice::to, Notice::count).containsExactly(Notice.Cause.LATE, HISTORY + 100, HISTORY + 5_001, 2L);
-assertThat(desk.notices("q")).isEqualTo(Desk.noticesIn(live, "q"));
+        assertThat(Desk.windowsIn(live)).containsExactly(ReportedTimeFaultsTest.seen(HISTORY, HISTORY + 1_000, 100));
+        assertThat(Desk.noticesIn(live, "q"))
+                .singleElement()
+                .extracting(Notice::cause, Notice::from, Notice::to, Notice::count)
+                .containsExactly(Notice.Cause.LATE, HISTORY + 100, HISTORY + 5_001, 2L);
+        assertThat(desk.notices("q")).isEqualTo(Desk.noticesIn(live, "q"));
     }
 
     @Test
