@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -31,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * key                 value
- * "query:" name       the end of the last window that was written, in decimal. None if it has been forgotten
+ * "query:" name       its {@link Place}. None if it has been forgotten
+ * "told:" name        what has been {@link Told} of it, if anything
  * "partition:" name   the partition that its rows go to, in decimal
  * "results"           the id of the topic of results. It is written first, so without it cursors have been lost
  * "ends"              the {@link ResultEnds}
@@ -42,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 final class CursorTopic {
     private static final String SUFFIX = ".millrace-cursors";
     private static final String QUERY = "query:";
+    private static final String TOLD = "told:";
     private static final String HOME = "partition:";
     private static final String RESULTS = "results";
     private static final String ENDS = "ends";
@@ -72,6 +75,9 @@ final class CursorTopic {
 
     /** By the keys of their entries. */
     private final Map<String, Integer> homes = new HashMap<>();
+
+    /** As it is stored, by {@link #keyOf}. */
+    private final Map<String, Told> told = new HashMap<>();
 
     private final List<ProducerRecord<byte[], byte[]>> newHomes = new ArrayList<>();
 
@@ -145,8 +151,8 @@ final class CursorTopic {
      *
      * @param fromStart whether a query that has no cursor would be written from its start
      */
-    Map<String, Long> read(KafkaConsumer<byte[], byte[]> consumer, boolean fromStart) {
-        Map<String, Long> cursors = new HashMap<>();
+    Map<String, Place> read(KafkaConsumer<byte[], byte[]> consumer, boolean fromStart) {
+        Map<String, Place> cursors = new HashMap<>();
         // Asked first, since a rival may write its first cursors and results while this reads.
         boolean wasBegun = hasResults();
         String anchor = null;
@@ -159,9 +165,11 @@ final class CursorTopic {
             for (ConsumerRecord<byte[], byte[]> entry : Topics.readOn(consumer, startedAtNanos)) {
                 String key = new String(entry.key(), StandardCharsets.UTF_8);
                 if (key.startsWith(QUERY)) {
-                    cursors.compute(key, (name, old) -> entry.value() == null ? null : cursorIn(entry));
+                    cursors.compute(key, (name, old) -> entry.value() == null ? null : valueIn(entry, Place::parse));
+                } else if (key.startsWith(TOLD)) {
+                    told.put(QUERY + key.substring(TOLD.length()), entry.value() == null ? Told.NOTHING : valueIn(entry, Told::parse));
                 } else if (key.startsWith(HOME) && entry.value() != null) {
-                    homes.put(key, (int) cursorIn(entry));
+                    homes.put(key, valueIn(entry, Integer::valueOf));
                 } else if (key.equals(ENDS) && entry.value() != null) {
                     ends = ResultEnds.parse(new String(entry.value(), StandardCharsets.UTF_8));
                 } else if (key.equals(LOSSES)) {
@@ -185,11 +193,12 @@ final class CursorTopic {
         if (anchor != null && !anchor.equals(resultsId.toString())) {
             throw lost(resultsTopic + " was deleted and created again, so it lacks the results up to the cursors");
         }
+        cursors.replaceAll((key, place) -> place.with(told.getOrDefault(key, Told.NOTHING)));
         return cursors;
     }
 
     /** The committed rows that lie after those cursors. Call it after {@link #read}, and store {@link #endsAfter} only with their own. */
-    Collection<UncountedRows> readUncounted(KafkaConsumer<byte[], byte[]> consumer, Map<String, Long> cursors) {
+    Collection<UncountedRows> readUncounted(KafkaConsumer<byte[], byte[]> consumer, Map<String, Place> cursors) {
         cutPartition().ifPresent(cut -> {
             throw lostEndOf(cut);
         });
@@ -199,7 +208,7 @@ final class CursorTopic {
         Map<String, UncountedRows> byKey = new LinkedHashMap<>();
         ends.readOn(consumer, settled, row -> {
             String query = row.key() == null ? "" : new String(row.key(), StandardCharsets.UTF_8);
-            Long cursor = cursors.get(keyOf(query));
+            Place cursor = cursors.get(keyOf(query));
             if (cursor != null) {
                 byKey.computeIfAbsent(keyOf(query), key -> new UncountedRows(query, cursor))
                         .add(row);
@@ -291,9 +300,24 @@ final class CursorTopic {
                 .get(partition));
     }
 
-    /** A null cursor forgets the query. */
-    ProducerRecord<byte[], byte[]> entry(String query, @Nullable Long cursor) {
-        return record(keyOf(query), cursor == null ? null : cursor.toString());
+    Stream<ProducerRecord<byte[], byte[]>> entries(Map<String, Place> places) {
+        List<ProducerRecord<byte[], byte[]>> entries = new ArrayList<>();
+        places.forEach((query, place) -> {
+            entries.add(record(keyOf(query), place.text()));
+            Told stored = Objects.requireNonNullElse(told.put(keyOf(query), place.told()), Told.NOTHING);
+            if (!stored.equals(place.told())) {
+                entries.add(record(toldKeyOf(query), place.told().text()));
+            }
+        });
+        return entries.stream();
+    }
+
+    Stream<ProducerRecord<byte[], byte[]>> forget(String query) {
+        return Stream.of(record(keyOf(query), null), record(toldKeyOf(query), null));
+    }
+
+    private static String toldKeyOf(String query) {
+        return TOLD + Name.unquoted(query).key();
     }
 
     /**
@@ -400,10 +424,10 @@ final class CursorTopic {
         }
     }
 
-    private long cursorIn(ConsumerRecord<byte[], byte[]> entry) {
+    private <T> T valueIn(ConsumerRecord<byte[], byte[]> entry, Function<String, T> parser) {
         try {
-            return Long.parseLong(new String(entry.value(), StandardCharsets.UTF_8));
-        } catch (NumberFormatException e) {
+            return parser.apply(new String(entry.value(), StandardCharsets.UTF_8));
+        } catch (IllegalArgumentException e) {
             throw new ConnectorFailure("offset " + entry.offset() + " of " + partition.topic() + " is not a cursor");
         }
     }

@@ -1,62 +1,40 @@
 package dev.millrace.kafka;
 
-import dev.millrace.client.SubscriptionListener;
-import dev.millrace.client.Window;
-import dev.millrace.records.MillraceException;
+import dev.millrace.client.Cursor;
+import dev.millrace.client.MillraceClient;
+import dev.millrace.client.Subscription;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.InterruptException;
 
 /** Hands windows from a subscription's thread to the writer's. While it is full, the results wait in the cluster. */
-final class Outbox implements SubscriptionListener, AutoCloseable {
+final class Outbox implements AutoCloseable {
     /** One window may take it past this. */
     private static final long MOST_BYTES = 16 << 20;
 
-    private final Consumer<String> log;
+    private final CompletableFuture<Subscription> subscription = new CompletableFuture<>();
     private List<WindowMessages> windows = new ArrayList<>();
     private long bytes;
     private boolean closed;
 
-    Outbox(Consumer<String> log) {
-        this.log = log;
+    private Outbox() {}
+
+    /** Follows the queries from these places. */
+    static Outbox open(MillraceClient client, Map<String, Place> from, Consumer<String> log) {
+        Outbox outbox = new Outbox();
+        List<Cursor> cursors = from.entrySet().stream()
+                .map(query -> query.getValue().cursorOf(query.getKey()))
+                .toList();
+        outbox.subscription.complete(client.subscribe(cursors, new ExportListener(from, outbox::subscription, outbox::put, log)));
+        return outbox;
     }
 
-    @Override
-    public void onWindow(Window window) {
-        put(WindowMessages.of(window));
-    }
-
-    @Override
-    public void onLoss(String query, long from, long to) {
-        log.accept("Records were lost or made late, so results of " + query + " from " + from + " to " + to
-                + " may be missing");
-        put(WindowMessages.ofLoss(query, from, to));
-    }
-
-    @Override
-    public void onQueryEnded(String query, long endsAt) {
-        log.accept(query + " was dropped");
-    }
-
-    @Override
-    public void onQueryReplaced(String query, long endsAt) {
-        log.accept(query + " was replaced");
-    }
-
-    @Override
-    public void onQueryRestarted(String query, MillraceException error) {
-        log.accept(query + " had stopped (" + error.getMessage() + "), and gave nothing until it was replaced");
-    }
-
-    @Override
-    public void onStale(String reason) {
-        log.accept("Results are not getting through: " + reason);
-    }
-
-    @Override
-    public void onLive() {
-        log.accept("Results are getting through again");
+    /** Its first line may come a moment before it is known. */
+    Subscription subscription() {
+        return subscription.join();
     }
 
     /** All that has come, in order. It is empty if nothing comes within the time. */
@@ -73,9 +51,12 @@ final class Outbox implements SubscriptionListener, AutoCloseable {
 
     /** Frees the subscription's thread. */
     @Override
-    public synchronized void close() {
-        closed = true;
-        notifyAll();
+    public void close() {
+        subscription().close();
+        synchronized (this) {
+            closed = true;
+            notifyAll();
+        }
     }
 
     private synchronized void put(WindowMessages window) {

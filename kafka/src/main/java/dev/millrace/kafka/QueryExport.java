@@ -82,7 +82,7 @@ public final class QueryExport {
     /** Goes on from the stored cursors. Returns whether to do so again, since a name that was left out has a query once more. */
     private boolean export(
             List<Cursor> now, boolean fromStart, CursorTopic cursors, KafkaProducer<byte[], byte[]> producer) {
-        List<Cursor> resumed = resume(now, recoverCursors(cursors, producer, fromStart), fromStart);
+        Map<String, Place> resumed = resume(now, recoverCursors(cursors, producer, fromStart), fromStart);
         if (cursors.lacksProofOfStart()) {
             // In this order, a start that is cut short never looks like one whose cursors were deleted.
             new Transaction(producer).commitWith(Stream.of(cursors.anchor()));
@@ -91,18 +91,16 @@ public final class QueryExport {
         new Transaction(producer)
                 .commitWith(Stream.concat(
                         Stream.of(cursors.anchor(), cursors.endsAfter(List.of())),
-                        resumed.stream()
-                                .map(at -> cursors.entry(at.query(), at.after().getAsLong()))));
+                        cursors.entries(resumed)));
         hasStoredCursors = true;
         log.accept("Writing to " + topic);
         Set<String> leftOut = queries.stream()
                 .filter(query -> finished.contains(query) && isUnknown(query))
                 .collect(Collectors.toSet());
         BooleanSupplier anyIsBack = () -> !leftOut.stream().allMatch(this::isUnknown);
-        List<Cursor> known =
-                resumed.stream().filter(at -> !leftOut.contains(at.query())).toList();
-        if (!known.isEmpty()) {
-            follow(known, anyIsBack, cursors, producer);
+        resumed.keySet().removeAll(leftOut);
+        if (!resumed.isEmpty()) {
+            follow(resumed, anyIsBack, cursors, producer);
         }
         return anyIsBack.getAsBoolean();
     }
@@ -112,7 +110,7 @@ public final class QueryExport {
         asWriter((cursors, producer) -> new Transaction(producer)
                 .commitWith(Stream.concat(
                         Stream.of(cursors.anchor(), cursors.endsAfter(List.of()), cursors.forgetLosses()),
-                        queries.stream().map(query -> cursors.entry(query, null)))));
+                        queries.stream().flatMap(cursors::forget))));
     }
 
     private void asWriter(BiConsumer<CursorTopic, KafkaProducer<byte[], byte[]>> work) {
@@ -154,22 +152,22 @@ public final class QueryExport {
     }
 
     /** Gives the cursors by their keys, having moved them past any rows that were committed without them. */
-    private Map<String, Long> recoverCursors(
+    private Map<String, Place> recoverCursors(
             CursorTopic cursors, KafkaProducer<byte[], byte[]> producer, boolean fromStart) {
         try (KafkaConsumer<byte[], byte[]> consumer = brokers.consumer(1)) {
-            Map<String, Long> stored = cursors.read(consumer, fromStart);
+            Map<String, Place> stored = cursors.read(consumer, fromStart);
             List<WindowMessages> remainders = cursors.readUncounted(consumer, stored).stream()
                     .flatMap(rows -> rows.remainders(client, log).stream())
                     .toList();
             if (!remainders.isEmpty()) {
                 write(remainders, cursors, producer);
-                remainders.forEach(window -> stored.put(CursorTopic.keyOf(window.query()), window.end()));
+                remainders.forEach(window -> stored.put(CursorTopic.keyOf(window.query()), window.place()));
             }
             return stored;
         }
     }
 
-    private List<Cursor> resume(List<Cursor> now, Map<String, Long> stored, boolean fromStart) {
+    private Map<String, Place> resume(List<Cursor> now, Map<String, Place> stored, boolean fromStart) {
         if (hasStoredCursors && !queries.stream().map(CursorTopic::keyOf).allMatch(stored::containsKey)) {
             throw new ConnectorFailure(
                     "a cursor for " + topic
@@ -178,15 +176,15 @@ public final class QueryExport {
         List<Cursor> fresh = now.stream()
                 .filter(at -> !stored.containsKey(CursorTopic.keyOf(at.query())))
                 .toList();
-        Map<String, Long> all = new HashMap<>(stored);
+        Map<String, Place> all = new HashMap<>(stored);
         for (Cursor first : fromStart
                 ? client.cursorsOfKept(fresh.stream().map(Cursor::query).toList())
                 : fresh) {
-            all.put(CursorTopic.keyOf(first.query()), first.after().getAsLong());
+            all.put(CursorTopic.keyOf(first.query()), Place.of(first, Told.NOTHING));
         }
-        return queries.stream()
-                .map(query -> Cursor.after(query, Objects.requireNonNull(all.get(CursorTopic.keyOf(query)))))
-                .toList();
+        Map<String, Place> byName = new LinkedHashMap<>();
+        queries.forEach(query -> byName.put(query, Objects.requireNonNull(all.get(CursorTopic.keyOf(query)))));
+        return byName;
     }
 
     /** A query that has been dropped has no present, so it gets the end of its results. */
@@ -199,6 +197,11 @@ public final class QueryExport {
             @Override
             public void onProgress(long time) {
                 progress.complete(time);
+            }
+
+            @Override
+            public void onLoss(String query, long from, long to) {
+                // It comes again from the stored cursor.
             }
 
             @Override
@@ -222,9 +225,9 @@ public final class QueryExport {
     }
 
     private void follow(
-            List<Cursor> from, BooleanSupplier anyIsBack, CursorTopic cursors, KafkaProducer<byte[], byte[]> producer) {
-        try (Outbox outbox = new Outbox(log);
-                Subscription subscription = client.subscribe(from, outbox)) {
+            Map<String, Place> from, BooleanSupplier anyIsBack, CursorTopic cursors, KafkaProducer<byte[], byte[]> producer) {
+        try (Outbox outbox = Outbox.open(client, from, log)) {
+            Subscription subscription = outbox.subscription();
             boolean ended;
             long checkedAtNanos = System.nanoTime();
             long notedAtNanos = checkedAtNanos;
@@ -284,8 +287,8 @@ public final class QueryExport {
             return;
         }
         String losses = windows.stream().anyMatch(WindowMessages::isLoss) ? cursors.lossTopic() : topic;
-        Map<String, Long> reached = new LinkedHashMap<>();
-        windows.forEach(window -> reached.put(window.query(), window.end()));
+        Map<String, Place> reached = new LinkedHashMap<>();
+        windows.forEach(window -> reached.put(window.query(), window.place()));
         Transaction transaction = new Transaction(producer);
         List<RecordMetadata> written = transaction.write(windows.stream()
                 .filter(window -> !cursors.isWritten(window))
@@ -293,7 +296,7 @@ public final class QueryExport {
         Stream<ProducerRecord<byte[], byte[]>> ends =
                 Stream.concat(Stream.of(cursors.endsAfter(written)), cursors.lossesAfter(windows, written));
         transaction.commitWith(Stream.concat(
-                reached.entrySet().stream().map(end -> cursors.entry(end.getKey(), end.getValue())),
+                cursors.entries(reached),
                 Stream.concat(cursors.takeNewHomes().stream(), ends)));
     }
 

@@ -1,6 +1,7 @@
 package dev.millrace.kafka;
 
 import dev.millrace.client.MillraceClient;
+import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -19,7 +20,7 @@ public record TopicImport(String topic, String stream, boolean fromNow, boolean 
     public void run(MillraceClient client, Brokers brokers, Consumer<String> log) {
         Source.Destination rows = new Source.Destination(client, stream);
         Source.Destination rejected =
-                new Source.Destination(client, client.rejectedOf(stream).name());
+                new Source.Destination(client, nameOfRejected(client, log));
         AtomicReference<StreamWriter> last = new AtomicReference<>();
         Attempts.untilDone(
                 () -> {
@@ -34,6 +35,20 @@ public record TopicImport(String topic, String stream, boolean fromNow, boolean 
                     }
                 },
                 log);
+    }
+
+    /** This is the first request. If no node can even be reached, the URLs are likely wrong, and that is not waited out. */
+    private String nameOfRejected(MillraceClient client, Consumer<String> log) {
+        while (true) {
+            try {
+                return client.rejectedOf(stream).name();
+            } catch (MillraceException failure) {
+                if (failure.code() == ErrorCode.UNAVAILABLE || !Attempts.mayPass(failure.code())) {
+                    throw failure;
+                }
+                log.accept(Attempts.noteOn(failure));
+            }
+        }
     }
 
     /** The stream would give up a source that is silent for a minute, although Kafka may have rows for it. */

@@ -3,7 +3,6 @@ package dev.millrace.kafka;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import dev.millrace.client.Cursor;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.client.Subscription;
 import dev.millrace.records.ErrorCode;
@@ -13,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -27,17 +27,17 @@ final class UncountedRows {
     private static final long WAIT_MS = 100;
 
     private final String query;
-    private final long cursor;
+    private final Place place;
     private final Queue<ConsumerRecord<byte[], byte[]>> rows = new ArrayDeque<>();
 
-    UncountedRows(String query, long cursor) {
+    UncountedRows(String query, Place place) {
         this.query = query;
-        this.cursor = cursor;
+        this.place = place;
     }
 
     /** Takes messages in the topic's order. The cursor may have been committed without the ends, and so count one after all. */
     void add(ConsumerRecord<byte[], byte[]> row) {
-        if (numberIn(row, "window_end").orElseThrow(() -> unexplained(row)) > cursor) {
+        if (numberIn(row, "window_end").orElseThrow(() -> unexplained(row)) > place.after()) {
             rows.add(row);
         }
     }
@@ -50,8 +50,8 @@ final class UncountedRows {
         }
         log.accept("Kafka has " + rows.size() + " of the rows of " + query
                 + " without their cursor. Comparing them with the cluster's, to go on after them");
-        try (Outbox outbox = new Outbox(log);
-                Subscription subscription = client.subscribe(List.of(Cursor.after(query, cursor)), outbox)) {
+        try (Outbox outbox = Outbox.open(client, Map.of(query, place), log)) {
+            Subscription subscription = outbox.subscription();
             boolean ended;
             do {
                 ended = subscription.done().isDone();

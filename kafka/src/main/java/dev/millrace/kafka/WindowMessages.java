@@ -10,12 +10,17 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A window as messages of JSON, one for each row, since a whole window may be far larger than Kafka allows. */
-record WindowMessages(String query, long end, List<byte[]> values, long bytes, boolean isLoss) {
+/**
+ * A window as messages of JSON, one for each row, since a whole window may be far larger than Kafka allows.
+ *
+ * @param place the query's, once they are written
+ * @param isLoss whether it is instead one of the {@link LossLines}
+ */
+record WindowMessages(String query, Place place, List<byte[]> values, long bytes, boolean isLoss) {
     /** Roughly what a message holds besides its text. */
     private static final int OVERHEAD_BYTES = 64;
 
-    static WindowMessages of(Window window) {
+    static WindowMessages of(Window window, Place place) {
         List<byte[]> values = new ArrayList<>(window.rowCount());
         long bytes = 0;
         ByteArrayOutputStream text = new ByteArrayOutputStream();
@@ -30,25 +35,27 @@ record WindowMessages(String query, long end, List<byte[]> values, long bytes, b
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return new WindowMessages(window.query(), window.end(), values, bytes, false);
+        return new WindowMessages(window.query(), place, values, bytes, false);
     }
 
-    /** The line that a subscription gives. */
-    static WindowMessages ofLoss(String query, long from, long to) {
-        ByteArrayOutputStream text = new ByteArrayOutputStream();
-        try (JsonGenerator json = JsonValues.newGenerator(text)) {
-            WindowJson.writeLoss(query, from, to, json);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return new WindowMessages(query, to, List.of(text.toByteArray()), text.size() + OVERHEAD_BYTES, true);
+    static WindowMessages ofLoss(String query, byte[] line, Place place) {
+        return new WindowMessages(query, place, List.of(line), line.length + OVERHEAD_BYTES, true);
+    }
+
+    /** It only moves the query on. */
+    static WindowMessages none(String query, Place place) {
+        return new WindowMessages(query, place, List.of(), OVERHEAD_BYTES, false);
+    }
+
+    long end() {
+        return place.after();
     }
 
     WindowMessages withoutFirst(int count) {
         List<byte[]> rest = List.copyOf(values.subList(count, values.size()));
         long restBytes =
                 rest.stream().mapToLong(value -> value.length + OVERHEAD_BYTES).sum();
-        return new WindowMessages(query, end, rest, restBytes, isLoss);
+        return new WindowMessages(query, place, rest, restBytes, isLoss);
     }
 
     private static void write(Window window, int row, JsonGenerator json) throws IOException {

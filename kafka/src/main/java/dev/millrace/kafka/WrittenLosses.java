@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -35,8 +36,8 @@ final class WrittenLosses {
         return topicId.equals(id);
     }
 
-    /** Finds the lines that these cursors do not count. Throws if one that they do count is not committed. */
-    void readOn(KafkaConsumer<byte[], byte[]> consumer, Map<TopicPartition, Long> settled, Map<String, Long> cursors) {
+    /** Finds the lines that these cursors do not count, and moves the cursors past the notices among them. Throws if one that they do count is not committed. */
+    void readOn(KafkaConsumer<byte[], byte[]> consumer, Map<TopicPartition, Long> settled, Map<String, Place> cursors) {
         settled.forEach((partition, end) -> {
             if (ends.reaches(partition.partition(), end)) {
                 throw CursorTopic.lostEndOf(partition);
@@ -64,10 +65,16 @@ final class WrittenLosses {
         return uncounted.isEmpty() ? topicId + " " + ends.text() : null;
     }
 
-    private void take(ConsumerRecord<byte[], byte[]> line, Map<String, Long> cursors) {
+    private void take(ConsumerRecord<byte[], byte[]> line, Map<String, Place> cursors) {
         String key = CursorTopic.keyOf(line.key() == null ? "" : text(line.key()));
+        Place place = cursors.get(key);
+        if (place == null || line.value() == null) {
+            return;
+        }
+        Optional<Place> further = LossLines.placeAfter(line.value(), place);
+        further.ifPresent(next -> cursors.put(key, next));
         long end = UncountedRows.numberIn(line, "to").orElse(Long.MIN_VALUE);
-        if (end > cursors.getOrDefault(key, Long.MAX_VALUE)) {
+        if (further.isEmpty() && end > place.after()) {
             uncounted.computeIfAbsent(key, unused -> new TreeMap<>()).put(end, text(line.value()));
         }
     }

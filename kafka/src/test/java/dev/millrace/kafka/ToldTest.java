@@ -1,0 +1,32 @@
+package dev.millrace.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.records.Notice;
+import java.util.BitSet;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class ToldTest {
+    @Test
+    void eachMomentIsToldOnceForEachCauseHoweverItsStretchesAreCut() {
+        Random random = new Random(1);
+        Told told = Told.NOTHING.plusStopOf(7);
+        BitSet expected = new BitSet();
+        BitSet written = new BitSet();
+        for (int round = 0; round < 300; round++) {
+            Notice.Cause cause = random.nextBoolean() ? Notice.Cause.LOST : Notice.Cause.DELAYED;
+            int shift = cause == Notice.Cause.LOST ? 2000 : 0;
+            int from = random.nextInt(1000);
+            int to = from + 1 + random.nextInt(20);
+            expected.set(shift + from, shift + to);
+            for (Notice news : told.newsIn(new Notice(cause, from, to, 0))) {
+                assertThat(written.get(shift + (int) news.from(), shift + (int) news.to()).isEmpty()).isTrue();
+                written.set(shift + (int) news.from(), shift + (int) news.to());
+                told = Told.parse(told.plus(news).text());
+            }
+            assertThat(written).isEqualTo(expected);
+        }
+        assertThat(told.stoppedLife()).isEqualTo(7);
+    }
+}
