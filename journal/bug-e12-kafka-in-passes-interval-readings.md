@@ -8,38 +8,32 @@ Windows of 1,100 rows counted 1,050, unmarked.
 [The fix of E7](bug-e7-kafka-in-stalls-and-reorders.md) passed over a partition whose stamps advanced slower than twice real time, once another was a minute ahead. Stamps that stood still fitted that,
 and the pace was measured beforehand, so the partition was passed the moment that another showed the next round.
 
+## What was tried first
+`Lag` guessed whether a partition that held others up was a slow clock, a round or a replay, and `Outages` probed every broker each second to tell an idle partition from one that Kafka held up. Four testers
+each found another input that fooled them: stamps that crept, a backlog before a stopped clock, a replay that stumbled, and a frozen leader. Three cases stayed open, since they give just what an unused partition or a slow clock gives:
+a pause of 5 s, a follower that answers clients but does not fetch, and a replay that is slow for 30 s. Each wrong guess left windows short, with no mark. Marking every window beside a passed partition would have marked all results of a topic that has an unused one.
+
+The wait could not be longer than 5 s, because holding the watermark back meant holding the rows back, and alerts with them.
+
 ## Fix
-`Lag` watches a partition only from when it begins to hold others up, and for at least 5 s. A slow clock must advance in that time, at a quarter of real time's pace or more: at first any advance counted, and a second tester made rows late with stamps that crept by milliseconds. One stamp that stays is waited for as long as the others are ahead of it,
-since a right clock would by then have got there. That also ends a wait that had no end: for a clock that stopped less than a minute behind the next message.
+The connector now states its progress, so the watermark waits and the rows need not. `DataProgress` has the rule: a partition that is read to its end counts as having reached whatever was in the topic 45 s ago. Late rows
+are told in notices, so a wait that was too short no longer ends in silence. `Lag` and `Outages` are gone.
 
-The fix for creeping stamps measured the pace from the start of the watch. A third tester gave a partition a day's backlog and then a stopped clock, which would have held the topic for 12 hours. The watch now
-begins again after a stretch that was faster than a clock (`aBacklogBeforeAClockStops...`). That in turn took a replay for a slow clock if it paused for 4 s in 5, and made 56 of 110 rows late. So after such a
-stretch the watch lasts a minute (`aReplayThatStumbles...`). A fourth tester paused just after the replay had passed another partition's round, which wiped that memory. It is now kept (`norIsOneThatStumbles...`).
+The plain rule needed these additions:
 
-A replay whose first 5 s went at under twice real speed still looked like a slow clock. The only reason to pass such a partition is that live results wait behind it. So if the message that waits is history too, by
-Kafka's own timestamp, the watch lasts an hour, and otherwise 30 s (`aReplayThatStartsSlowlyIsWaitedFor`). Waiting an hour in every case was dropped: one gateway with no summer time would then keep the whole topic an hour behind.
-
-## Kafka's own delay
-A partition was passed once it had been read to the end that its leader gave. But a leader gives only what every replica in step has. With two real brokers, a follower was killed: for the 9 s until Kafka gave it up, its
-partition looked idle, and the message that waited in the leader was then late. A partition that refuses messages for want of replicas looks the same, and so does one whose leader has just come back, before its producers have.
-
-`Outages` now asks each replica's broker a small question every second, and reads the leaders and replicas from the topic's description. A partition with any such sign is not passed until 45 s after the last, as a
-slow clock either. The tests are `KafkaOutageTest`, with real brokers, and `OutagesTest`.
-
-It costs a request to each broker every second, and only where the watermark follows the data. A topic with an unused partition now waits through an outage of that partition, and 45 s more. That was 15 s at first, but an independent tester froze a leader, and its producers waited their default 30 s for it.
-
-## Still open
-A follower that answers clients but does not fetch from its leader gives no sign, and stays in step for 30 s (`KafkaOutageTest.soIsOneWhoseFollowerAnswersButDoesNotFetch`). Comparing the producers' last sequences on
-leader and follower might show it, for producers that have them. That has not been tried.
-
-The rest is silence or slowness of the producers themselves, while nothing is unread.
-A replay that is slow for longer than that gives what a slow clock gives, and a partition that pauses for 5 s gives what an unused one gives. Both are passed, and their next rows may be late. The connector logs how many, and they are in
-`<stream>_late`, but their windows have no mark. Marking every window beside a passed partition would mark all results of a topic that has an unused one. The tests are `aReplayThatIsSlowForLongBesideLiveMessagesIsWaitedFor`
-and `aPartitionThatPausesIsWaitedFor`.
+| The plain rule | Went wrong | So |
+|---|---|---|
+| Counted from when a message was fetched | A replay beside an empty partition would take 45 s for each fetch | It counts from when the message was in Kafka, by end offsets that are noted every second |
+| Passed every partition that is at its end | A replay that is still being sent, and a round of readings that is two minutes behind, had been right and would have been late | `isOnItsWay` keeps waiting for those, and for a partition that is under a minute behind |
+| Counted all time | An outage of Kafka would use the wait up before the producers were back | A gap between two looks counts as 2 s at most |
+| Stated a time for ever | A quiet topic would stop the stream's other producers | It states `end` after 45 s with nothing new |
+| Let rows go a minute past the progress | Each reading of a sparse topic would wait 45 s | The minute counts from the first stamp that is ahead |
+| Let every row go at once | Without a Kafka key, one meter's readings are in any partitions, and an alarm needs them in order | Those still wait 5 s for a silent partition |
 
 ## Tests
-`MergeTest`: `roundsOfReadingsAreWaitedFor`, `stampsThatCreepWithinARoundAreNoSlowClock`, `aClockThatHasStoppedIsPassedInTheEnd` and `aSlowClockThatShowsOnlyMinutesIsPassed`.
+`MergeTest` plays the stream's part, and asserts that no row is behind the watermark that the statements allow. `KafkaOutageTest` has real brokers.
 
 ## Cost
-A clock that has stopped, and whose rows are not late yet, holds up the topic once for up to an hour, where it could be 5 s. Until its stamp moves, nothing tells it from a long round.
-A slow clock that is there from the first start holds it up once for 30 s, where it was 5 s, or for an hour beside history.
+Results on a data watermark are 45 s later beside an unused partition, where they were up to 5 s later. The same goes for the end of a replay whose last row is in one partition only.
+
+Two inputs that were waited for now get notices instead: a replay that stays under twice real speed for 45 s beside other history, and a partition that has too few replicas in step for over 45 s.

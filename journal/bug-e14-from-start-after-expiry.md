@@ -8,7 +8,7 @@ They asked for `after` = 0, which is rightly refused once a result has been dele
 
 ## Fix
 `GET /v1/queries/{query}/kept` says so, and both commands ask it for each query that has no cursor yet. Letting 0 mean "what is kept" would have hidden a loss from a follower that had stored 0.
-The tests are `ResumingTest.tailFromTheStartBeginsWithWhatIsKept` and `KafkaTest.anExportFromTheStartBeginsWithWhatIsKept`.
+The tests are `ResumingTest.tailFromTheStartBeginsWithWhatIsKept` and `KafkaOutTest.anExportFromTheStartBeginsWithWhatIsKept`.
 
 ## Cost
 One request for each such query, 32 at a time. The oldest results can still expire before they are read, which gets 410.

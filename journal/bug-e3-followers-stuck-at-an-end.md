@@ -50,4 +50,4 @@ A program that waits for a subscription to complete now waits on if the name was
 ## A query that was long gone ended the export
 
 A reading of the code showed that `kafka out` asked for all its queries again after any failure of Kafka's. One that had been dropped and had expired gave 404, and the connector exited, though the others were live. It now leaves out
-a query that it has written to its end, if the cluster no longer knows it. A new process cannot know that, and still refuses the name. The test is `KafkaTest.anExportThatStartsAfreshGoesOnWithoutAQueryThatIsLongGone`.
+a query that it has written to its end, if the cluster no longer knows it. A new process cannot know that, and still refuses the name. The test is `KafkaOutTest.anExportThatStartsAfreshGoesOnWithoutAQueryThatIsLongGone`.

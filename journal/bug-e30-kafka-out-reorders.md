@@ -6,6 +6,6 @@
 
 **Fix.** The connector hashes a query's name in the same way once, and stores the partition beside its cursor, in the transaction that writes its first rows.
 
-**Test.** `KafkaTest.aQueryStaysInItsPartitionWhenOthersAreAdded`.
+**Test.** `KafkaOutTest.aQueryStaysInItsPartitionWhenOthersAreAdded`.
 
 **Cost.** One more entry for each query in the cursors' topic. Added partitions get only new queries, from the connector's next start.

@@ -11,6 +11,6 @@ show the topic's settings.
 
 **Dropped.** Refusing compacted topics would stop connectors that have never been behind. No consumer can tell a transaction's marker from a deleted message, so a hole alone proves nothing.
 
-**Test.** `KafkaTest.aHoleThatCompactionMayHaveMadeStopsAStream`.
+**Test.** `KafkaInStopTest.aHoleThatCompactionMayHaveMadeStopsAStream`.
 
 **Cost.** A topic that is written in transactions now needs the right to describe its settings. If it is compacted it also needs a `min.compaction.lag.ms`, and each fetch with a hole costs three requests to the broker.

@@ -8,6 +8,6 @@
 
 **Dropped.** Reads with no time limit would leave the log silent for as long as the cluster is away, and would do nothing for a write that gives up.
 
-**Test.** `KafkaTest.aReadThatTheClusterLeavesUnansweredCostsNoFreshStart`.
+**Test.** `KafkaInTest.aReadThatTheClusterLeavesUnansweredCostsNoFreshStart`.
 
 **Cost.** None.

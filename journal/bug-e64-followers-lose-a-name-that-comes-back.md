@@ -18,7 +18,7 @@ Polling from the client was weighed first. An alarm would then be late by the in
 
 The tester's lead that `tail --cursor` starts from now if a name is typed in another case was true. Two such names can be different queries, so it now refuses, and names both.
 
-**Tests.** `FollowedNamesTest`, `KafkaTest.anExportTakesUpAQueryThatWasLongGoneWhenItIsCreatedAgain`, and two new cases in `SubscriptionTest`. All fail without the fix.
+**Tests.** `FollowedNamesTest`, `KafkaOutTest.anExportTakesUpAQueryThatWasLongGoneWhenItIsCreatedAgain`, and two new cases in `SubscriptionTest`. All fail without the fix.
 One assertion of `aNameIsFollowedFromQueryToQueryEvenOnceTheClusterHasForgottenIt` changed: it required the forgotten name to be left out, which is this bug.
 
 **Cost.** When an awaited name comes back, the whole subscription reconnects once, and the time that `onProgress` gives goes back to that name's. Clients of format 5 look for `going_on` where it no longer is, and must be upgraded. A needless 410 (W12) for an ended name now ends a subscription, where it was passed over.

@@ -19,7 +19,7 @@ It was on the first list of known bugs.
 
 ## Tests
 
-`MergeTest`: `aPartitionWhoseRowsAreAllLateHoldsNothingUp`, `aPartitionThatIsNeverAtItsEndIsIdleIfItGivesNoStamps`, `aWildStampAtTheEndOfAFetchLetsNoRowsPassThoseBehindIt`. With a real broker, `KafkaTest`:
+`MergeTest`: `aPartitionWhoseRowsAreAllLateHoldsNothingUp`, `aPartitionThatIsNeverAtItsEndIsIdleIfItGivesNoStamps`, `aWildStampAtTheEndOfAFetchLetsNoRowsPassThoseBehindIt`. With a real broker, `KafkaInTest`:
 `aSecondCopyStandsByUntilTheFirstIsGone` and `aKeysChangesKeepTheirOrderAcrossAnAddedPartition`.
 
 ## Cost

@@ -21,7 +21,7 @@ The old connector gave that very message after its first kill. The new one went 
   in the cursors' topic alone.
 
 ## Tests
-`TransactionTest.noMessageIsUnderWayWhenTheCommitIsAskedFor`. With a real broker, `KafkaTest`: `rowsThatWereCommittedWithoutTheirCursorsAreNotWrittenAgain`,
+`TransactionTest.noMessageIsUnderWayWhenTheCommitIsAskedFor`. With a real broker, `KafkaOutTest`: `rowsThatWereCommittedWithoutTheirCursorsAreNotWrittenAgain`,
 `uncountedRowsAreFoundInAPartitionThatWasAdded` and `uncountedRowsWithAHoleAmongThemStopTheExport`.
 
 ## Wrong guess
@@ -36,4 +36,4 @@ That mending left a `lost` line to be written twice, since nothing read the topi
 The cursors now say where that topic ends, as they do for the results. At a start `WrittenLosses` reads on from there, and a line that it finds past its query's cursor is left out when the cluster gives it.
 The stored end stays where it was until all those have come, so another restart finds them again. A hanging transaction in that topic, or a counted line that is gone, stops the export as it does for rows.
 
-`KafkaTest.aLossThatWasCommittedWithoutItsCursor...`, `aCountedLoss...` and `aTopicOfLossesMayBeDeleted` test it. The connector needs the right to read the topic of losses, and reads all of it at each start until its end has been stored.
+`KafkaOutLossTest.aLossThatWasCommittedWithoutItsCursor...`, `aCountedLoss...` and `aTopicOfLossesMayBeDeleted` test it. The connector needs the right to read the topic of losses, and reads all of it at each start until its end has been stored.

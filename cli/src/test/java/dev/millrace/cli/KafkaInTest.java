@@ -270,9 +270,18 @@ class KafkaInTest extends KafkaFixture {
         client.sql("CREATE STREAM slow_start (id BIGINT)");
         createTopics(1, "slow_start");
         AtomicBoolean isStalled = new AtomicBoolean(true);
-        try (Relay proxy = new Relay(cluster.nodes().get(0).url().toString(), ErrorCode.OUTCOME_UNKNOWN, request -> isStalled.get())) {
-            ChildJvm in = new ChildJvm(dir.resolve("slow_start.log"), Millrace.class.getName(), "kafka", "in", "slow_start",
-                    "--topic=slow_start", "--timeout=1", "--url=" + proxy.url(), "--brokers=" + broker.address);
+        try (Relay proxy = new Relay(
+                cluster.nodes().get(0).url().toString(), ErrorCode.OUTCOME_UNKNOWN, request -> isStalled.get())) {
+            ChildJvm in = new ChildJvm(
+                    dir.resolve("slow_start.log"),
+                    Millrace.class.getName(),
+                    "kafka",
+                    "in",
+                    "slow_start",
+                    "--topic=slow_start",
+                    "--timeout=1",
+                    "--url=" + proxy.url(),
+                    "--brokers=" + broker.address);
             connectors.add(in);
             in.awaitOutput("Trying again");
             isStalled.set(false);

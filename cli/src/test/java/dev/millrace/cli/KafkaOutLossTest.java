@@ -91,10 +91,18 @@ class KafkaOutLossTest extends KafkaFixture {
         assertThat(export("noticed", lateAt(20), stall.formatted(1, 3)).code()).isZero();
         send(losses, 0, "q", lateAt(30), written.formatted(3, 4));
 
-        assertThat(export("noticed", lateAt(20), lateAt(30), stall.formatted(1, 6), lateAt(40), windowAt(9)).code()).isZero();
+        assertThat(export("noticed", lateAt(20), lateAt(30), stall.formatted(1, 6), lateAt(40), windowAt(9))
+                        .code())
+                .isZero();
 
         assertThat(messagesOf(losses))
-                .containsExactly(lateAt(20), written.formatted(1, 3), lateAt(30), written.formatted(3, 4), written.formatted(4, 6), lateAt(40));
+                .containsExactly(
+                        lateAt(20),
+                        written.formatted(1, 3),
+                        lateAt(30),
+                        written.formatted(3, 4),
+                        written.formatted(4, 6),
+                        lateAt(40));
         assertThat(messagesOf("noticed")).hasSize(1);
     }
 
@@ -103,8 +111,7 @@ class KafkaOutLossTest extends KafkaFixture {
     void lateRowsAreToldThroughARestart() throws Exception {
         long life = client.sql("""
                 CREATE STREAM tardy_in (ts TIMESTAMP, WATERMARK FOR ts AS ts);
-                CREATE QUERY tardy AS SELECT COUNT(*) AS n FROM TUMBLE(tardy_in, ts, INTERVAL '1' SECOND) GROUP BY window_end""")
-                .get(1).startsAt().orElseThrow();
+                CREATE QUERY tardy AS SELECT COUNT(*) AS n FROM TUMBLE(tardy_in, ts, INTERVAL '1' SECOND) GROUP BY window_end""").get(1).startsAt().orElseThrow();
         assertThat(run("out", "tardy", "--topic=tardy", "--forget").code()).isZero();
         send("tardy.millrace-cursors", 0, "query:tardy", "0");
         createTopics(1, "tardy.millrace-losses");
@@ -123,13 +130,15 @@ class KafkaOutLossTest extends KafkaFixture {
         assertThat(messagesOf("tardy.millrace-losses").stream().filter(line -> line.contains("\"late\"")))
                 .map(line -> (Object) ((Map<?, ?>) Logs.parse(line).get("short")).get("from"))
                 .containsExactly(YEAR_2020 + 1, YEAR_2020 + 2);
-        assertThat(messagesOf("tardy.millrace-cursors")).anyMatch(entry -> entry != null && entry.matches("\\d+ \\d+ " + life));
+        assertThat(messagesOf("tardy.millrace-cursors"))
+                .anyMatch(entry -> entry != null && entry.matches("\\d+ \\d+ " + life));
     }
 
     /** A join may make ten million rows of one window. */
     @Test
     void aStopAndTheWindowsThatItLeftOutAreTold() throws Exception {
-        String query = "QUERY halted AS SELECT COUNT(*) AS n FROM ids a JOIN ids b ON a.window_end = b.window_end GROUP BY a.window_end";
+        String query =
+                "QUERY halted AS SELECT COUNT(*) AS n FROM ids a JOIN ids b ON a.window_end = b.window_end GROUP BY a.window_end";
         client.sql("""
                 CREATE STREAM halted_in (ts TIMESTAMP, id INT, WATERMARK FOR ts AS ts);
                 CREATE QUERY ids AS SELECT id FROM TUMBLE(halted_in, ts, INTERVAL '1' SECOND) GROUP BY window_end, id;
@@ -143,7 +152,10 @@ class KafkaOutLossTest extends KafkaFixture {
         String[] export = {"out", "halted", "--topic=halted", "--from-start"};
         assertFails(run(export), "halted");
         assertFails(run(export), "halted");
-        assertThat(messagesOf("halted.millrace-losses")).singleElement().asString().contains("\"stopped\"");
+        assertThat(messagesOf("halted.millrace-losses"))
+                .singleElement()
+                .asString()
+                .contains("\"stopped\"");
 
         client.sql("CREATE OR REPLACE " + query);
         for (long stamp : List.of(8000L, 9000L)) {
@@ -153,14 +165,19 @@ class KafkaOutLossTest extends KafkaFixture {
         assertThat(run(export).code()).isZero();
         assertThat(run(export).code()).isZero();
 
-        assertThat(messagesOf("halted")).map(row -> Logs.parse(row).get("window_end")).containsExactly(YEAR_2020 + 1000, YEAR_2020 + 4000, YEAR_2020 + 9000);
+        assertThat(messagesOf("halted"))
+                .map(row -> Logs.parse(row).get("window_end"))
+                .containsExactly(YEAR_2020 + 1000, YEAR_2020 + 4000, YEAR_2020 + 9000);
         List<String> losses = messagesOf("halted.millrace-losses");
         assertThat(losses).filteredOn(line -> line.contains("\"stopped\"")).hasSize(1);
-        assertThat(losses).filteredOn(line -> line.contains("\"short\"")).singleElement().satisfies(line -> {
-            Map<?, ?> stretch = (Map<?, ?>) Logs.parse(line).get("short");
-            assertThat((Long) stretch.get("from")).isBetween(YEAR_2020 + 1000, YEAR_2020 + 1999);
-            assertThat((Long) stretch.get("to")).isBetween(YEAR_2020 + 3000, YEAR_2020 + 3999);
-        });
+        assertThat(losses)
+                .filteredOn(line -> line.contains("\"short\""))
+                .singleElement()
+                .satisfies(line -> {
+                    Map<?, ?> stretch = (Map<?, ?>) Logs.parse(line).get("short");
+                    assertThat((Long) stretch.get("from")).isBetween(YEAR_2020 + 1000, YEAR_2020 + 1999);
+                    assertThat((Long) stretch.get("to")).isBetween(YEAR_2020 + 3000, YEAR_2020 + 3999);
+                });
     }
 
     private static String lateAt(long at) {

@@ -167,7 +167,9 @@ final class CursorTopic {
                 if (key.startsWith(QUERY)) {
                     cursors.compute(key, (name, old) -> entry.value() == null ? null : valueIn(entry, Place::parse));
                 } else if (key.startsWith(TOLD)) {
-                    told.put(QUERY + key.substring(TOLD.length()), entry.value() == null ? Told.NOTHING : valueIn(entry, Told::parse));
+                    told.put(
+                            QUERY + key.substring(TOLD.length()),
+                            entry.value() == null ? Told.NOTHING : valueIn(entry, Told::parse));
                 } else if (key.startsWith(HOME) && entry.value() != null) {
                     homes.put(key, valueIn(entry, Integer::valueOf));
                 } else if (key.equals(ENDS) && entry.value() != null) {

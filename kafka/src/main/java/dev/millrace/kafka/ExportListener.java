@@ -32,7 +32,10 @@ final class ExportListener implements SubscriptionListener {
     private long refreshedAtNanos = System.nanoTime();
 
     ExportListener(
-            Map<String, Place> from, Supplier<Subscription> subscription, Consumer<WindowMessages> out, Consumer<String> log) {
+            Map<String, Place> from,
+            Supplier<Subscription> subscription,
+            Consumer<WindowMessages> out,
+            Consumer<String> log) {
         places = new HashMap<>(from);
         this.subscription = subscription;
         this.out = out;
@@ -50,7 +53,8 @@ final class ExportListener implements SubscriptionListener {
         endInterruption(query, to - 1);
         log.accept("Records were lost or made late, so results of " + query + " from " + from + " to " + to
                 + " may be missing");
-        put(WindowMessages.ofLoss(query, LossLines.lost(query, from, to), present(query).afterWindow(to)));
+        put(WindowMessages.ofLoss(
+                query, LossLines.lost(query, from, to), present(query).afterWindow(to)));
     }
 
     @Override
@@ -127,7 +131,10 @@ final class ExportListener implements SubscriptionListener {
         Place place = present(query);
         long life = subscription.get().cursor(query).life().orElse(0);
         if (life > place.told().stoppedLife()) {
-            put(WindowMessages.ofLoss(query, LossLines.stop(query, life, error), place.with(place.told().plusStopOf(life))));
+            put(WindowMessages.ofLoss(
+                    query,
+                    LossLines.stop(query, life, error),
+                    place.with(place.told().plusStopOf(life))));
         }
     }
 
@@ -140,14 +147,17 @@ final class ExportListener implements SubscriptionListener {
     }
 
     private void tell(String query, Notice notice, Place place) {
-        log.accept("Results of " + query + " from " + notice.from() + " to " + notice.to() + " may be short: " + notice.reason());
+        log.accept("Results of " + query + " from " + notice.from() + " to " + notice.to() + " may be short: "
+                + notice.reason());
         put(WindowMessages.ofLoss(query, LossLines.notice(query, notice), place));
     }
 
     /** After all the lines before this one. */
     private Place present(String query) {
         Place last = placeOf(query);
-        return interrupted.containsKey(query) ? last : Place.of(subscription.get().cursor(query), last.told());
+        return interrupted.containsKey(query)
+                ? last
+                : Place.of(subscription.get().cursor(query), last.told());
     }
 
     private Place placeOf(String query) {

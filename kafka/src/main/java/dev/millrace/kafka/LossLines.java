@@ -54,8 +54,10 @@ final class LossLines {
             return Optional.of(before.with(before.told().plusStopOf(life)));
         }
         if (line.get("short") instanceof Map<?, ?> stretch) {
-            Notice.Cause cause = Notice.Cause.LOST.word().equals(stretch.get("cause")) ? Notice.Cause.LOST : Notice.Cause.DELAYED;
-            Notice notice = new Notice(cause, Json.field(stretch, "from", Long.class), Json.field(stretch, "to", Long.class), 0);
+            Notice.Cause cause =
+                    Notice.Cause.LOST.word().equals(stretch.get("cause")) ? Notice.Cause.LOST : Notice.Cause.DELAYED;
+            Notice notice = new Notice(
+                    cause, Json.field(stretch, "from", Long.class), Json.field(stretch, "to", Long.class), 0);
             return Optional.of(before.with(before.told().plus(notice)));
         }
         return Optional.empty();

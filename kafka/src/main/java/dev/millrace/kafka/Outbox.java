@@ -28,7 +28,8 @@ final class Outbox implements AutoCloseable {
         List<Cursor> cursors = from.entrySet().stream()
                 .map(query -> query.getValue().cursorOf(query.getKey()))
                 .toList();
-        outbox.subscription.complete(client.subscribe(cursors, new ExportListener(from, outbox::subscription, outbox::put, log)));
+        outbox.subscription.complete(
+                client.subscribe(cursors, new ExportListener(from, outbox::subscription, outbox::put, log)));
         return outbox;
     }
 

@@ -90,8 +90,7 @@ public final class QueryExport {
         }
         new Transaction(producer)
                 .commitWith(Stream.concat(
-                        Stream.of(cursors.anchor(), cursors.endsAfter(List.of())),
-                        cursors.entries(resumed)));
+                        Stream.of(cursors.anchor(), cursors.endsAfter(List.of())), cursors.entries(resumed)));
         hasStoredCursors = true;
         log.accept("Writing to " + topic);
         Set<String> leftOut = queries.stream()
@@ -225,7 +224,10 @@ public final class QueryExport {
     }
 
     private void follow(
-            Map<String, Place> from, BooleanSupplier anyIsBack, CursorTopic cursors, KafkaProducer<byte[], byte[]> producer) {
+            Map<String, Place> from,
+            BooleanSupplier anyIsBack,
+            CursorTopic cursors,
+            KafkaProducer<byte[], byte[]> producer) {
         try (Outbox outbox = Outbox.open(client, from, log)) {
             Subscription subscription = outbox.subscription();
             boolean ended;
@@ -295,9 +297,8 @@ public final class QueryExport {
                 .flatMap(window -> recordsOf(window, window.isLoss() ? losses : topic, cursors)));
         Stream<ProducerRecord<byte[], byte[]>> ends =
                 Stream.concat(Stream.of(cursors.endsAfter(written)), cursors.lossesAfter(windows, written));
-        transaction.commitWith(Stream.concat(
-                cursors.entries(reached),
-                Stream.concat(cursors.takeNewHomes().stream(), ends)));
+        transaction.commitWith(
+                Stream.concat(cursors.entries(reached), Stream.concat(cursors.takeNewHomes().stream(), ends)));
     }
 
     private static Stream<ProducerRecord<byte[], byte[]>> recordsOf(

@@ -32,7 +32,8 @@ record Told(long stoppedLife, List<Notice> stretches) {
                 parts.stream()
                         .skip(1)
                         .map(part -> part.split(":", -1))
-                        .map(each -> stretch(Notice.Cause.valueOf(each[0]), Long.parseLong(each[1]), Long.parseLong(each[2])))
+                        .map(each -> stretch(
+                                Notice.Cause.valueOf(each[0]), Long.parseLong(each[1]), Long.parseLong(each[2])))
                         .toList());
     }
 
@@ -63,7 +64,10 @@ record Told(long stoppedLife, List<Notice> stretches) {
     Told plus(Notice notice) {
         Notice joined = stretches.stream()
                 .filter(old -> touch(old, notice))
-                .reduce(notice, (one, other) -> stretch(one.cause(), Math.min(one.from(), other.from()), Math.max(one.to(), other.to())));
+                .reduce(
+                        notice,
+                        (one, other) -> stretch(
+                                one.cause(), Math.min(one.from(), other.from()), Math.max(one.to(), other.to())));
         List<Notice> all = Stream.concat(stretches.stream().filter(old -> !touch(old, notice)), Stream.of(joined))
                 .sorted(Comparator.comparingLong(Notice::from))
                 .toList();

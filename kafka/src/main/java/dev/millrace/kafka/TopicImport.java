@@ -19,8 +19,7 @@ public record TopicImport(String topic, String stream, boolean fromNow, boolean 
     /** Runs until it meets a failure that waiting cannot mend. The log gets sentences for an operator. */
     public void run(MillraceClient client, Brokers brokers, Consumer<String> log) {
         Source.Destination rows = new Source.Destination(client, stream);
-        Source.Destination rejected =
-                new Source.Destination(client, nameOfRejected(client, log));
+        Source.Destination rejected = new Source.Destination(client, nameOfRejected(client, log));
         AtomicReference<StreamWriter> last = new AtomicReference<>();
         Attempts.untilDone(
                 () -> {

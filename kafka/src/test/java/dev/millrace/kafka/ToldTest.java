@@ -21,7 +21,9 @@ class ToldTest {
             int to = from + 1 + random.nextInt(20);
             expected.set(shift + from, shift + to);
             for (Notice news : told.newsIn(new Notice(cause, from, to, 0))) {
-                assertThat(written.get(shift + (int) news.from(), shift + (int) news.to()).isEmpty()).isTrue();
+                assertThat(written.get(shift + (int) news.from(), shift + (int) news.to())
+                                .isEmpty())
+                        .isTrue();
                 written.set(shift + (int) news.from(), shift + (int) news.to());
                 told = Told.parse(told.plus(news).text());
             }

@@ -1,0 +1,21 @@
+# Six assumptions about Kafka that were wrong
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A mirror in another cluster counted twice, or was skipped with `--from-now` | Positions go by the topic's id, so it was a first start | `Succession` refuses a new topic that may be a copy | `KafkaInStopTest.aMirror...`, `aFurtherTopic...` |
+| A tombstone keyed `Struct{serial=A7}` deleted nothing | Any text is a valid VARCHAR key | Structs are read, and `StrayKeys` checks each message's key against its row | `KafkaInStopTest.aTombstoneWhoseKey...` |
+| Topics got one copy while one of three brokers was down | Kafka lists only live brokers by default | Fenced ones count too | `KafkaOutageTest.topicsThatAreCreated...` |
+| Both connectors exited while a broker's name did not resolve | Kafka's client calls that a wrong setting | `bootstrap.resolve.timeout.ms` makes it a failure that may pass | `KafkaInTest.aBrokerWhoseName...` |
+| A stream's rows for one key were out of order after a partition was added | Only tables and data watermarks were merged | Every topic is | `KafkaInTest.soDoAKeysRows` |
+| `kafka in` exited if its very first request timed out | It was made before the retries began | It is made again, unless no node could be reached | `KafkaInTest.aFirstRequest...` |
+
+## Mirrors
+
+Nothing in Kafka says that a topic is a copy, and MirrorMaker changes offsets, so the connector cannot go on by itself. Refusing every second topic would break streams that several topics of one cluster feed. So the rule asks only
+whether the earlier topic is still in sight under an unrelated name. That also works for positions that 0.3.0 wrote, which have no name. `--skip-lost` does not pass the check: it is often left on, and would read the whole copy again.
+The new options name an id, so one that is left in a script consents to nothing later.
+
+## Tombstones
+
+Knowing `Struct{...}` alone would leave `meter-A7`, base64 and a key that is the feeder's number. Stopping at any tombstone that finds no row would stop every first read of a compacted topic, where the row before it is gone.
+Looking the row up would also let the feeder's number delete a meter. The message that came with a key is the only evidence of what the key means. A position has room for a few checksums, and a topic with more stray keys than that is keyed by something else.
