@@ -318,12 +318,14 @@ final class OpenSubscription implements Subscription {
             return;
         }
         long through = legs.through(view.time());
+        long latestEnd = Long.MAX_VALUE;
         for (Track track : ending) {
+            latestEnd = Math.min(latestEnd, track.holdsEndAt());
             through = Math.min(through, track.holdsProgressAt());
         }
         lateNotices.advance();
         // The empty windows of a lost end are told later than their own places.
-        send(progress.reach(view.losses().outsideLostEnds(through)));
+        send(progress.reach(view.losses().outsideLostEnds(through), latestEnd));
     }
 
     private void begin(int from, int to) {

@@ -93,9 +93,9 @@ final class Progress {
         return line(openedMeasured ? logTime : null, List.of(), goingOn);
     }
 
-    /** Every window whose place is at or before this has been sent. */
-    ResultLine reach(long place) {
-        time = Math.max(time, clocks().endAt(place));
+    /** Every window whose place is at or before this has been sent. The line's time goes no further than the end. */
+    ResultLine reach(long place, long latestEnd) {
+        time = Math.max(time, Math.min(latestEnd, clocks().endAt(place)));
         logTime = Math.max(logTime, clocks().logTimeAt(place));
         List<Cursor> ahead =
                 aheadAmong(begun.stream().filter(track -> track.life().measured() != null));

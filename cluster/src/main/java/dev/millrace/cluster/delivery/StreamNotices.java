@@ -115,11 +115,12 @@ final class StreamNotices {
             tracks.forEach(track -> track.lives().forEach(life -> everyone.add(new Audience(track, life))));
         }
         for (Audience each : everyone) {
-            int streamId = each.life.registration().streamId();
-            (view.catalog().stream(streamId).schema().isDerived()
-                            ? readers
-                            : direct.computeIfAbsent(streamId, id -> new ArrayList<>()))
-                    .add(each);
+            if (view.catalog().isReader(each.life)) {
+                readers.add(each);
+            } else {
+                direct.computeIfAbsent(each.life.registration().streamId(), id -> new ArrayList<>())
+                        .add(each);
+            }
         }
         view.shortfalls().delays().forEach((streamId, spans) -> {
             List<Gap> news = untold(spans, lastDelays.put(streamId, spans.get(spans.size() - 1)));
@@ -166,14 +167,12 @@ final class StreamNotices {
         ShardId shard = loss.shard();
         Gap accepted = new Gap(view.losses().toldFrom(loss), loss.at());
         Spread spread = new Spread(view, query -> {
-            boolean lacks = shard == null ? !isReader(query) : view.shardMap().hasHad(shard, query);
+            boolean lacks = shard == null
+                    ? !view.catalog().isReader(query)
+                    : view.shardMap().hasHad(shard, query);
             return lacks && ranIn(query, accepted) ? stampsOf(query, accepted) : null;
         });
         tell(Notice.Cause.LOST, audience, shard == null ? spread::in : spread::under);
-    }
-
-    private boolean isReader(QueryInfo query) {
-        return view.catalog().stream(query.registration().streamId()).schema().isDerived();
     }
 
     private static boolean ranIn(QueryInfo query, Gap accepted) {
@@ -189,7 +188,7 @@ final class StreamNotices {
                 ? accepted
                 : new Gap(
                         Math.max(clock.endAt(accepted.from(), view), query.completeFrom()),
-                        accepted.to() + (isReader(query) ? 0 : rule.maxAheadMs()));
+                        accepted.to() + (view.catalog().isReader(query) ? 0 : rule.maxAheadMs()));
     }
 
     /** One line for each different stretch. */

@@ -115,6 +115,11 @@ final class Track implements Reading, CatalogFollower {
         return awaitsNotices && lives.size() > 1 ? life.endsAt() : Long.MAX_VALUE;
     }
 
+    /** Nor may it pass this end, which is the {@code ends_at} that is yet to be told. */
+    long holdsEndAt() {
+        return awaitsNotices ? subscription.view().catalog().toldEnd(life) : Long.MAX_VALUE;
+    }
+
     @Override
     public Bookmark bookmarkAt(long place) {
         return new Bookmark(place, life.measured() == null ? Math.max(place, afterEnd) : afterEnd);

@@ -143,6 +143,11 @@ public final class Catalog {
         return kept != null ? kept : expired.withId(id);
     }
 
+    /** Whether it reads results, and not a stream of records. */
+    public boolean isReader(QueryInfo query) {
+        return stream(query.registration().streamId()).schema().isDerived();
+    }
+
     public boolean hasExpired(QueryInfo query) {
         return !queries.containsKey(Twin.queryOf(query.id()));
     }

@@ -34,7 +34,8 @@ public final class LateSource {
         List<Layer> layers = List.copyOf(byId.values());
         return layers.stream()
                 .map(Layer::query)
-                .filter(QueryInfo::hasTwin)
+                // A derived stream's watermark waits for its rows, so a reader's own twin gives nothing.
+                .filter(query -> !view.catalog().isReader(query) && query.hasTwin())
                 .sorted(Comparator.comparingLong(QueryInfo::id))
                 .map(query -> new LateSource(query.twinFor(life), query.clock(), layers))
                 .toList();

@@ -170,6 +170,22 @@ final class LateNoticesTest {
         assertThat(countOf(heard)).isEqualTo(40);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"ts", "accepted_at"})
+    void noProgressPassesAReadersEndBeforeItIsTold(String time) {
+        desk.sql("CREATE STREAM live (ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '100 ms');"
+                + count("under", "TUMBLE(live, " + time + ", INTERVAL '1 s')")
+                + "CREATE QUERY r AS SELECT n FROM under");
+        List<ResultLine> lines = desk.follow(new Cursor("r", 0L));
+        toNextSecond();
+        desk.sql("DROP QUERY r");
+        desk.world.runFor(time.equals("ts") ? 1_500 : 400);
+
+        ResultLine.Ended end = Desk.only(ResultLine.Ended.class, lines).get(0);
+        assertThat(Desk.only(ResultLine.Progress.class, lines.subList(0, lines.indexOf(end))))
+                .allMatch(beat -> beat.time() <= end.query().endsAt());
+    }
+
     @Test
     void theyFollowAQueryIntoSlices() {
         desk.sql("CREATE QUERY keyed AS SELECT kw, COUNT(*) AS n FROM " + SECONDS + " GROUP BY window_end, kw;"
