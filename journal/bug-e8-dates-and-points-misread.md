@@ -19,12 +19,13 @@ It was on the first list of known bugs.
   Rejecting everything after a bad quote would cost a batch for each inch mark in a note.
 - Names in another case still count as another point. Two columns may differ only in case, so folding them could take two readings for one.
 
-## Still open
+## What was left
 
-Both of these send bytes that a sound writer also sends, so no rule can mend one without losing the other's points.
+Both of these send bytes that a sound writer also sends.
 
-- Such text passing for points: `LineProtocolTest.norAreThoseOfOneWhoseLastLineIsAPoint`.
-- A point with no timestamp counts again when its body is retried: `PointFingerprintsTest.anUnstampedPointThatIsSentAgainCountsOnce`.
+- A point with no timestamp counted again when its body was retried. Since 0.4.0 it is [rejected while it may be a retry](one-row-a-series-and-stamp.md#points-with-no-stamp).
+- Text with unescaped quotes whose later lines are all sound points is read as those points. That is withdrawn as a bug: they are valid line protocol, and the line with the stray quote is rejected where operators see it.
+  `LineProtocolTest.aStrayQuoteThatNothingClosesCostsOnlyItsOwnLine` holds that.
 
 ## Cost
 

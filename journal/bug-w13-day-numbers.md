@@ -6,11 +6,12 @@
 
 **Fix.** `EpochMillis.checkedInText` refuses the days from 1990 to 2059 in JSON, CSV and statements. Binary rows come from programs, and a stored `CAST` must give what it gave, so those are as they were.
 
-**Dropped.** Refusing the whole range would also refuse a program that counts 0, 5000, 10000 and so on. So whole seconds pass, and a body whose only day is one of those 26, such as 47000, is still read as 1970.
+**E35, the 26 multiples of 1,000.** Refusing the whole range would also refuse a program that counts 0, 5000, 10000 and so on, so at first whole seconds passed, and 47000 was read as 1970.
+But such a program has other times in 1970, and an exporter has none. So since 0.4.0 `DayNumbers` refuses one of the 26 unless its body has another, or the stream does.
 
-**Still open, as E35.** Such a body is byte for byte what that program sends, which 0.2.0's manual allows, so one of the two must lose. The stream's history does not help: an exporter's other days were all refused, so its stream is as empty
-as a test's. Files are safe, since `run` and `ingest` refuse every small number that has no `--epoch`. The test is `DayNumbersTest.norIsOneThatIsAWholeNumberOfSeconds`.
+That a stream has any rows is not enough, since an exporter may have sent dates before. A flag in the sequencer would be one more stored state for a rare case. So a node that has seen no such time reads the stream's last batch, once.
+`kafka in` sends binary rows, and still takes the 26.
 
 **Test.** `DayNumbersTest` and `EpochUnitsTest`.
 
-**Cost.** Other epoch numbers from 32,874 to 58,440 must be written as ISO 8601 times.
+**Cost.** Other epoch numbers from 32,874 to 58,440 must be written as ISO 8601 times, and so must a program's very first time if it is one of the 26. Each text body's TIMESTAMP columns are read once more.

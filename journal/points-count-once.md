@@ -1,5 +1,7 @@
 # Line protocol: a fingerprint for each point
 
+Release 0.4.0 goes by [series and stamp](one-row-a-series-and-stamp.md), and keeps these fingerprints to tell a retry from a correction.
+
 ## The problem
 
 Release 0.1.0 knew a resend by the hash of its whole body, and only if every point had a stamp. Three ordinary things beat that.
