@@ -6,6 +6,7 @@ RETRIES_MS = 8_500
 # Signs that are closer together belong to one stall.
 _GRACE_MS = 3_500
 _LONGEST_BACKLOG_MS = 600_000
+_SILENCE_MS = 15_000
 _SLOW_MS = 500
 # A stall of half a second delays some pulse by at least this.
 _NOTICED_MS = 200
@@ -26,6 +27,12 @@ def _joined(spans):
     return [(first, last) for first, last in stalls if last - first > _GRACE_MS / 2]
 
 
+def _awaited(attempts, signs):
+    """The producers end together. If that is during a stall or just after one, the stream waits for them until they count as silent."""
+    ended = max((attempt.got for attempt in attempts), default=0)
+    return [(ended, ended + _SILENCE_MS)] if any(ended < got + RETRIES_MS for _, got in signs) else []
+
+
 class Holds:
     def __init__(self, events):
         told = (hold for answer in events["holds"] for line in answer.body.get("lines", []) for hold in line["holds"])
@@ -42,6 +49,8 @@ class Holds:
             for first, last in _joined(self._delays)
             if any(begin < last and first < until for begin, until in self.spans)
         ]
+        self._signs += _awaited(events["attempt"], self._signs)
+        self._delays += _awaited(events["attempt"], self._delays)
         self._silences = waits + [(call.sent, call.got) for call in calls if call.status == 0]
         self._ahead = [c.time for c in events["clock"] if any("ahead of the voters' clocks" in p for p in c.problems)]
 
