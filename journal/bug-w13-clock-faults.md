@@ -34,7 +34,9 @@ that was newer than the jump. The view now has `RowOnTime`, and all jumps since 
 
 The cost: after a shutdown, a backlog's marks last some seconds longer, and a stream is marked while over nine tenths of its rows are late. One `RowOnTime` for each stream. A stream whose only producer's clock is slow by more than the delay gets `lost` lines, since every row is lost and the nodes cannot tell whose clock is wrong.
 
-## What is left
+## What cannot be marked
+
+In the first three cases, each row that the clocks make late now counts in a window that is still open, or is in a notice from its query's [twin](twins.md).
 
 - Clocks that are fast by less than the delay make only some rows late. The nodes get the same bytes as with right clocks, a longer shutdown and one straggler, which must mark nothing.
   Comparing a stream's youngest rows before and after the jump would not tell either. Gateways that are set to send less often during the same shutdown age every row alike, and each straggler would then bring `lost` lines for good.

@@ -39,6 +39,9 @@ and no line may follow `progress`, so it cannot be marked afterwards. The produc
 A second look for a way out found none. The logs need not differ even after the pause, since a replay that has ended may be followed by late rows. Marking the windows that a pause closes would mark the last ones of sound
 replays. Moving the watermark only as far as the open windows need would keep `progress`, silences and holds from reaching the row that was sent for them.
 
+So the stamp is still believed, but from the seventh edition that ends in no silence. A later row counts if its window is open, and otherwise the query's subscribers get a notice of it from the query's [twin](twins.md).
+A notice has a cursor of its own, so it may follow `progress`.
+
 **An independent review found four more ways.**
 
 | Way | Fix |
@@ -48,7 +51,7 @@ replays. Moving the watermark only as far as the open windows need would keep `p
 | A stall past the hold's bound counted as a pause | No pause runs while the stream's rows are delayed |
 | 12 wrong rows outweighed 30 meters that sent 5 rows a request | The rows against a jump add up across requests |
 
-**Tests.** `DataClockTest`, `MeasuredAlarmTest` and `ReportedTimeFaultsTest`. What is left is in `WrongStampsTest`.
+**Tests.** `DataClockTest`, `MeasuredAlarmTest` and `ReportedTimeFaultsTest`. The believed stamp is in `WrongStampsTest`.
 
 **Cost.** The windows that a far later row closes come 2 s later. An entry node sorts each request whose stamps span over a minute, where that was a day.
 
