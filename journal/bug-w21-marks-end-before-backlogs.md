@@ -88,3 +88,6 @@ Of `BacklogsTest`'s 54 cases, 45 passed before. Six of the other nine now end wh
 | On `accepted_at`, the backlog lands later than as long again as the stall | Its windows count what was accepted, unmarked. No stamp tells it from a real burst |
 
 The first stall after an upgrade is the upgrade itself, when no producer is known to be steady yet. Its backlog gets the plain hold, and then notices.
+
+**Cost.** With 1,000 producers and 200 requests in each 10 ms tick, applying a tick took 55 to 95 µs of CPU with the rule and 52 to 56 µs without, in three warm runs each on a busy machine. Each request of a
+stream with a watermark adds 16 bytes to the Raft log. A steady producer that ends during a stall, or just before one, lengthens the hold by 15 s.
