@@ -19,9 +19,9 @@ class KnownIssuesTest {
     private static final Pattern CODE = Pattern.compile("`([^`]+)`");
 
     @Test
-    void theReadmeListsJustTheBugsThatTestsAreMarkedWith() throws IOException {
+    void theManualListsJustTheBugsThatTestsAreMarkedWith() throws IOException {
         Set<String> listed = new TreeSet<>();
-        for (Matcher row = ROW.matcher(Files.readString(ROOT.resolve("README.md"))); row.find(); ) {
+        for (Matcher row = ROW.matcher(Files.readString(ROOT.resolve("docs/known-issues.md"))); row.find(); ) {
             CODE.matcher(row.group(2)).results().forEach(test -> listed.add(row.group(1) + " in " + test.group(1)));
         }
         Set<String> marked = new TreeSet<>();
