@@ -10,12 +10,12 @@ Their cursors were of the old clock, years ahead of the new one. Only a subscrip
 ## Fix
 `Start` refuses with 409 a cursor that is ahead of the name's clock, if the name has had an expired query on another. The test is `ResumingTest.aCursorOfANameThatCameBackOnAnEarlierClockIsRefused`.
 
-## Still open
-A cursor is only a time. Once the new clock has passed it, nothing tells it from one of the new query's own, and it is taken as that. So a follower that was stopped all through the old query's expiry and the
-new one's catching up skips the new windows that end before its cursor (`ResumingTest.norDoesItSkipWindowsOnceThatClockHasPassedIt`).
+## Once the new clock has passed the cursor
+A cursor was only a time, so it was then taken for one of the new query's own, and the new windows before it were skipped. Refusing every cursor that could be the old query's would refuse the new one's own
+followers too, which was [a bug of its own](bug-w12-false-410.md).
 
-Refusing every cursor that could be the old query's would refuse the new one's own followers too, each time they resume in that stretch, which was [a bug of its own](bug-w12-false-410.md). A fix needs cursors that name their query's life,
-in the API and in what followers have stored.
+Cursors now [name their life](notices.md#lives), and one of another life gets a `lost` notice for what it passes over. So does a bare one that the old query could have given
+(`ResumingTest.norDoesItSkipWindowsUntoldOnceThatClockHasPassedIt`).
 
 ## Cost
 For such a name, `after` cannot be in the future.

@@ -21,5 +21,6 @@ got none, since their clock hides their root's delay. The second fix left a quer
 **Cost.** A query on measured time that is created in the hold after a possible loss has marks on windows that are partial anyway. The first and third lines depend on the cursor, so a reading from 0 does not have them,
 and a cursor that was made by hand can get them needlessly.
 
-**Still open.** On a watermark that follows the data, a cursor is a stamp. It is told only if that stamp lies in the lost end, and the new query did not begin behind it and pass it. Otherwise it is just what the new query would give out,
-or what a user would choose before loading history. Marking every later query would undo the fix that spares new queries on history. `LostEndTest.andOnceNewDataHasPassedItsCursor` shows it.
+**On a watermark that follows the data,** a cursor is a stamp, which the new query could give out too. Marking every later query would undo the fix that spares new queries on history. So cursors
+[name their life](notices.md#lives), and one that the log never had gets a `lost` notice. A bare cursor gets it if the query began after a lost end and the stamp is not past that end, even if it is the query's own.
+The tests are `LostEndTest.andOnceNewDataHasPassedItsCursor` and `soIsACursorOfHistory...`.

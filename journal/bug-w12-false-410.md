@@ -19,6 +19,8 @@ The promise checker had allowed a `PURGE` 30 s, and now wants the 410 at once. `
 
 ## Still open
 
+A cursor that has the [`life`](notices.md#lives) of a kept query is no longer refused for forgotten ones. For any other, what follows holds.
+
 The catalog remembers 10,000 forgotten names, and older ones share one end. If no replica answers the leader, the life's end stands in for its last window. Both err towards 410, whose message says "if it had any".
 
 No bounded memory can close the first. A cursor is a name and a time, so to tell one that had every result from one that missed the last takes a time for each name ever used. Past any limit, the choice is between a 410 that

@@ -16,4 +16,5 @@ This was first held to need a new API, since starting the new query a millisecon
 
 The cost: a program that reads `after` only in the first line may be told the same `ends_at` again when it resumes, until the data moves. No window of the new query comes between the two.
 
-**Still open.** If a window of the new query ends 1 ms past the watermark, no number is free for the cursor. Nor is one before any data has come, when the cursor is 0. No result is missed or repeated.
+If a window of the new query ends 1 ms past the watermark, no number is free for the cursor. Nor is one before any data has come, when the cursor is 0. The cursor's [`life`](notices.md#lives) now tells those apart.
+A bare cursor gets a `lost` notice in the first case. In the second it is the same as a request for the start, and no result is missed or repeated.

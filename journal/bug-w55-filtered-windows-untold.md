@@ -4,5 +4,6 @@
 
 **Cause.** A mark travels on a result, and such a window has none.
 
-**Open, and no fix has been tried.** That of W30 would give a line from nearly every query for each window of an overload, to programs that were promised none for a window with no rows. Slices would have to join them alike.
-A rule that must not miss an event should be an alarm. `StalledInputsTest.aWindowThatHavingFiltersOut...` is expected to fail.
+**Fix.** The subscriber's node tells of each stall from the view, in a `delayed` [notice](notices.md). The fix of W30 would have given a line from nearly every query for each window of an overload.
+
+**Tests.** `StalledInputsTest.aWindowThatHavingFiltersOut...`, `StallNoticesTest`, and the simulator's `ToldOfStalls`.

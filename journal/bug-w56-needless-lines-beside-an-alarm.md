@@ -5,3 +5,5 @@
 **Cause.** They share one stream, and its marks do not say whether a loss is real.
 
 **Open.** Sparing such a stream would bring the untold miss back, which is worse. A fix needs a third kind of mark in the log. `StalledInputsTest.anAlertThatReadsTheSameRows...` is expected to fail.
+
+[Notices](notices.md) do not close it. The alarm needs the loss in its stream, since that is what gives its own `lost` lines.

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.Node;
+import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.records.Ack;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -48,6 +50,24 @@ class ExpiredLivesTest {
         scene.subscribe(1, "brief", lastWindowEnd);
         scene.world.runFor(1_000);
         assertThat(scene.results()).containsExactly(2L);
+    }
+
+    /** A slower query's progress takes a cursor to before its own query's start. */
+    @Test
+    void namesThatAreForgottenPastTheLimitRefuseNoCursorThatHasItsLife() {
+        long lastWindowEnd = liveExpireAndLiveAgain();
+        createAndDrop(11_100);
+        scene.world.runFor(40_000);
+        long life =
+                Objects.requireNonNull(scene.await(scene.node(0).sql("CREATE QUERY fresh AS SELECT id FROM s", null))
+                        .get(0)
+                        .startsAt());
+        Cursor bare = new Cursor("fresh", lastWindowEnd - 1);
+
+        assertThatThrownBy(() -> scene.await(scene.node(0).subscribe(List.of(bare), (lines, sent) -> {})))
+                .hasMessageContaining("if it had any");
+        assertThat(scene.await(scene.node(0).subscribe(List.of(bare.withLife(life)), (lines, sent) -> {})))
+                .isNotNull();
     }
 
     @Test
