@@ -25,6 +25,20 @@ So a twin has no plan, no entry in the catalog or the log, and no state until a 
 | The view keeps a dropped derived stream's inputs | A dropped reader can still be followed from its start |
 | A twin is kept for the longest retention above it, and so is its dropped query's entry in the catalog | A reader may keep a day of results from an input that keeps a minute |
 
+## Cost
+
+On a busy machine, against release 0.3.0, in alternate runs:
+
+| Run | 0.3.0 | With twins |
+|---|---|---|
+| `bench storm --mix assets --nodes 1 --rate 300000`, with no late row: cores | 1.16, 1.10 | 1.06, 1.27 |
+| Its 40,000 queries: seconds to register, and the node's megabytes | 4.8, 5.3; 1,515, 1,504 | 5.3, 5.1; 1,556, 1,554 |
+| `TimeBenchmark`, with 1% of rows late: ns a record for `clock` | 89, 89 | 76, 84 |
+| The same for `data` | 130, 131 | 131, 149 |
+| The same for `clock-zone`, where the late rows now count | 33, 42 | 57, 60 |
+
+Only the last difference is beyond the noise between runs. A block with no late row is only scanned, where it used to be scanned and copied.
+
 ## What it does not cover
 
 A subscriber is told of the rows that are accepted while its definition is in force. A replacement with a wider filter does not tell of those that it left out before it took over,

@@ -34,7 +34,7 @@ public final class Findings {
     public List<String> shortfalls() {
         List<String> shortfalls = new ArrayList<>();
         if (lateRecords.sum() > 0) {
-            shortfalls.add("%d records were accepted below the watermark, of which %d were sent on time"
+            shortfalls.add("%d records were accepted too late for the watermark, of which %d were sent on time"
                     .formatted(lateRecords.sum(), lateThoughSentOnTime.sum()));
         }
         if (stoppedQueries.sum() > 0) {

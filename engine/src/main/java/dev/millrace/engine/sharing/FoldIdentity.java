@@ -19,7 +19,8 @@ public final class FoldIdentity {
         Cutoff cutoff = Cutoff.of(query, plan);
         dependsOnStart = cutoff != null && cutoff.startsBetweenEndsInAZone();
         example = query;
-        hash = Long.hashCode(Exprs.mix(shape.hashWith(plan.filter()), query.streamId()));
+        hash = Long.hashCode(
+                Exprs.mix(shape.hashWith(plan.filter()), query.streamId()) + (dependsOnStart ? query.startsAt() : 0));
     }
 
     /** The query that the fold was first made for. It may have ended since. */
