@@ -18,6 +18,7 @@ final class JoinFaultsTest {
         assertThat(desk.status().arithmeticFaults()).containsExactly(new ClusterStatus.QueryFaults("q", 1));
     }
 
+    /** A query on measured time reads a late row too, to tell of it if it matches. */
     @Test
     void eachQueryThatSharesTheJoinCountsItForTheRowsThatItReads() {
         String joined = " JOIN t ON t.id = 10 / (kw - 1)";
@@ -26,6 +27,7 @@ final class JoinFaultsTest {
                 + ("CREATE QUERY every_row AS SELECT name FROM s" + joined + ";")
                 + ("CREATE QUERY above_5 AS SELECT COUNT(*) FILTER (WHERE kw > 5)" + windows)
                 + ("CREATE QUERY above_6 AS SELECT COUNT(*) FILTER (WHERE kw > 6)" + windows)
+                + ("CREATE QUERY only_late AS SELECT name FROM s_late" + joined + ";")
                 + "CREATE QUERY sound AS SELECT name FROM s JOIN t ON t.id = kw");
         desk.send(HISTORY, HISTORY + 1);
         desk.send(HISTORY + 10_000);
@@ -34,7 +36,8 @@ final class JoinFaultsTest {
         assertThat(desk.status().arithmeticFaults())
                 .containsExactlyInAnyOrder(
                         new ClusterStatus.QueryFaults("every_row", 4),
-                        new ClusterStatus.QueryFaults("above_5", 3),
-                        new ClusterStatus.QueryFaults("above_6", 3));
+                        new ClusterStatus.QueryFaults("above_5", 4),
+                        new ClusterStatus.QueryFaults("above_6", 4),
+                        new ClusterStatus.QueryFaults("only_late", 1));
     }
 }
