@@ -88,9 +88,12 @@ def read_lines(url, path, timeout=3.0):
         return Reply(200 if lines.ending == "complete" else NO_REPLY, lines.sent, now(), body)
 
 
-def subscribe(url, cursors, timeout=3.0):
-    """`cursors` maps each query's name to its `after`, or to None for "from now"."""
-    queries = [{"name": name} | ({} if after is None else {"after": after}) for name, after in cursors.items()]
+def subscribe(url, cursors, timeout=3.0, rest=None):
+    """`cursors` maps each query's name to its `after`, or to None for "from now". `rest` has a name's other fields."""
+    queries = [
+        {"name": name} | ({} if after is None else {"after": after}) | (rest or {}).get(name, {})
+        for name, after in cursors.items()
+    ]
     body = json.dumps({"queries": queries}).encode()
     return Lines(url, "POST", "/v1/subscribe", body, {"Content-Type": "application/json"}, timeout)
 

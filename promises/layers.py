@@ -10,6 +10,7 @@ from itertools import pairwise
 from typing import Callable
 
 from .counters import Counter, total_of
+from .serial import end_after
 
 DELAY_MS = 2000
 # The clause that gives a stream each clock.
@@ -36,17 +37,24 @@ class Known:
 
 @dataclass(frozen=True)
 class Layer:
-    """In `text`, `{p}` begins each name and `{t}` is the time column. A window holds the `inputs`' windows of `size` ms."""
+    """In `text`, `{p}` begins each name and `{t}` is the time column. A window holds the `inputs`' windows of `size` ms.
+
+    Its windows end every `slide` ms. If it reads the stream, it leaves out a row once the watermark has passed the row's slide.
+    """
 
     text: str
     serial: Callable
     inputs: tuple = ()
     size: int = 1
+    slide: int = 1000
     clocks: tuple = tuple(CLOCKS)
 
     @property
     def is_alarm(self):
         return self.text.startswith("ON ")
+
+    def leaves_out(self, row):
+        return end_after(row["time"], self.slide) <= row.get("watermark", 0)
 
     def create(self, prefix, name, clock):
         text = self.text.format(p=prefix, t="accepted_at" if clock == "arrival" else "ts")
@@ -169,7 +177,10 @@ def _steps(rows):
 
 def doubtful_ends(name, rows):
     """Of the query's windows that its counters mark."""
-    return set(_windows((step for step in _steps(rows) if step["marks"]), 2000)) if name == "energy" else set()
+    if name != "energy":
+        return set()
+    steps = _steps(row for row in rows if not LAYERS[name].leaves_out(row))
+    return set(_windows((step for step in steps if step["marks"]), 2000))
 
 
 def _energy(known):
@@ -249,6 +260,7 @@ LAYERS = {
         ),
         ("by_feeder",),
         size=3000,
+        slide=3000,
     ),
     "rolling": Layer(
         "SELECT SUM(n) AS n, FIRST_VALUE(kw) AS kw, LAST_VALUE(meter) AS meter"
@@ -261,12 +273,14 @@ LAYERS = {
         ),
         ("by_meter",),
         size=5000,
+        slide=2000,
     ),
     "top": Layer("SELECT meter, kw FROM {p}by_meter WHERE n > 1 ORDER BY kw DESC LIMIT 3", _top, ("by_meter",)),
     "importing": Layer(
         f"SELECT feeder, COUNT(*) AS n FROM (SELECT feeder, MAX(kw) AS kw FROM {_TWO_SECONDS}"
         " GROUP BY window_end, feeder, meter) WHERE kw > 0 GROUP BY window_end, feeder",
         _importing,
+        slide=2000,
     ),
     "both": Layer(
         "SELECT feeder, kw FROM {p}by_feeder UNION ALL SELECT feeder, kw FROM {p}peak", _both, ("by_feeder", "peak")
@@ -323,18 +337,21 @@ LAYERS = {
     "lagged": Layer(
         "SELECT meter, ts, LAG(reg) OVER (PARTITION BY meter ORDER BY ts) AS before FROM {p}s",
         _lagged,
+        slide=_LINE_MS,
         clocks=_MEASURED,
     ),
     "energy": Layer(
         f"SELECT meter, INCREASE(reg) AS used, TIME_WEIGHTED_AVG(reg) AS mean FROM {_TWO_SECONDS}"
         " GROUP BY window_end, meter",
         _energy,
+        slide=_LINE_MS,
         clocks=_MEASURED,
     ),
     "sessions": Layer(
         "SELECT meter, window_start AS began, window_end AS ended, COUNT(*) AS n"
         f" FROM SESSION({{p}}s, ts, INTERVAL '{_SESSION_GAP_MS} ms') GROUP BY window_end, meter",
         _sessions,
+        slide=_LINE_MS,
         clocks=_MEASURED,
     ),
 }
@@ -361,10 +378,34 @@ def on_clock(clock):
 
 
 def serial_run(clock, rows, partial):
+    """A row on measured time has the `watermark` that it met."""
     known = Known(rows, partial)
     for name, layer in on_clock(clock).items():
+        known.rows = [row for row in rows if not layer.leaves_out(row)]
         known.results[name] = dict(sorted(layer.serial(known).items()))
     return known.results
+
+
+def source_of(name):
+    """The layer that reads the stream. No layer here has two."""
+    layer = LAYERS[name]
+    return source_of(layer.inputs[0]) if layer.inputs else layer
+
+
+def last_end_holding(name, stamp):
+    """Of the windows of a layer that a row with this stamp reaches."""
+    layer = LAYERS[name]
+    if not layer.inputs:
+        return end_after(stamp, layer.slide)
+    below = max(last_end_holding(source, stamp) for source in layer.inputs)
+    return (below - 1 + layer.size) // layer.slide * layer.slide if layer.size > 1 else below
+
+
+def end_of_notice(name, stamp):
+    """A reader's notice reaches to the end of the last window that it reads and that would have held the row."""
+    if inputs := LAYERS[name].inputs:
+        return max(last_end_holding(source, stamp) for source in inputs)
+    return {"importing": last_end_holding(name, stamp), "sessions": stamp + 1 + _SESSION_GAP_MS}.get(name, stamp + 1)
 
 
 def read(text, results, through):

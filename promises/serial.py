@@ -7,6 +7,8 @@ from collections import defaultdict
 from fractions import Fraction
 from operator import itemgetter
 
+from .workload import MAX_AHEAD_MS
+
 _OF_VALUES = {
     "MIN": min,
     "MAX": max,
@@ -20,10 +22,10 @@ _OF_VALUES = {
 def windows(query, log, after, through, whole_from):
     """Gives the result lines that end in `(after, through]`, less the query's name, by `window_end`.
 
-    `log` is the rows that the query sees. Each also has `accepted_at`, `offset`, `late` and, if the table had its key,
-    `feeder`. A window that starts before `whole_from` is partial.
+    `log` is the rows that the query sees. Each also has `accepted_at`, `offset`, `late`, the `watermark` that it
+    met and, if the table had its key, `feeder`. A window that starts before `whole_from` is partial.
     """
-    rows = sorted(_matching(query, log), key=itemgetter(query.clock))
+    rows = sorted((row for row in _matching(query, log) if not is_left_out(query, row)), key=itemgetter(query.clock))
     times = [row[query.clock] for row in rows]
     lines = {}
     for end in _ends(query, times, after, through):
@@ -37,9 +39,41 @@ def windows(query, log, after, through, whole_from):
     return lines
 
 
+def has_sound_stamp(row):
+    return row["seen"] is not None and 0 <= row["seen"] <= row["accepted_at"] + MAX_AHEAD_MS
+
+
+def is_left_out(query, row):
+    """On measured time, a row counts if none of its windows has closed."""
+    if query.clock == "accepted_at":
+        return False
+    return not has_sound_stamp(row) or end_after(row["seen"], query.slide, query.offset) <= row["watermark"]
+
+
+def end_after(time, slide, offset=0):
+    return time + slide - (time - offset) % slide
+
+
+def late_notices(query, log, ends_at):
+    """What the query must tell of the rows that it matches and leaves out, by `at`."""
+    left_out = (row for row in _matching(query, log) if is_left_out(query, row))
+    return notices(((row["accepted_at"], _measured_time(row), _measured_time(row) + 1) for row in left_out), ends_at)
+
+
+def notices(misses, ends_at):
+    """Each miss is a row's `accepted_at`, and the start and end of the time that it leaves short."""
+    seconds = defaultdict(list)
+    for accepted_at, *span in misses:
+        seconds[min(end_after(accepted_at, 1000), ends_at)].append(span)
+    return {
+        at: {"cause": "late", "from": min(spans)[0], "to": max(end for _, end in spans), "count": len(spans)}
+        for at, spans in sorted(seconds.items())
+    }
+
+
 def _matching(query, log):
     for row in log:
-        in_source = row["late"] if query.only_late else query.clock == "accepted_at" or not row["late"]
+        in_source = row["late"] or not query.only_late
         if in_source and (query.join != "JOIN" or "feeder" in row) and query.where[1](row):
             yield {"feeder": None} | row
 
@@ -47,8 +81,7 @@ def _matching(query, log):
 def _ends(query, times, after, through):
     if not query.slide or not times:
         return sorted({time + 1 for time in times if after <= time < through})
-    after = max(after, times[0])
-    first = after + query.slide - (after - query.offset) % query.slide
+    first = end_after(max(after, times[0]), query.slide, query.offset)
     return range(first, min(through, times[-1] + query.size) + 1, query.slide)
 
 

@@ -16,6 +16,7 @@ _PROBED = ["no_404_after_create", "repeated_statements", "names_in_use", "all_or
 _PROBED += ["dropped_streams", "show", "new_tokens", "roles", "revoked_tokens", "purged_results"]
 _PROBED += ["cascades", "catalogs", "long_requests", "latest_rows"]
 _RAISE = {"small": 3, "alarm": "raised", "at": 1255, "since": 1005, "request": "b"}
+_LATE_IN_A_STORY = {"ts": 5600, "time": 5600, "accepted_at": 9000, "attempts": [{"sent": 5700}]}
 
 
 def _add(events, kind, **fields):
@@ -48,6 +49,7 @@ def sound_history():
         node="n",
         purpose="steady",
         cursors={"q": 0},
+        rest={},
         sent=1090,
         got=1110,
         status=200,
@@ -88,7 +90,7 @@ def _add_alarm(add):
 
 def _add_stories(add):
     """One record goes through every layer. An alarm is raised, acknowledged and cleared."""
-    rows = [{"ts": 5500, "time": 5500, "feeder": 0, "meter": 3, "kw": 2.5, "reg": 7}]
+    rows = [{"ts": 5500, "time": 5500, "accepted_at": 5600, "feeder": 0, "meter": 3, "kw": 2.5, "reg": 7}]
     results = layers.serial_run("live", rows, {"by_feeder": set()})
     results["newcomer"] = results["by_feeder"]
     lines = [
@@ -104,6 +106,8 @@ def _add_stories(add):
         "until": 20_000,
         "copied": "by_feeder",
         "joined_at": 2000,
+        "newcomer_starts_at": 2000,
+        "holds": [],
     }
     add("story", rows=rows, late=[], readings=[lines, lines], reads=[read], **story)
     raised = [{"k": 1, "v": 9, "_acknowledged_at": 1100, "_shelved_until": None}]
@@ -215,6 +219,56 @@ def _wrong_probe(check):
     return _set("probe", _PROBED.index(check), reply={"status": 404, "body": {}})
 
 
+def _also_hears(line, place=0):
+    def forge(events):
+        events["subscription"][0].lines.insert(place, [1100, len(events["line"])])
+        _add(events, "line", content=line)
+
+    return forge
+
+
+def _short(cause, start, end):
+    return {"stream": "s", "short": {"cause": cause, "from": start, "to": end}}
+
+
+# It covers q's last two windows, which have no rows.
+_EMPTY_OUTAGE = _adding("outage", began=870, ended=1050)
+_TICKS_FOR_A_MINUTE = [_ticked_at(time) for time in range(1500, 60_000, 500)]
+_NOTICE = {"cause": "late", "from": 12_000, "to": 12_001, "count": 1}
+
+
+def _with_late_rows(notice={}, counted=1, heard=("notice", "passed"), after=0, rest=None):
+    """Two rows meet a watermark of 13,500. Query m counts the one whose second is open, and tells of the other."""
+
+    def forge(events):
+        add = partial(_add, events)
+        template = events["request"][0].rows[0] | {"request": "d"}
+        rows = [template | {"row_no": number, "seen": seen} for number, seen in enumerate([12_000, 13_000])]
+        add("request", name="d", stream="s", purpose="unnumbered", rows=rows)
+        ack = {"accepted": 2, "accepted_at": 15_500, "first_offset": 2, "duplicate": False, "late": 2}
+        add("attempt", request="d", status=200, body=ack, sent=15_499, got=15_501, stale=False)
+        for read in events["log"]:
+            read.records += [[2 + row["row_no"], 15_500, "d", row["row_no"], workload.digest(row)] for row in rows]
+        add("table", starts_at=0, rows=[[3, 7]])
+        add("life", name="m", template="measured_feeders", stream="s", starts_at=9000, sent=8990, got=9001)
+        events["audit"][0].entries.append({"number": 3, "subjects": ["m"]})
+        window = {"query": "m", "window_start": 13_000, "window_end": 14_000, "rows": [{"feeder": 7, "n": counted}]}
+        add("line", content=window)
+        add("line", content={"progress": 12_000, "notice_progress": 16_000})
+        numbers = {"passed": len(events["line"]) - 1, "notice": len(events["line"])}
+        if notice is not None:
+            add("line", content={"query": "m", "short": _NOTICE | notice, "at": 16_000})
+        lines = [[17_000, numbers[name]] for name in heard if notice is not None]
+        fields = {"purpose": "visit", "cursors": {"m": after}, "rest": rest or {}, "lines": lines}
+        add("subscription", **vars(events["subscription"][0]) | fields | {"sent": 16_990, "got": 17_010})
+
+    return forge
+
+
+def _add_late_notice(lines, line):
+    lines.append({"query": line["query"], "short": _NOTICE, "at": 9000})
+
+
 FORGERIES = [
     ("acknowledged_records_are_saved", lambda events: events["log"][0].records.pop()),
     ("acknowledged_records_are_saved", _log_gets(2, 1025, "b", 0, 0)),
@@ -315,10 +369,27 @@ FORGERIES = [
     ),
     ("losses_have_a_cause", _adding("line", content={"query": "q", "lost": {"from": 1030, "to": 1040}})),
     ("losses_have_a_cause", _adding("line", content={"query": "h", "lost": {"from": 1039, "to": 1040}})),
-    *(
-        ("notices_have_a_cause", _adding("line", content={"query": "q", "short": notice, "at": 2000}))
-        for notice in ({"cause": cause, "from": 1030, "to": 1040} for cause in ("late", "delayed", "lost"))
-    ),
+    ("late_notices_equal_the_serial_run", _also_hears({"query": "q", "short": _NOTICE, "at": 2000})),
+    ("late_notices_equal_the_serial_run", _with_late_rows(notice={"count": 2})),
+    ("late_notices_equal_the_serial_run", _with_late_rows(notice={"from": 11_999})),
+    ("late_notices_equal_the_serial_run", _with_late_rows(notice={"to": 12_002})),
+    ("late_rows_are_told", _with_late_rows(notice=None)),
+    ("results_equal_the_serial_run", _with_late_rows(counted=0)),
+    ("results_equal_the_serial_run", _with_late_rows(counted=2)),
+    ("late_notices_come_once", _with_late_rows(heard=["passed"])),
+    ("late_notices_come_once", _with_late_rows(heard=["notice", "notice", "passed"])),
+    ("late_notices_come_once", _with_late_rows(heard=["passed", "notice"])),
+    ("late_notices_come_once", _with_late_rows(rest={"m": {"notices_after": 16_000}})),
+    ("late_notices_come_once", _with_late_rows(after=11_000, heard=["passed"])),
+    ("late_rows_are_told_in_every_layer", _set("story", 0, late=[_LATE_IN_A_STORY])),
+    ("late_rows_are_told_in_every_layer", _in_story("peak", _add_late_notice)),
+    ("other_notices_have_a_cause", _also_hears(_short("delayed", 500, 600))),
+    ("other_notices_have_a_cause", _all(_STALL, *_TICKS_FOR_A_MINUTE, _also_hears(_short("delayed", 1520, 30_000)))),
+    ("other_notices_have_a_cause", _also_hears(_short("lost", 1030, 1040))),
+    ("marked_windows_are_told", _EMPTY_OUTAGE),
+    ("marked_windows_are_told", _all(_EMPTY_OUTAGE, _also_hears(_short("delayed", 1040, 1050)))),
+    ("marked_windows_are_told", _all(_EMPTY_OUTAGE, _also_hears(_short("delayed", 1030, 1050), place=4))),
+    ("lives_are_starts", _also_hears({"progress": 0, "lives": {"q": 999}})),
     ("large_windows_equal_the_serial_run", _adding("heavy", times=[1005], heard={"big": []}, split=[])),
     ("splits_change_no_result", _adding("heavy", times=[1005], heard={"big": [[1006, "0"]]}, split=["big"])),
     ("layers_equal_the_serial_run", _in_story("peak", lambda lines, line: line["rows"][0].update(n=2))),
@@ -327,7 +398,7 @@ FORGERIES = [
     ("crowds_equal_the_serial_run", _adding("crowd", prefix="", until=crowd.UNTIL, lines=[])),
     ("a_new_reader_sees_later_windows", _in_story("newcomer", list.remove)),
     ("marks_reach_readers", _in_story("by_meter", lambda lines, line: line.update(gap=True))),
-    ("our_delays_mark_every_layer", _set("story", 0, late=[{"ts": 5600, "attempts": [{"sent": 5700}]}])),
+    ("our_delays_mark_every_layer", _set("story", 0, late=[_LATE_IN_A_STORY])),
     ("selects_equal_the_serial_run", lambda events: events["story"][0].reads[0].update(rows=[{"n": 0}])),
     ("latest_rows_reflect_every_ack", _wrong_probe("latest_rows")),
     ("cascades_drop_just_the_readers", _wrong_probe("cascades")),
@@ -456,6 +527,16 @@ class ChecksTest(unittest.TestCase):
         events = sound_history()
         _all(_ELECTION, _STALL, _window("long", 1100, 1600, gap=True), _window("short", 1250, 1510))(events)
         self.assertNotIn("every_gap_marks_its_windows", violated(events))
+
+    def test_a_late_row_that_counts_and_one_that_is_told_pass(self):
+        events = sound_history()
+        _with_late_rows()(events)
+        self.assertEqual(violated(events), set())
+
+    def test_a_notice_tells_of_an_outages_empty_windows(self):
+        events = sound_history()
+        _all(_EMPTY_OUTAGE, _also_hears(_short("delayed", 1030, 1050)))(events)
+        self.assertNotIn("marked_windows_are_told", violated(events))
 
     def test_every_check_has_a_forgery(self):
         self.assertEqual({check for check, _ in FORGERIES}, {check.__name__ for check in CHECKS})

@@ -4,12 +4,12 @@ A check is a generator over the `Evidence`. For each case that it examines it yi
 else a sentence that says how it was broken. So a check that had nothing to examine is plain to see.
 """
 
-from . import access, connectors, definitions, ingest, liveness, results, retention, stories, timing
+from . import access, connectors, definitions, ingest, liveness, notices, results, retention, stories, timing
 from .evidence import Evidence
 
 _SHOWN = 5
 
-_AREAS = (ingest, connectors, definitions, results, stories, timing, retention, access, liveness)
+_AREAS = (ingest, connectors, definitions, results, stories, timing, notices, retention, access, liveness)
 
 CHECKS = [check for area in _AREAS for check in area.CHECKS]
 

@@ -51,6 +51,7 @@ class Evidence:
         self.ticks = Ticks(events, self.logs)
         self.expectations = Expectations(self)
         self.expected = cache(self.expectations.lines)
+        self.late_notices = cache(self.expectations.late_notices)
         self.broken_holds = cache(self.expectations.broken_holds)
 
     def _lives(self):

@@ -8,7 +8,7 @@ from itertools import groupby, pairwise
 from .. import serial
 from ..alarms import ALARMS
 from ..queries import QUERIES
-from ..workload import DELAY_MS, MAX_AHEAD_MS
+from ..workload import DELAY_MS
 from .ticks import overlapping
 
 
@@ -26,17 +26,30 @@ class Expectations:
 
     def lines(self, name):
         """By `window_end`, in order."""
-        lives = self._evidence.lives[name]
-        first = lives[0]
+        first = self._evidence.lives[name][0]
         if first.template in ALARMS:
             return ALARMS[first.template].lines(self._seen_by(first), first.starts_at, self._witness_of(name))
         if first.stream == self._evidence.run.replay_stream:
             return serial.windows(QUERIES[first.template], self._seen_by(first), 0, self._replay_watermark, 0)
-        replacements = [event for event in self._evidence.events["replacement"] if event.name == name]
         lines = {}
-        for life, after, through in _reigns([first, *replacements]) if replacements else _spans(self._evidence, lives):
+        for life, after, through in self.definitions(name):
             lines |= serial.windows(QUERIES[life.template], self._seen_by(life), after, through, life.starts_at)
         return lines
+
+    def definitions(self, name):
+        """Each with the range of its windows' ends."""
+        lives = self._evidence.lives[name]
+        replacements = [event for event in self._evidence.events["replacement"] if event.name == name]
+        return _reigns([lives[0], *replacements]) if replacements else _spans(self._evidence, lives)
+
+    def late_notices(self, name, of_rows=None):
+        """By `at`, in order. `of_rows` may choose the rows."""
+        notices = {}
+        for life in self._evidence.lives[name]:
+            if life.template in QUERIES:
+                rows = filter(of_rows, self._seen_by(life))
+                notices |= serial.late_notices(QUERIES[life.template], rows, life.ends_at)
+        return notices
 
     def broken_holds(self, name):
         """Of an alarm with a `FOR`."""
@@ -60,7 +73,7 @@ class Expectations:
         versions = [{}, *(dict(table.rows) for table in tables)]
         rows = list(self._rows_of(self._evidence.run.stream))
         for row in rows:
-            row["late"] = _is_late(row, self._evidence.holds.clock(row["accepted_at"]) - DELAY_MS)
+            _judge(row, self._evidence.holds.clock(row["accepted_at"]) - DELAY_MS)
             feeders = versions[bisect_right(times, row["accepted_at"])]
             if row["small"] in feeders:
                 row["feeder"] = feeders[row["small"]]
@@ -71,13 +84,13 @@ class Expectations:
         for _, request in groupby(rows, lambda row: row["request"]):
             before = self._replay_watermark
             for row in request:
-                row["late"] = _is_late(row, before)
+                _judge(row, before)
                 self._replay_watermark = max(self._replay_watermark, (row["seen"] or 0) - DELAY_MS)
         return rows
 
 
-def _is_late(row, watermark):
-    return row["seen"] is None or not watermark <= row["seen"] <= row["accepted_at"] + MAX_AHEAD_MS
+def _judge(row, watermark):
+    row.update(watermark=watermark, late=not serial.has_sound_stamp(row) or row["seen"] < watermark)
 
 
 def _reigns(definitions):

@@ -33,6 +33,11 @@ def _awaited(attempts, signs):
     return [(ended, ended + _SILENCE_MS)] if any(ended < got + RETRIES_MS for _, got in signs) else []
 
 
+def held_clock(spans, time):
+    """What a watermark with these holds trails at this time of the log."""
+    return next((start for start, until in spans if start <= time < until), time)
+
+
 class Holds:
     def __init__(self, events):
         told = (hold for answer in events["holds"] for line in answer.body.get("lines", []) for hold in line["holds"])
@@ -55,8 +60,7 @@ class Holds:
         self._ahead = [c.time for c in events["clock"] if any("ahead of the voters' clocks" in p for p in c.problems)]
 
     def clock(self, time):
-        """What the watermark trails at this time of the log."""
-        return next((start for start, until in self.spans if start <= time < until), time)
+        return held_clock(self.spans, time)
 
     def covers(self, time):
         return any(start <= time < until for start, until in self.spans)

@@ -24,7 +24,7 @@ def _difference(line, expected):
     return f"{line['query']} at {line['window_end']}: got {got}, wanted {wanted}"
 
 
-def _cursors(evidence, subscription):
+def cursors_of(evidence, subscription):
     """Where each query began. "From now" begins at the first line."""
     first = evidence.lines[subscription.lines[0][1]] if subscription.lines else {}
     return {
@@ -37,7 +37,7 @@ def resuming_skips_and_repeats_nothing(evidence):
     """From its cursor to the furthest time that it is told of, a subscriber gets just the serial run's windows."""
     ends_of = cache(lambda name: list(evidence.expected(name)))
     for subscription in evidence.subscriptions:
-        cursors = _cursors(evidence, subscription)
+        cursors = cursors_of(evidence, subscription)
         got = {name: [] for name in cursors}
         reached = dict(cursors)
         progress = 0
@@ -88,7 +88,7 @@ def dropped_queries_say_so(evidence):
         lines = [line for _, line in evidence.lines_of(subscription)]
         progress = max((line.get("progress", 0) for line in lines), default=0)
         endings = [line for line in lines if "ends_at" in line]
-        for name, after in _cursors(evidence, subscription).items():
+        for name, after in cursors_of(evidence, subscription).items():
             got = [line["ends_at"] for line in endings if line["query"] == name]
             drops = [life.ends_at for life in evidence.lives[name]]
             due = {life.ends_at for life in evidence.lives[name] if after < life.last_end and life.ends_at < progress}

@@ -5,6 +5,7 @@ from functools import cache
 
 from .. import crowd, layers
 from .evidence import exactly, unless
+from .holds import held_clock
 from .ticks import overlapping
 from .timing import NOTICE_MS
 
@@ -12,13 +13,34 @@ from .timing import NOTICE_MS
 def _by_query(story, reading):
     lines = defaultdict(list)
     for line in reading:
-        if "ends_at" not in line and "lost" not in line and line.get("window_end", 0) <= story.until:
+        if not {"ends_at", "lost", "short"} & line.keys() and line.get("window_end", 0) <= story.until:
             lines[line["query"].removeprefix(story.prefix)].append(line)
     return lines
 
 
+def layer_of(story, query):
+    """The newcomer gives the rows of the layer that it copies."""
+    name = query.removeprefix(story.prefix)
+    return story.copied if name == "newcomer" else name
+
+
 def _marked(lines, mark):
     return {line["window_end"] for line in lines if line.get(mark)}
+
+
+def rows_of(story):
+    """In the order of the log. On measured time, each has the watermark that it met."""
+    rows = sorted(story.rows + story.late, key=lambda row: row["accepted_at"])
+    if story.clock == "arrival":
+        return rows
+    holds = [(hold["from"], hold["until"]) for hold in story.holds]
+
+    def followed(row):
+        if story.clock == "live":
+            return held_clock(holds, row["accepted_at"])
+        return max((other["ts"] for other in rows if other["accepted_at"] < row["accepted_at"]), default=0)
+
+    return [row | {"watermark": followed(row) - layers.DELAY_MS} for row in rows]
 
 
 @cache
@@ -27,7 +49,7 @@ def _serial_runs(evidence):
     runs = []
     for story in evidence.events["story"]:
         partial = {-(-story.starts_at // 1000) * 1000} if story.clock != "history" else set()
-        runs.append((story, layers.serial_run(story.clock, story.rows, {"by_feeder": partial})))
+        runs.append((story, layers.serial_run(story.clock, rows_of(story), {"by_feeder": partial})))
     return runs
 
 
@@ -69,12 +91,13 @@ def a_new_reader_sees_later_windows(evidence):
 def marks_reach_readers(evidence):
     """History has only the marks of its counters, and every node gives the same."""
     for story in evidence.events["story"]:
+        rows = rows_of(story)
         lines, again = (_by_query(story, reading) for reading in story.readings)
         for name, layer in layers.on_clock(story.clock).items():
             for mark in ("gap", "partial"):
                 what, marked = f"{mark} in {story.prefix}{name} on {story.clock}", _marked(lines[name], mark)
                 yield unless(marked == _marked(again[name], mark), lambda: f"{what} came both ways")
-                doubtful = layers.doubtful_ends(name, story.rows) if mark == "gap" else set()
+                doubtful = layers.doubtful_ends(name, rows) if mark == "gap" else set()
                 due = {end for end in doubtful if end <= story.until}
                 is_right = marked == due if story.clock == "history" else marked >= due
                 yield unless(is_right, lambda: f"{what} at {marked}, with doubtful steps at {due}")
@@ -85,13 +108,15 @@ def marks_reach_readers(evidence):
 
 
 def our_delays_mark_every_layer(evidence):
-    """An outage does on `accepted_at`. On live measured time, so does a row that was sent on time and came late."""
+    """An outage does on `accepted_at`. On live measured time, so does a row that was sent on time and is left out."""
     for story in evidence.events["story"]:
-        missed = [row for row in story.late if row["attempts"][0]["sent"] - row["ts"] <= layers.DELAY_MS - NOTICE_MS]
-        moments = [(row["ts"], row["ts"] + 1, row["attempts"]) for row in missed]
-        spoiled = {"arrival": evidence.ticks.outages, "live": moments, "history": []}
+        late = (row for row in rows_of(story) if "attempts" in row)
+        missed = [row for row in late if row["attempts"][0]["sent"] - row["ts"] <= layers.DELAY_MS - NOTICE_MS]
         for line in story.readings[0]:
             if "window_end" in line and line["query"] != story.prefix + "high":
+                source = layers.source_of(layer_of(story, line["query"]))
+                moments = [(row["ts"], row["ts"] + 1, row["attempts"]) for row in missed if source.leaves_out(row)]
+                spoiled = {"arrival": evidence.ticks.outages, "live": moments, "history": []}
                 start = max(line["window_start"], story.starts_at)
                 if causes := overlapping(spoiled[story.clock], start, line["window_end"]):
                     yield unless(

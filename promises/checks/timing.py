@@ -3,7 +3,7 @@
 from bisect import bisect_left
 from collections import Counter, defaultdict
 
-from .. import layers
+from .. import layers, serial
 from ..alarms import ALARMS, Held, OnWindows, Silent
 from ..queries import QUERIES
 from ..workload import DELAY_MS, MAX_AHEAD_MS
@@ -49,10 +49,11 @@ def rows_sent_on_time_count_or_are_marked(evidence):
     for row in evidence.expectations.rows[evidence.run.stream]:
         sent = min(attempt.sent for attempt in evidence.requests[row["request"]].attempts)
         if row["seen"] is not None and -MAX_AHEAD_MS < sent - row["seen"] <= DELAY_MS - NOTICE_MS:
-            kept = not row["late"] or not any(w["window_start"] <= row["seen"] < w["window_end"] for w in unmarked)
+            is_missing = serial.is_left_out(QUERIES["measured"], row)
+            kept = not is_missing or not any(w["window_start"] <= row["seen"] < w["window_end"] for w in unmarked)
             yield unless(kept, lambda: f"{row} was sent at {sent}, and is missing from a window with no mark")
             lives = evidence.lives[name]
-            if row["late"] and any(life.starts_at <= row["seen"] < life.last_end - DELAY_MS for life in lives):
+            if is_missing and any(life.starts_at <= row["seen"] < life.last_end - DELAY_MS for life in lives):
                 yield unless(overlapping(told, row["seen"], row["seen"] + 1), lambda: f"{row} is late, and in no line")
 
 
@@ -83,34 +84,12 @@ def losses_have_a_cause(evidence):
             yield unless(end > story.until or all(loss in each for each in losses), lambda: f"{loss} came only once")
 
 
-def notices_have_a_cause(evidence):
-    """A late one is the same on every node, and begins at the stamp of a late row. No run loses records."""
-    stamps = {
-        row["accepted_at"] if row["seen"] is None else row["seen"]
-        for rows in evidence.expectations.rows.values()
-        for row in rows
-        if row["late"]
-    }
-    first_heard = {}
-    for line in evidence.lines:
-        if notice := line.get("short"):
-            if notice["cause"] == "late":
-                first = first_heard.setdefault((line["query"], line["at"]), notice)
-                yield unless(notice == first, lambda: f"{line} was also {first}")
-                yield unless(notice["from"] in stamps, lambda: f"{line} begins at no late row")
-            else:
-                kept = notice["cause"] == "delayed" and _may_have_stalled(evidence, notice["from"] - 1000, notice["to"])
-                yield unless(kept, lambda: f"{line} has no cause")
-
-
 def alarms_tell_of_marked_windows(evidence):
     """Where a query's window is marked, an alarm's that encloses it has a marked result or is in a `lost` line."""
-    marked, told = defaultdict(set), defaultdict(list)
+    marked, told = marked_extents(evidence), defaultdict(list)
     for line, is_markable in _windows(evidence):
         if is_markable and "gap" in line:
             told[line["query"]].append((line["window_start"], line["window_end"]))
-            if (life := evidence.life_of(line)).template not in ALARMS:
-                marked[life.stream].add(_extent(evidence, line))
     heard = defaultdict(list)
     for line in evidence.lines:
         if "lost" in line:
@@ -125,6 +104,15 @@ def alarms_tell_of_marked_windows(evidence):
                     if max(life.starts_at, min(ends)) <= start and start + alarm.size <= min(life.last_end, max(ends)):
                         kept = overlapping(told[name], start, start + alarm.size)
                         yield unless(kept, lambda: f"{name} says nothing of its marked window from {start}")
+
+
+def marked_extents(evidence):
+    """For each stream, those of its queries' marked windows on `accepted_at`."""
+    marked = defaultdict(set)
+    for line, is_markable in _windows(evidence):
+        if is_markable and "gap" in line and (life := evidence.life_of(line)).template not in ALARMS:
+            marked[life.stream].add(_extent(evidence, line))
+    return marked
 
 
 def _loss(line):
@@ -169,7 +157,7 @@ def _may_have_hidden_a_change(evidence, line):
     return (
         isinstance(alarm, OnWindows)
         and any(life.starts_at <= start and end <= life.last_end for life in lives)
-        and _each_may_have_stalled(evidence, start, end, alarm.size, 0)
+        and each_may_have_stalled(evidence, start, end, alarm.size, 0)
     )
 
 
@@ -186,10 +174,10 @@ def _may_follow_an_alarm(evidence, story, loss):
         return max(below) + (known[name].size if name in known else 0) if below else None
 
     ms = reach(name.removeprefix(story.prefix))
-    return story.clock == "arrival" and ms is not None and _each_may_have_stalled(evidence, start, end, 1000, ms)
+    return story.clock == "arrival" and ms is not None and each_may_have_stalled(evidence, start, end, 1000, ms)
 
 
-def _each_may_have_stalled(evidence, start, end, size, reach):
+def each_may_have_stalled(evidence, start, end, size, reach):
     return all(_may_have_stalled(evidence, at - reach, min(at + size, end)) for at in range(start, end, size))
 
 
@@ -255,11 +243,7 @@ def every_gap_marks_its_windows(evidence):
 def marks_reach_enclosing_windows(evidence):
     """Whatever marked a window lies in each window of that stream that encloses it. An alarm's mark may be older."""
     lines = [line for line, is_markable in _windows(evidence) if is_markable]
-    marked = defaultdict(set)
-    for line in lines:
-        if "gap" in line and (life := evidence.life_of(line)).template not in ALARMS:
-            marked[life.stream].add(_extent(evidence, line))
-    marked = {stream: sorted(extents) for stream, extents in marked.items()}
+    marked = {stream: sorted(extents) for stream, extents in marked_extents(evidence).items()}
     for line in lines:
         start, end = _extent(evidence, line)
         extents = marked.get(evidence.life_of(line).stream, [])
@@ -290,7 +274,6 @@ CHECKS = [
     rows_sent_on_time_count_or_are_marked,
     slow_requests_mark_their_windows,
     losses_have_a_cause,
-    notices_have_a_cause,
     alarms_tell_of_marked_windows,
     only_gaps_mark_windows,
     every_gap_marks_its_windows,

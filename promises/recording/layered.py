@@ -4,10 +4,13 @@ from dataclasses import replace
 
 from .. import api, crowd, layers, workload
 from . import readers, tools
+from .cursors import from_start
 from .definers import Definer
 
 _REQUESTS = 60
 _METERS = 9
+# Some late rows fall in windows that are still open, and some in closed ones.
+_OLDEST_MS = (layers.DELAY_MS + 200, layers.DELAY_MS + 200, layers.DELAY_MS + 2500)
 
 
 class Story:
@@ -24,9 +27,10 @@ class Story:
         self._sent = []
         self._now = workload.REPLAY_START
         self._reads = []
-        self._cursors = {self._prefix + name: 0 for name in self._layers}
+        self._cursors = from_start(self._prefix + name for name in self._layers)
         self._heard = []
         self._starts_at = 0
+        self._accepted_through = 0
 
     def tell(self):
         """Half way, a copy of one query is created, and another that shared a subquery is dropped."""
@@ -40,14 +44,15 @@ class Story:
         self._apply(f"DROP QUERY {prefix}twin")
         copied = random.choice(["by_feeder", "rolling", "both"])
         newcomer = layers.Layer(f"SELECT * FROM {{p}}{copied}", None, (copied,))
-        joined_at = self._apply(newcomer.create(prefix, "newcomer", self._clock))[0]["starts_at"]
-        joined_at = self._now if self._clock == "history" else joined_at
+        newcomer_starts_at = self._apply(newcomer.create(prefix, "newcomer", self._clock))[0]["starts_at"]
+        joined_at = self._now if self._clock == "history" else newcomer_starts_at
         self._cursors[prefix + "newcomer"] = 0
         self._load()
         is_abrupt = self._clock != "live" and random.random() < 0.5
         until = self._end_abruptly() if is_abrupt else self._let_all_close()
-        self._run.insist(f"the results of {prefix}", lambda: self._follow(2, until))
-        afresh = readers.results(self._run, random, list(self._cursors), until)
+        goal = readers.Goal(until, self._accepted_through + 1000)
+        self._run.insist(f"the results of {prefix}", lambda: self._follow(2, goal))
+        afresh = readers.read_afresh(self._run, random, list(self._cursors), goal)
         self._run.recorder.write(
             "story",
             prefix=prefix,
@@ -55,14 +60,20 @@ class Story:
             starts_at=self._starts_at,
             rows=self._rows,
             late=self._late,
+            holds=self._holds() if self._clock == "live" else [],
             until=until,
             readings=[self._heard, afresh],
             reads=self._reads,
             copied=copied,
             joined_at=joined_at,
+            newcomer_starts_at=newcomer_starts_at,
         )
         if not is_abrupt:
             self._drop(self._layers | {"newcomer": newcomer})
+
+    def _holds(self):
+        path = f"/v1/streams/{self._prefix}s/holds"
+        return self._run.final_reply(path, self._random, lambda url: api.call(url, "GET", path)).body["holds"]
 
     def _end_abruptly(self):
         """The DROP must give every window that had closed, however far the layers lag."""
@@ -71,7 +82,7 @@ class Story:
         return self._closed_through()
 
     def _let_all_close(self):
-        until = max(row["time"] for row in self._rows or [{"time": self._starts_at}]) + layers.REACH_MS
+        until = max(row["time"] for row in self._rows + self._late or [{"time": self._starts_at}]) + layers.REACH_MS
         if self._clock == "history":
             self._now += 3 * layers.REACH_MS
             self._send()
@@ -100,7 +111,7 @@ class Story:
         """Stamps differ, and the late rows of a request are those with the lowest."""
         random = self._random
         self._now = self._now + random.randint(0, 700) if self._clock == "history" else api.now()
-        drawn = {self._now - random.randint(0, layers.DELAY_MS + 200) for _ in range(random.randint(1, 9))}
+        drawn = {self._now - random.randint(0, random.choice(_OLDEST_MS)) for _ in range(random.randint(1, 9))}
         earliest = 0 if self._clock == "history" else self._starts_at
         stamps = [stamp for stamp in drawn - {row["ts"] for row in self._sent} if stamp >= earliest]
         if not stamps:
@@ -116,11 +127,15 @@ class Story:
 
         ack = self._run.final_reply(self._prefix, random, attempt).body
         late = sorted(stamps)[: ack.get("late", 0)]
-        self._late += ({"ts": stamp, "attempts": attempts} for stamp in late)
+        self._accepted_through = ack["accepted_at"] + 1
         self._sent += rows
         for row in rows:
-            if row["ts"] not in late:
-                self._rows.append(row | {"time": ack["accepted_at"] if self._clock == "arrival" else row["ts"]})
+            time = ack["accepted_at"] if self._clock == "arrival" else row["ts"]
+            saved = row | {"time": time, "accepted_at": ack["accepted_at"]}
+            if row["ts"] in late:
+                self._late.append(saved | {"attempts": attempts})
+            else:
+                self._rows.append(saved)
 
     def _draw_row(self, stamp):
         random = self._random

@@ -4,22 +4,36 @@ import json
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import asdict
 from multiprocessing import get_context
+from typing import NamedTuple
 
 from .. import api, workload
+from .cursors import Cursors, from_start
 
 SILENCE_S = 3
 
 
-def _listen(url, cursors, seconds, until):
+class Goal(NamedTuple):
+    """The `progress` and the `notice_progress` that a reader waits for."""
+
+    windows: int
+    notices: int = 0
+
+
+def _listen(url, cursors, rest, seconds, until):
     """Does nothing but note when each line comes."""
     heard = []
-    with api.subscribe(url, cursors, SILENCE_S) as lines:
+    with api.subscribe(url, cursors, SILENCE_S, rest) as lines:
         error = None if lines.status == 200 else lines.whole().error
         for text in lines if lines.status == 200 else ():
             heard.append((api.now(), text))
-            if api.now() > lines.sent + seconds * 1000 or until and json.loads(text).get("progress", 0) >= until:
+            if api.now() > lines.sent + seconds * 1000 or until and _has_reached(json.loads(text), until):
                 break
         return heard, dict(sent=lines.sent, got=api.now(), status=lines.status, error=error, ending=lines.ending)
+
+
+def _has_reached(line, until):
+    """No window waits for a notice, so `until` is a time for each."""
+    return line.get("progress", 0) >= until.windows and line.get("notice_progress", until.notices) >= until.notices
 
 
 def _listen_apart(*arguments):
@@ -29,47 +43,41 @@ def _listen_apart(*arguments):
 
 
 def follow(run, url, cursors, purpose, seconds, until=None, listen=_listen):
-    """Subscribes for that long, or until progress reaches `until`. Moves `cursors` on, and says if it got there."""
-    asked = dict(cursors)
-    heard, outcome = listen(url, asked, seconds, until)
+    """Subscribes for that long, or until it reaches the goal `until`. Moves `cursors` on, and says if it got there."""
+    asked, rest = dict(cursors), cursors.rest
+    heard, outcome = listen(url, asked, rest, seconds, until)
     seen = []
-    progress = 0
+    line = {}
     for time, text in heard:
         number, line = run.recorder.intern(text)
         seen.append((time, number))
-        progress = line.get("progress", progress)
-        _advance(cursors, line)
-    run.recorder.write("subscription", node=url, purpose=purpose, cursors=asked, lines=seen, **outcome)
-    return until is not None and progress >= until
-
-
-def _advance(cursors, line):
-    if "progress" in line:
-        for name, after in cursors.items():
-            cursors[name] = max(after or 0, line["progress"], line.get("after", {}).get(name, 0))
-    elif "window_end" in line:
-        cursors[line["query"]] = line["window_end"]
-    elif "lost" in line:
-        cursors[line["query"]] = line["lost"]["to"]
+        cursors.advance(line)
+    run.recorder.write("subscription", node=url, purpose=purpose, cursors=asked, rest=rest, lines=seen, **outcome)
+    return until is not None and _has_reached(line, until)
 
 
 def results(run, random, names, until):
-    """Gives the queries' own lines, from their start until progress reaches `until`, through any faults."""
-    cursors = dict.fromkeys(names, 0)
+    """Gives the queries' own lines, less notices, from their start until progress reaches `until`."""
+    return [line for line in read_afresh(run, random, names, Goal(until)) if "short" not in line]
+
+
+def read_afresh(run, random, names, until):
+    """Gives the queries' lines and notices from their start, through any faults."""
+    cursors = from_start(names)
     lines = []
     run.insist(f"the results of {names[0]}", lambda: gather(random.choice(run.urls), cursors, lines, 3, until))
     return lines
 
 
 def gather(url, cursors, lines, seconds, until=None):
-    """Like `follow`, but adds the queries' own lines, but notices, to a list. A query that has ended has got there."""
-    heard, _ = _listen(url, dict(cursors), seconds, until)
+    """Like `follow`, but adds the queries' lines and notices to a list. A query that has ended has got there."""
+    heard, _ = _listen(url, dict(cursors), cursors.rest, seconds, until)
     for line in (json.loads(text) for _, text in heard):
-        _advance(cursors, line)
-        if "query" in line and "short" not in line:
+        cursors.advance(line)
+        if "query" in line or "short" in line:
             lines.append(line)
     ended = {line["query"] for line in lines if "ends_at" in line or "error" in line}
-    return until is not None and all(after >= until or name in ended for name, after in cursors.items())
+    return until is not None and all(name in ended or cursors.has_reached(name, *until) for name in cursors)
 
 
 def heavy_queries(run, random):
@@ -79,13 +87,13 @@ def heavy_queries(run, random):
 
 def steady_subscriber(run, url):
     """Stays on one node, to see what that node says when things go wrong."""
-    cursors = dict.fromkeys(run.standing[2:5])
+    cursors = Cursors(dict.fromkeys(run.standing[2:5]))
     return lambda random: follow(run, url, cursors, "steady", 15, listen=_listen_apart)
 
 
 def hopping_subscriber(run, names):
     """Leaves at any line, and resumes on any node."""
-    cursors = dict.fromkeys(names, 0)
+    cursors = from_start(names)
     return lambda random: follow(run, random.choice(run.urls), cursors, "hopping", random.uniform(0, 2))
 
 
@@ -93,13 +101,13 @@ def visit(run, random):
     """Looks at a few queries, live or dropped, from now, from their start or from any time."""
     names = random.sample(run.standing, 1) + run.churned[-3:]
     past = {name: random.choice([0, random.randint(run.began, api.now())]) for name in names}
-    cursors = random.choice([dict.fromkeys(names), past])
+    cursors = Cursors(random.choice([dict.fromkeys(names), past]))
     follow(run, random.choice(run.urls), cursors, "visit", random.uniform(0.2, 2))
 
 
 def visit_brief_results(run, random):
     after = api.now() - random.choice([1, 1, 2, 5, 20]) * random.randint(0, workload.BRIEF_RETENTION_MS)
-    follow(run, random.choice(run.urls), {run.brief_query: after}, "brief", 0.5)
+    follow(run, random.choice(run.urls), Cursors({run.brief_query: after}), "brief", 0.5)
 
 
 def read_log(run, url, stream, start, limit=None):

@@ -5,6 +5,7 @@ from functools import partial
 from .. import api, layers
 from . import kafka, readers, tools
 from .connectors import Connector, send_points
+from .cursors import from_start
 from .definers import Definer
 from .heavy_user import use_heavily
 from .layered import Story, send_crowd
@@ -92,12 +93,12 @@ def _start_readers(run):
 
 
 def _read_back(run, url, end):
-    cursors = dict.fromkeys(run.standing + run.churned, 0)
-    run.insist(f"all results from {url}", lambda: readers.follow(run, url, cursors, "final", PATIENCE_S, until=end))
-    replayed = {run.replay_query: 0}
+    cursors, goal = from_start(run.standing + run.churned), readers.Goal(end, end)
+    run.insist(f"all results from {url}", lambda: readers.follow(run, url, cursors, "final", PATIENCE_S, until=goal))
+    replayed = from_start([run.replay_query])
     run.insist(
         f"the replay's results from {url}",
-        lambda: readers.follow(run, url, replayed, "final", PATIENCE_S, until=run.replay_watermark),
+        lambda: readers.follow(run, url, replayed, "final", PATIENCE_S, until=readers.Goal(run.replay_watermark, end)),
     )
     for stream in (run.stream, run.replay_stream):
         run.insist(f"all of {stream} from {url}", lambda: readers.read_log(run, url, stream, 0))

@@ -25,6 +25,7 @@ def write_down(run, purpose, node, sent, cursors, lines, through):
         node=node,
         purpose=purpose,
         cursors=cursors,
+        rest={},
         sent=sent,
         got=api.now(),
         status=200,
