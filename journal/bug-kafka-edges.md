@@ -19,3 +19,17 @@ The new options name an id, so one that is left in a script consents to nothing 
 
 Knowing `Struct{...}` alone would leave `meter-A7`, base64 and a key that is the feeder's number. Stopping at any tombstone that finds no row would stop every first read of a compacted topic, where the row before it is gone.
 Looking the row up would also let the feeder's number delete a meter. The message that came with a key is the only evidence of what the key means. A position has room for a few checksums, and a topic with more stray keys than that is keyed by something else.
+
+## What merging every topic costs
+
+A backlog of 6 million keyed messages in six partitions, with the broker, one node and the connector on three shared cores. Runs differ by about a tenth.
+
+| Rows a second | 0.3.0 | Now |
+|---|---|---|
+| No watermark | 595,000 to 630,000 | 511,000 to 523,000 |
+| On the clock | 626,000 | 547,000 |
+| On the data, with a smaller heap and before the top-up below | 230,000 | 319,000 |
+| A table, likewise. The connector's CPU time rose by half, for the check of keys | 271,000 | 263,000 |
+
+At first a partition was fetched only when it had run dry, so each one cut a request short, and the first row was 360,000 to 480,000. It is now topped up at a quarter. Most of what is left is the collector, which copies
+the messages that wait: 3 s in place of 2. Forgetting passed messages early changed nothing. Smaller fetches saved 2 s there, and lost as much in round trips. Fetching while a write is under way has not been tried.

@@ -1,11 +1,11 @@
 package dev.millrace.kafka;
 
 import dev.millrace.records.Schema;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 
@@ -51,7 +51,14 @@ final class PartitionFeed {
         highestPassed = MessageStamps.NONE;
     }
 
-    /** Call it only when none are waiting. */
+    /**
+     * This bounds the memory that it takes. Partitions run low together, and if each had to run dry first, each would cut a request short.
+     */
+    boolean wantsMore() {
+        return !isWaiting() || messages.size() - next < messages.size() / 4;
+    }
+
+    /** Call it only when it {@link #wantsMore}. */
     void take(
             List<ConsumerRecord<byte[], byte[]>> fetched,
             Mark after,
@@ -60,10 +67,9 @@ final class PartitionFeed {
             long nowMs,
             long nowNanos) {
         long doubted = holdsAny() ? head().offset() : -1;
-        messages = holdsAny()
-                ? Stream.concat(messages.subList(next, messages.size()).stream(), fetched.stream())
-                        .toList()
-                : fetched;
+        List<ConsumerRecord<byte[], byte[]>> all = new ArrayList<>(messages.subList(next, messages.size()));
+        all.addAll(fetched);
+        messages = all;
         stamps = MessageStamps.of(messages, stream, highestPassed, watermark, nowMs);
         next = 0;
         end = after;

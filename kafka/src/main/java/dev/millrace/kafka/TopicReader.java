@@ -230,13 +230,12 @@ final class TopicReader {
         return partition.leader() != null && !partition.leader().isEmpty();
     }
 
-    /** A partition is fetched only when none of its messages wait, which bounds the memory that it takes. */
     private ConsumerRecords<byte[], byte[]> poll(long waitMs) {
-        Map<Boolean, List<TopicPartition>> byWaiting = feeds.stream()
+        Map<Boolean, List<TopicPartition>> byWish = feeds.stream()
                 .collect(Collectors.partitioningBy(
-                        PartitionFeed::isWaiting, Collectors.mapping(feed -> feed.partition, Collectors.toList())));
-        consumer.pause(byWaiting.get(true));
-        consumer.resume(byWaiting.get(false));
+                        PartitionFeed::wantsMore, Collectors.mapping(feed -> feed.partition, Collectors.toList())));
+        consumer.pause(byWish.get(false));
+        consumer.resume(byWish.get(true));
         try {
             return consumer.poll(Duration.ofMillis(waitMs));
         } catch (OffsetOutOfRangeException gone) {

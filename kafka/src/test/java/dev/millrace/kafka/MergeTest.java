@@ -459,7 +459,7 @@ class MergeTest {
         int partition = feed.partition.partition();
         int from = (int) feed.fetchedUpTo();
         int to = from + Math.min(mostInAFetch, logs.get(partition).size() - from);
-        if (!feed.isWaiting() && partition != unfetchable && to > from) {
+        if (feed.wantsMore() && partition != unfetchable && to > from) {
             Schema schema = new Schema(
                     List.of(new Column(Name.unquoted("ts"), ColumnType.TIMESTAMP)), false, 0, List.of(), rule);
             List<ConsumerRecord<byte[], byte[]>> messages = IntStream.range(from, to)
