@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import picocli.CommandLine;
@@ -51,6 +52,10 @@ public final class Seeds implements Callable<Integer> {
     @Option(names = "--without", split = ",", description = "Withdraw these allowances: ${COMPLETION-CANDIDATES}.")
     private Set<Allowance> without = EnumSet.noneOf(Allowance.class);
 
+    /** It is off because faults find more. Turn it on after a change to what marks results; see journal/simulator.md. */
+    @Option(names = "--healthy", description = "Run with no fault, and require that nothing is marked.")
+    private boolean healthy;
+
     public static void main(String[] args) {
         System.exit(new CommandLine(new Seeds()).execute(args));
     }
@@ -61,8 +66,7 @@ public final class Seeds implements Callable<Integer> {
         long startedNanos = System.nanoTime();
         ExecutorService pool = Executors.newFixedThreadPool(threads);
         List<Future<Simulation.Summary>> runs = LongStream.range(first, first + count)
-                .mapToObj(seed -> pool.submit(
-                        () -> Simulation.runWithout(without, seed, trace ? System.out::println : line -> {})))
+                .mapToObj(seed -> pool.submit(() -> run(seed)))
                 .toList();
         List<Simulation.Summary> passed = new ArrayList<>();
         int ran = 0;
@@ -75,21 +79,30 @@ public final class Seeds implements Callable<Integer> {
         }
         pool.shutdownNow();
         System.out.printf(
-                "%d of %d seeds passed in %d s: %d virtual seconds, %d requests acknowledged, %d windows checked, %s%n",
+                "%d of %d seeds passed in %d s: %d virtual seconds, %d requests acknowledged, %d windows and %d notices checked, %s%n",
                 passed.size(),
                 ran,
                 TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startedNanos),
                 passed.stream().mapToLong(Simulation.Summary::virtualMs).sum() / 1000,
                 passed.stream().mapToLong(Simulation.Summary::acknowledged).sum(),
                 passed.stream().mapToLong(Simulation.Summary::windows).sum(),
+                passed.stream()
+                        .mapToLong(run -> run.notices() + run.noticesThroughLayers())
+                        .sum(),
                 ShardEvents.describe(
                         passed.stream().map(Simulation.Summary::shardEvents).toList()));
         return passed.size() == ran ? 0 : 1;
     }
 
+    private Simulation.Summary run(long seed) {
+        Consumer<String> out = trace ? System.out::println : line -> {};
+        return healthy ? Simulation.runHealthy(seed, out) : Simulation.runWithout(without, seed, out);
+    }
+
     private void report(long seed, Throwable failure) {
         String message = failure instanceof AssertionError ? String.valueOf(failure.getMessage()) : failure.toString();
         System.out.println("FAILED simulator/run " + seed
+                + (healthy ? " --healthy" : "")
                 + (without.isEmpty()
                         ? ""
                         : without.stream().map(Allowance::name).collect(Collectors.joining(",", " --without ", "")))

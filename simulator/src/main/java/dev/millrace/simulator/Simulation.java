@@ -37,6 +37,9 @@ public final class Simulation {
     /** About what a frame costs a small virtual machine whose traffic goes through a tunnel. */
     private static final long DEAREST_PACKET_MICROS = 50;
 
+    /** With much less, nodes refuse requests, and that is a stall. */
+    private static final long HEALTHY_HEAP_BYTES = 256 << 20;
+
     private static final long CALM_MS = 1500;
     private static final long POLL_MS = 100;
 
@@ -45,6 +48,8 @@ public final class Simulation {
             long virtualMs,
             long acknowledged,
             long windows,
+            long notices,
+            long noticesThroughLayers,
             Map<ShardEvents.Kind, Long> shardEvents,
             long fingerprint) {}
 
@@ -53,20 +58,25 @@ public final class Simulation {
     private final Fleet fleet;
     private final Operator operator;
     private final Workload workload;
-    private final Nemesis nemesis;
+    private final @Nullable Nemesis nemesis;
     private final Accounted accounts;
 
-    private Simulation(long seed, Set<Allowance> withdrawn, Consumer<String> trace) {
+    private Simulation(long seed, Set<Allowance> withdrawn, boolean healthy, Consumer<String> trace) {
         history.allowances.removeAll(withdrawn);
         world = new World(seed);
-        Shape shape = Shape.draw(new Dice(world.random()));
+        Shape drawn = Shape.draw(new Dice(world.random()));
+        Shape shape = healthy ? drawn.withHeap(HEALTHY_HEAP_BYTES) : drawn;
         fleet = new Fleet(world, shape, trace);
         long packetMicros = fleet.dice().chance(0.5) ? fleet.dice().anyScale(1, DEAREST_PACKET_MICROS) : 0;
         world.network().setPacketMicros(packetMicros);
         fleet.note(shape + ", and a frame costs " + packetMicros + " microseconds");
         operator = new Operator(fleet);
+        if (healthy) {
+            awaitReady();
+            history.healthyFrom = world.wallMs();
+        }
         workload = new Workload(fleet, history);
-        nemesis = new Nemesis(fleet, operator, history);
+        nemesis = healthy ? null : new Nemesis(fleet, operator, history);
         accounts = new Accounted(fleet, history.allowances);
         Repeatable.watch(fleet);
     }
@@ -78,7 +88,12 @@ public final class Simulation {
 
     /** A stricter run. */
     public static Summary runWithout(Set<Allowance> withdrawn, long seed, Consumer<String> trace) {
-        return new Simulation(seed, withdrawn, trace).run();
+        return new Simulation(seed, withdrawn, false, trace).run();
+    }
+
+    /** A run with no fault and ample memory, whose clients wait until the cluster is ready. */
+    public static Summary runHealthy(long seed, Consumer<String> trace) {
+        return new Simulation(seed, Set.of(), true, trace).run();
     }
 
     private Summary run() {
@@ -87,7 +102,9 @@ public final class Simulation {
                 fleet.dice().chance(0.12)
                         ? fleet.dice().between(60_000, 130_000)
                         : fleet.dice().between(15_000, 40_000));
-        nemesis.heal();
+        if (nemesis != null) {
+            nemesis.heal();
+        }
         // A crash that waits for a disk call may have yet to land.
         world.runFor(POLL_MS);
         workload.stopChangingQueries();
@@ -114,7 +131,9 @@ public final class Simulation {
 
     private void recover() {
         long faultsEndAtMs = world.busyUntilMs();
-        await("the cluster mends", () -> nemesis.isMended() ? List.of() : List.of("a lost disk or node"));
+        await(
+                "the cluster mends",
+                () -> nemesis == null || nemesis.isMended() ? List.of() : List.of("a lost disk or node"));
         sitOutClockDoubt();
         AtomicBoolean ready = new AtomicBoolean();
         operator.whenReady(() -> operator.whenStatus(this::keepsTime, () -> {
@@ -130,10 +149,14 @@ public final class Simulation {
     /** Stamps may stay off for that long after the clocks are right, but only while the status says so. */
     private void sitOutClockDoubt() {
         long doubtEndsAtMs = world.nowMs() + CLOCK_DOUBT_MS;
+        awaitReady();
+        world.runUntil(() -> !blamesClocks(operator.status()), Math.max(0, doubtEndsAtMs - world.nowMs()));
+    }
+
+    private void awaitReady() {
         AtomicBoolean ready = new AtomicBoolean();
         operator.whenReady(() -> ready.set(true));
         await("the cluster is ready", () -> ready.get() ? List.of() : List.of("the status"));
-        world.runUntil(() -> !blamesClocks(operator.status()), Math.max(0, doubtEndsAtMs - world.nowMs()));
     }
 
     private static boolean blamesClocks(@Nullable ClusterStatus status) {
@@ -157,10 +180,19 @@ public final class Simulation {
     private Summary summary() {
         long acknowledged =
                 history.requests.stream().filter(Request::isAcknowledged).count();
-        long windows = history.sessions.stream()
-                .flatMap(session -> session.lines.stream())
-                .filter(heard -> heard.line() instanceof ResultLine.Window)
-                .count();
-        return new Summary(world.nowMs(), acknowledged, windows, history.shardEvents.counts(), world.fingerprint());
+        return new Summary(
+                world.nowMs(),
+                acknowledged,
+                count(ResultLine.Window.class, history),
+                count(ResultLine.StreamNotice.class, history),
+                history.layered.stream()
+                        .mapToLong(query -> count(ResultLine.StreamNotice.class, query.heard()))
+                        .sum(),
+                history.shardEvents.counts(),
+                world.fingerprint());
+    }
+
+    private static long count(Class<? extends ResultLine> kind, History heard) {
+        return heard.lines().filter(kind::isInstance).count();
     }
 }

@@ -17,7 +17,9 @@ final class PlantedBugsTest {
 
     static List<Path> patches() throws IOException {
         try (Stream<Path> files = Files.list(Path.of("planted"))) {
-            return files.filter(file -> file.toString().endsWith(".patch")).sorted().toList();
+            return files.filter(file -> file.toString().endsWith(".patch"))
+                    .sorted()
+                    .toList();
         }
     }
 
@@ -26,7 +28,8 @@ final class PlantedBugsTest {
     @MethodSource("patches")
     void eachHunkFitsInJustOnePlace(Path patch) throws IOException {
         String[] parts = Files.readString(patch).split("(?m)^@@.*\n");
-        String file = parts[0].substring(parts[0].indexOf(FILE_HEADER) + FILE_HEADER.length()).strip();
+        String file = parts[0].substring(parts[0].indexOf(FILE_HEADER) + FILE_HEADER.length())
+                .strip();
         String source = Files.readString(Path.of("..", file));
 
         assertThat(parts).hasSizeGreaterThan(1);

@@ -3,6 +3,7 @@ package dev.millrace.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.simulator.history.Allowance;
+import dev.millrace.simulator.history.ShardEvents;
 import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -28,6 +29,23 @@ class SimulationTest {
         Simulation.Summary summary = Simulation.run(seed, line -> {});
 
         assertThat(summary.acknowledged()).isPositive();
+    }
+
+    @Execution(ExecutionMode.CONCURRENT)
+    @ParameterizedTest(name = "simulator/run {0} --healthy --trace")
+    @ValueSource(longs = {1, 2, 3, 4})
+    void aHealthyRunHasNoMarkOrNotice(long seed) {
+        assertThat(Simulation.runHealthy(seed, line -> {}).windows()).isPositive();
+    }
+
+    @Test
+    void theQuickSetReachesNoticesOfStallsThroughLayersAndForks() {
+        assertThat(quickSet()
+                        .mapToObj(seed -> Simulation.run(seed, line -> {}))
+                        .anyMatch(run -> run.notices() > 0
+                                && run.noticesThroughLayers() > 0
+                                && run.shardEvents().getOrDefault(ShardEvents.Kind.FORKS, 0L) > 0))
+                .isTrue();
     }
 
     /** When it was chosen, this seed had a query whose state passes a tenth of the heap. */

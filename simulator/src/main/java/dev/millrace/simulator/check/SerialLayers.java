@@ -253,7 +253,7 @@ final class SerialLayers {
     }
 
     /** Its windows end on multiples of this. */
-    private static long grainOf(Layer layer) {
+    static long grainOf(Layer layer) {
         return switch (layer.kind()) {
             case BASE, ROLLUP, INCREASE, CUMULATE -> layer.slideMs();
             case ALERT -> 1;

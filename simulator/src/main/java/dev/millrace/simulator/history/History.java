@@ -133,7 +133,15 @@ public final class History {
     /** From then on, its subscribers had caught up too. */
     public long calmFrom = Long.MAX_VALUE;
 
+    /** In a run with no fault, when its clients began. */
+    public long healthyFrom = Long.MAX_VALUE;
+
     private @Nullable Replacements replacements;
+
+    /** Those of all its sessions. */
+    public Stream<ResultLine> lines() {
+        return sessions.stream().flatMap(session -> session.lines.stream()).map(Session.Heard::line);
+    }
 
     /** Made on first use, since it has a history of its own. */
     public Replacements replacements() {

@@ -19,6 +19,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,7 @@ final class Feed {
     private final Fleet fleet;
     private final Dice dice;
     private final Set<Long> unanswered = new TreeSet<>();
+    private LongSupplier values;
     private long nextNumber;
     private long replayedTo = ReportedTimeFaultsTest.HISTORY;
 
@@ -48,15 +51,27 @@ final class Feed {
         this.name = name;
         this.followsData = followsData;
         dice = fleet.dice();
+        values = () -> dice.between(-1_000, 1_000);
+    }
+
+    /** Each row's {@code v} is then its own. */
+    Feed numberingRows() {
+        values = new AtomicLong()::getAndIncrement;
+        return this;
     }
 
     String sql() {
+        return sql("");
+    }
+
+    /** The options are for a stream on the clock. */
+    String sql(String options) {
         return "CREATE STREAM %s (ts TIMESTAMP, k BIGINT, v BIGINT, WATERMARK FOR ts AS %s - INTERVAL '%d ms')%s;"
                 .formatted(
                         name,
                         followsData ? "ts" : "accepted_at",
                         SerialRun.DELAY_MS,
-                        followsData ? " WITH (max_jump = '" + SerialRun.JUMP_MS + " ms')" : "");
+                        followsData ? " WITH (max_jump = '" + SerialRun.JUMP_MS + " ms')" : options);
     }
 
     boolean isAnswered() {
@@ -66,13 +81,20 @@ final class Feed {
     void sendSome() {
         if (unanswered.isEmpty() || nextNumber - Collections.min(unanswered) < MOST_UNANSWERED) {
             replayedTo += dice.chance(0.01) ? 10 * SerialRun.JUMP_MS : dice.between(0, 600);
-            unanswered.add(nextNumber);
-            firstSentAt.put(nextNumber, fleet.world().wallMs());
-            send(
-                    nextNumber++,
-                    Stream.generate(this::reading).limit(dice.between(1, 25)).toList(),
-                    null);
+            send(Stream.generate(this::reading).limit(dice.between(1, 25)).toList());
         }
+    }
+
+    /** Ends a replay with enough rows of this key to be believed, which are later than all that count. */
+    void jumpToTheEnd(long key) {
+        replayedTo += 2 * YEAR_MS;
+        send(Collections.nCopies(100, new Reading(replayedTo, key, -1)));
+    }
+
+    private void send(List<Reading> rows) {
+        unanswered.add(nextNumber);
+        firstSentAt.put(nextNumber, fleet.world().wallMs());
+        send(nextNumber++, rows, null);
     }
 
     private Reading reading() {
@@ -84,7 +106,7 @@ final class Feed {
             case 3 -> now - YEAR_MS;
             default -> now + dice.between(-1_000, 300);
         };
-        return new Reading(ts, dice.between(0, 4), dice.between(-1_000, 1_000));
+        return new Reading(ts, dice.between(0, 4), values.getAsLong());
     }
 
     private void send(long number, List<Reading> rows, @Nullable Ack first) {

@@ -145,8 +145,8 @@ final class MeasuredSimulationTest {
                         .toList();
                 List<Notice> notices = serial.notices(owed);
                 for (Watcher watcher : watchers) {
-                    if (watcher.results.containsKey(name)) {
-                        assertThat(watcher.results.get(name))
+                    if (watcher.windows.containsKey(name)) {
+                        assertThat(watcher.results(name))
                                 .as("%s as %s", name, queries)
                                 .isEqualTo(all.stream()
                                         .filter(result -> result.end() > watcher.began.get(name))

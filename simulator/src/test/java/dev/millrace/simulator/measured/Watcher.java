@@ -12,9 +12,11 @@ import dev.millrace.simulator.fleet.Fleet;
 import dev.millrace.simulator.measured.SerialRun.Result;
 import dev.millrace.simulator.workload.WholeWindows;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +28,7 @@ final class Watcher {
     /** Where each name began. One that is followed from now has none until the first line. */
     final Map<String, Long> began = new TreeMap<>();
 
-    final Map<String, List<Result>> results = new TreeMap<>();
+    final Map<String, List<ResultLine.Window>> windows = new TreeMap<>();
     final Map<String, List<Notice>> lateNotices = new TreeMap<>();
 
     /** Of each name, the notice cursor that it was first told of. */
@@ -34,17 +36,26 @@ final class Watcher {
 
     final List<QueryInfo> stopped = new ArrayList<>();
 
+    /** Of all names. A resume may give these again. */
+    final List<ResultLine.Lost> losses = new ArrayList<>();
+
+    final List<ResultLine.StreamNotice> streamNotices = new ArrayList<>();
+
+    /** The connections that brought a late notice. */
+    final Set<Integer> connectionsWithNotices = new HashSet<>();
+
     private final Map<String, Long> cursors = new TreeMap<>();
     private final Map<String, Long> noticeCursors = new TreeMap<>();
     private @Nullable Subscription subscription;
     private int connection;
     long logTime;
+    long noticeTime;
 
     Watcher(Fleet fleet, List<String> names, boolean fromNow) {
         this.fleet = fleet;
         this.names = names;
         for (String name : names) {
-            results.put(name, new ArrayList<>());
+            windows.put(name, new ArrayList<>());
             lateNotices.put(name, new ArrayList<>());
             if (!fromNow) {
                 began.put(name, 0L);
@@ -53,6 +64,13 @@ final class Watcher {
         }
         cursors.putAll(began);
         reconnect();
+    }
+
+    /** Of a query that gives only integers. */
+    List<Result> results(String name) {
+        return windows.get(name).stream()
+                .map(window -> new Result(window.start(), window.end(), window.isPartial(), Desk.valuesOf(window)))
+                .toList();
     }
 
     private void reconnect() {
@@ -95,18 +113,24 @@ final class Watcher {
             String name = window.query().name().written();
             assertThat(window.end()).isGreaterThan(cursors.get(name));
             cursors.put(name, window.end());
-            results.get(name).add(new Result(window.start(), window.end(), window.isPartial(), Desk.valuesOf(window)));
+            windows.get(name).add(window);
+        } else if (line instanceof ResultLine.Lost lost) {
+            losses.add(lost);
+        } else if (line instanceof ResultLine.StreamNotice told) {
+            streamNotices.add(told);
         } else if (line instanceof ResultLine.QueryNotice told && told.notice().cause() == Notice.Cause.LATE) {
             String name = told.query().name().written();
             assertThat(told.notice().at()).isGreaterThan(noticeCursors.getOrDefault(name, 0L));
             noticeCursors.put(name, told.notice().at());
             lateNotices.get(name).add(told.notice());
+            connectionsWithNotices.add(connection);
         } else if (line instanceof ResultLine.Progress progress) {
             if (progress.notices() != null) {
                 progress.notices().ahead().forEach((name, at) -> noticeCursors.merge(name, at, Math::max));
                 names.forEach(
                         name -> noticeCursors.merge(name, progress.notices().time(), Math::max));
                 noticeCursors.forEach(noticesBegan::putIfAbsent);
+                noticeTime = Math.max(noticeTime, progress.notices().time());
             }
             progress.ahead().forEach(cursor -> cursors.merge(cursor.name(), cursor.after(), Math::max));
             names.forEach(name -> cursors.merge(name, progress.time(), Math::max));
