@@ -23,8 +23,9 @@ reaches at least 2.5 s past its tick, so this is left to clock steps and to node
 Twins are read by legs of their own. On the legs of their queries, the order of lines would have come free, but an old `notices_after` would have held live windows back.
 
 - **One line a second.** A name waits until all of its twins have passed a second. A dropped query's last notice is at its `ends_at`, since the name's next query may have one for the same second.
-- **`ends_at` waits.** The inputs of a dropped reader finish their second, so its end comes up to 1 s later. Cutting at the last whole second would leave rows untold. At first progress passed the end meanwhile, which
-  failed two seeds.
+- **`ends_at` waits.** A shard has an epoch's late rows only once it is over, and a reader's inputs finish their second, so the end comes up to 1 s later. Cutting at the last whole second would leave rows untold. At first progress passed the end meanwhile, which
+  failed two seeds. And a twin's last window was placed at the drop, inside an epoch that its shard had already reported as quiet: on a clock watermark, 24 of 30 drops lost that notice. The shard now reports no further than the drop until that epoch closes, which holds its progress for up to 1 s.
+  Placing the window at the epoch's end kept progress going, but lost notices in forks, where nothing of a query outlives its end.
 - **Where they begin.** "Where `after` closed" is not enough for a sliding window or a reader: a row that was late earlier is missing from windows still to come. So earlier notices are read too, and given if they reach such a window.
 - **Deleted notices give a `lost` notice, not 410.** A program with no `notices_after` would otherwise get a new refusal, and the check would delay every subscription's first line.
 - **`SELECT`** gathers them with a second subscription before its first row, since a `LIMIT` may end the scan at any row. It does not wait for the current second, which would add up to 1 s to each statement.

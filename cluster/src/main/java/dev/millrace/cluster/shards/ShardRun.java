@@ -35,8 +35,10 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -97,6 +99,9 @@ final class ShardRun {
     private boolean awaitsSeal;
 
     private long advancedTo;
+
+    /** Where dropped queries' twins have their last windows. Those may be inside an epoch, and come only once it is over. */
+    private final NavigableSet<Long> twinEnds = new TreeSet<>();
 
     /** The end of the last epoch that the windows have any records of. */
     private long mergedThrough;
@@ -281,8 +286,12 @@ final class ShardRun {
         endTurnIfIdle();
         windows.flush();
         meter.review(advancedTo);
-        // No window ends inside an epoch, so subscribers can be told of progress through a long one.
-        long quietThrough = Math.min(sealedThrough, shard.lane().epochEnd(advancedTo) - 1);
+        // But for those of twins, no window ends inside an epoch, so subscribers can be told of progress through a long
+        // one.
+        twinEnds.headSet(advancedTo, true).clear();
+        long nextEnd =
+                Math.min(shard.lane().epochEnd(advancedTo), twinEnds.isEmpty() ? Long.MAX_VALUE : twinEnds.first());
+        long quietThrough = Math.min(sealedThrough, nextEnd - 1);
         windows.passTime(quietThrough - Math.floorMod(quietThrough, PROGRESS_STEP_MS));
         long epochEnd = shard.lane().epochEnd(advancedTo);
         if (sealedThrough >= advancedTo + LULL_MS + shard.partition() % ClusterView.PARTITIONS * Topology.TURN_MS
@@ -416,6 +425,10 @@ final class ShardRun {
                 }
             } else if (change instanceof Change.QueryDropped dropped && isOurs(dropped.queryId(), dropped.shard())) {
                 windows.end(dropped.queryId(), dropped.endsAt());
+                QueryInfo query = ticks.view().catalog().query(dropped.queryId());
+                if (query != null && query.hasTwin()) {
+                    twinEnds.add(dropped.endsAt());
+                }
                 ended.add(dropped.queryId());
             } else if (change instanceof Change.NewRules changed) {
                 windows.changeRulesAt(changed.edition(), changed.time());

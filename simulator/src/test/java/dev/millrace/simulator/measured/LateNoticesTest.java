@@ -186,6 +186,25 @@ final class LateNoticesTest {
                 .allMatch(beat -> beat.time() <= end.query().endsAt());
     }
 
+    /** On the clock, a shard reports progress through an epoch before it has that epoch's rows. */
+    @ParameterizedTest
+    @ValueSource(strings = {"1 s", "200 ms", "10 ms"})
+    void aDropInsideAnEpochLosesNoNotice(String size) {
+        desk.sql("CREATE STREAM live (ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '2 s');"
+                + count("r", "TUMBLE(live, ts, INTERVAL '" + size + "')"));
+        List<ResultLine> live = desk.follow(new Cursor("r", 0L));
+        toNextSecond();
+        desk.send("live", null, "{\"ts\":" + (desk.now() - 9_000) + "}");
+        desk.sql("DROP QUERY r");
+        desk.world.runFor(2_000);
+
+        for (List<ResultLine> lines : List.of(live, desk.follow(new Cursor("r", 0L)))) {
+            assertThat(lines.stream().filter(line -> !(line instanceof ResultLine.Progress)))
+                    .map(line -> line.getClass().getSimpleName())
+                    .containsExactly("QueryNotice", "Ended");
+        }
+    }
+
     @Test
     void theyFollowAQueryIntoSlices() {
         desk.sql("CREATE QUERY keyed AS SELECT kw, COUNT(*) AS n FROM " + SECONDS + " GROUP BY window_end, kw;"
