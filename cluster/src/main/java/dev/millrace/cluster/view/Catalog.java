@@ -145,7 +145,8 @@ public final class Catalog {
 
     /** Whether it reads results, and not a stream of records. */
     public boolean isReader(QueryInfo query) {
-        return stream(query.registration().streamId()).schema().isDerived();
+        StreamInfo stream = streams.get(query.registration().streamId());
+        return stream != null && stream.schema().isDerived();
     }
 
     public boolean hasExpired(QueryInfo query) {
