@@ -28,7 +28,10 @@ Four answers were wrong, and none said so.
 58 statements ran on PostgreSQL 15 and on a node, in Berlin, Chicago, Kolkata, UTC and a fixed offset, over rows at both clock changes. All 290 printed the same.
 `PostgresZonesTest` keeps Berlin's.
 
+About 90 other statements, in Chicago and Santiago, then showed three more silent differences, which are fixed. `SET TIME ZONE` outlasted a rollback.
+A day in brackets, in a `CAST`, in a sum or with a factor was 24 hours. A subquery's `CASE ... THEN 1` lost its width, so its `SUM` kept a fraction when divided.
+
 ## What still differs
 
-A day is 24 hours in an interval that is a parameter or is computed. A standing query ignores the zone of the session that creates it, because its results
+`TO_TIMESTAMP` rounds to the millisecond before it is compared. A day is 24 hours in an interval that is a parameter, or is divided or scaled by a `DOUBLE`. A standing query ignores the zone of the session that creates it, because its results
 must not depend on who repeats its text.

@@ -1,5 +1,7 @@
 package dev.millrace.cli;
 
+import org.postgresql.PGConnection;
+import org.junit.jupiter.params.provider.CsvSource;
 import static dev.millrace.cli.PostgresCluster.assertRefused;
 import static dev.millrace.cli.PostgresCluster.execute;
 import static dev.millrace.cli.PostgresCluster.rows;
@@ -110,6 +112,31 @@ class PostgresZonesTest {
 
             assertThat(rows(jdbc, "SELECT TO_CHAR(ts AT TIME ZONE 'UTC', 'HH24') FROM k"))
                     .containsExactly("07");
+        }
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+            BEGIN; TOKYO; COMMIT                               | Asia/Tokyo
+            BEGIN; TOKYO; ROLLBACK                             | Europe/Berlin
+            TOKYO; BEGIN; RESET ALL; ROLLBACK                  | Asia/Tokyo
+            BEGIN; SAVEPOINT a; TOKYO; ROLLBACK TO a; COMMIT   | Europe/Berlin
+            BEGIN; TOKYO; SAVEPOINT a; ROLLBACK TO a; COMMIT   | Asia/Tokyo
+            BEGIN; TOKYO; SELECT nothing; COMMIT               | Europe/Berlin
+            TOKYO; SELECT nothing                              | Asia/Tokyo
+            """)
+    void aRollbackUndoesASetting(String script, String zone) throws SQLException {
+        try (Connection jdbc = inBerlin("")) {
+            for (String statement : script.replace("TOKYO", "SET TIME ZONE 'Asia/Tokyo'").split("; ", -1)) {
+                if (statement.startsWith("SELECT")) {
+                    assertRefused("42703", "nothing", () -> execute(jdbc, statement));
+                } else {
+                    execute(jdbc, statement);
+                }
+            }
+            assertThat(rows(jdbc, "SHOW TIME ZONE")).containsExactly(zone);
+            assertThat(jdbc.unwrap(PGConnection.class).getParameterStatus("TimeZone"))
+                    .isEqualTo(zone);
         }
     }
 

@@ -44,7 +44,7 @@ final class Conversation {
         this.replies = replies;
         this.settings = settings;
         interruption = context.interruption();
-        transaction = new Transaction(context);
+        transaction = new Transaction(context, settings);
         held = new Holdings(context.memory());
         commands = new Commands(context, settings, transaction, held);
     }
@@ -62,7 +62,7 @@ final class Conversation {
         } catch (PgException fatal) {
             replies.fatal(fatal);
         } finally {
-            transaction.rollback();
+            transaction.end();
             held.closePortals();
             held.closeStatements();
         }

@@ -172,6 +172,18 @@ final class Settings {
         reportChanges();
     }
 
+    /** What {@link #restore} takes. */
+    Map<String, String> saved() {
+        return Map.copyOf(current);
+    }
+
+    void restore(Map<String, String> saved) {
+        if (!current.equals(saved)) {
+            current.putAll(saved);
+            reportChanges();
+        }
+    }
+
     private void reportChanges() {
         replies.parameterStatus(APPLICATION_NAME, current.getOrDefault(APPLICATION_NAME, ""));
         SessionZone zone = zone();

@@ -1,5 +1,6 @@
 package dev.millrace.server.postgres;
 
+import java.util.Map;
 import dev.millrace.cluster.view.Role;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.records.Limits;
@@ -13,7 +14,7 @@ import java.util.List;
 
 /**
  * Holds changes back until the commit, and then sends them as one request, which is applied all or none. So a rollback has
- * nothing to undo. The price is that a change is checked in full only at the commit, and cannot be read before it.
+ * only settings to undo. The price is that a change is checked in full only at the commit, and cannot be read before it.
  */
 final class Transaction {
     private enum State {
@@ -30,18 +31,22 @@ final class Transaction {
 
     private static final int MOST_SAVEPOINTS = 1024;
 
-    /** How much had been held when it was set. */
-    private record Savepoint(String name, int changesLength) {}
+    /** How much had been held when it was set, and what the settings were. */
+    private record Savepoint(String name, int changesLength, Map<String, String> settings) {}
 
     private final Context context;
+    private final Settings settings;
     private final List<Savepoint> savepoints = new ArrayList<>();
     private final MemoryBudget.Lease lease;
     private StringBuilder changes = new StringBuilder();
     private State state = State.IMPLICIT;
     private boolean readOnly;
+    private Map<String, String> committedSettings;
 
-    Transaction(Context context) {
+    Transaction(Context context, Settings settings) {
         this.context = context;
+        this.settings = settings;
+        committedSettings = settings.saved();
         lease = context.memory().lease("more changes in one transaction");
     }
 
@@ -86,13 +91,17 @@ final class Transaction {
 
     /** Gives the tag. As in PostgreSQL, a transaction that has failed is rolled back instead. */
     String commit() {
-        String request = state == State.FAILED ? "" : changes.toString();
-        String tag = state == State.FAILED ? "ROLLBACK" : "COMMIT";
-        rollback();
+        if (state == State.FAILED) {
+            rollback();
+            return "ROLLBACK";
+        }
+        String request = changes.toString();
+        end();
         if (!request.isEmpty()) {
             Interruption.outcomeOf(context.node().sql(request, null)).forEach(this::tell);
         }
-        return tag;
+        committedSettings = settings.saved();
+        return "COMMIT";
     }
 
     void commitIfImplicit() {
@@ -108,7 +117,7 @@ final class Transaction {
             throw SqlState.PROGRAM_LIMIT_EXCEEDED.because("a transaction may have " + MOST_SAVEPOINTS
                     + " savepoints, with names of " + Limits.NAME_CHARS + " characters");
         }
-        savepoints.add(new Savepoint(name, changes.length()));
+        savepoints.add(new Savepoint(name, changes.length(), settings.saved()));
     }
 
     void release(String name) {
@@ -120,12 +129,19 @@ final class Transaction {
         int place = placeOf(name);
         savepoints.subList(place + 1, savepoints.size()).clear();
         changes.setLength(savepoints.get(place).changesLength());
+        settings.restore(savepoints.get(place).settings());
         changes.trimToSize();
         lease.resize(4L * changes.length());
         state = State.OPEN;
     }
 
     void rollback() {
+        settings.restore(committedSettings);
+        end();
+    }
+
+    /** Lets go of what it holds. */
+    void end() {
         savepoints.clear();
         changes = new StringBuilder();
         lease.release();

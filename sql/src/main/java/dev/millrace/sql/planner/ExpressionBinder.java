@@ -393,8 +393,17 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
         }
         Expr right = bind(arithmetic.right);
         Span first = operator == Operator.ADD ? Span.of(arithmetic.left) : null;
-        return first != null && session.movesOnClock(right, first)
-                ? session.moved(right, first, operator, symbol)
-                : flavours.arithmetic(operator, left, right, symbol);
+        if (first != null && session.movesOnClock(right, first)) {
+            return session.moved(right, first, operator, symbol);
+        }
+        boolean isSwapped = operator == Operator.ADD && right.type() == ColumnType.TIMESTAMP;
+        Expr time = isSwapped ? right : left;
+        Expr length = isSwapped ? left : right;
+        Expr days = (operator == Operator.ADD || operator == Operator.SUBTRACT) && session.hasCalendar(time, length)
+                ? CalendarDays.in(isSwapped ? arithmetic.left : arithmetic.right, this::bind)
+                : null;
+        return days == null || days.equals(Scalars.integer(0))
+                ? flavours.arithmetic(operator, left, right, symbol)
+                : session.moved(time, length, days, operator, symbol);
     }
 }

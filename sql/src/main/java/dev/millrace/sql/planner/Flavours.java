@@ -1,5 +1,7 @@
 package dev.millrace.sql.planner;
 
+import java.util.Collections;
+import java.util.Set;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Flavour;
@@ -23,6 +25,9 @@ final class Flavours {
 
     /** The times that were written with an offset and no type that keeps it, and their texts. */
     private final IdentityHashMap<Expr, String> withOffsets = new IdentityHashMap<>(0);
+
+    /** The columns of subqueries that PostgreSQL would hold in 32 bits. */
+    private final Set<Expr> narrowColumns = Collections.newSetFromMap(new IdentityHashMap<>(0));
 
     private final SessionTimes session = new SessionTimes(this);
     private final FineTimes fine = new FineTimes();
@@ -152,11 +157,20 @@ final class Flavours {
                 : sum;
     }
 
+    /** For the column by which a subquery gives this value. */
+    Expr selecting(Expr value, Expr column) {
+        Expr flavoured = as(of(value), column);
+        if (Types.isInteger(value.type()) && isNarrow(value)) {
+            narrowColumns.add(flavoured);
+        }
+        return flavoured;
+    }
+
     /** Whether PostgreSQL would hold the integer in 32 bits, though arithmetic here has 64. */
     private boolean isNarrow(Expr integer) {
         if (of(integer) == Flavour.WIDE || of(integer) == Flavour.NUMERIC) {
             return false;
-        } else if (integer.type() == ColumnType.INT || integer instanceof Expr.NullLiteral) {
+        } else if (integer.type() == ColumnType.INT || integer instanceof Expr.NullLiteral || narrowColumns.contains(integer)) {
             return true;
         }
         return integer instanceof Expr.Call call

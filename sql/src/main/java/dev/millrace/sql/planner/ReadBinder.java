@@ -88,8 +88,8 @@ final class ReadBinder implements Resolver {
     }
 
     /** Of each output, once they are planned. */
-    List<Flavour> outputFlavours() {
-        return outputs.stream().map(output -> flavours.of(output.value())).toList();
+    List<Expr> outputValues() {
+        return outputs.stream().map(output -> output.value()).toList();
     }
 
     @Override

@@ -71,7 +71,7 @@ public final class ReadPlanner {
     private final ReadContext read;
     private final Flavours flavours;
     private final @Nullable ReadPlanner inner;
-    private List<Flavour> outputFlavours = List.of();
+    private List<Expr> outputs = List.of();
 
     /** The statement must begin with SELECT. */
     public ReadPlanner(String statement) {
@@ -141,7 +141,7 @@ public final class ReadPlanner {
 
     /** Of each output, once the statement is planned. */
     public List<Flavour> outputFlavours() {
-        return outputFlavours;
+        return outputs.stream().map(flavours::of).toList();
     }
 
     private <T> Map<Integer, T> ofParameters(Function<ParseTree, @Nullable T> implied) {
@@ -163,14 +163,17 @@ public final class ReadPlanner {
     /** Checks the statement against what it reads. A subquery must have been planned first. */
     public ReadPlan plan(Input input, Constants constants) {
         List<Named> columns = new ArrayList<>(input.columns());
-        List<Flavour> ofColumns = inner != null ? inner.outputFlavours : input.flavours();
+        List<Flavour> ofColumns = inner != null ? inner.outputFlavours() : input.flavours();
         for (int index = 0; index < ofColumns.size(); index++) {
             Named column = columns.get(index);
-            columns.set(index, new Named(column.name(), flavours.as(ofColumns.get(index), column.value())));
+            Expr value = inner != null
+                    ? flavours.selecting(inner.outputs.get(index), column.value())
+                    : flavours.as(ofColumns.get(index), column.value());
+            columns.set(index, new Named(column.name(), value));
         }
         ReadBinder binder = new ReadBinder(read, new Input(input.types(), columns, ofColumns), constants, flavours);
         ReadPlan plan = binder.plan();
-        outputFlavours = binder.outputFlavours();
+        outputs = binder.outputValues();
         return plan;
     }
 

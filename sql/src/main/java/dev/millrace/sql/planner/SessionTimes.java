@@ -132,6 +132,22 @@ final class SessionTimes {
         return new Span(0, span.millis() - span.daysMs(), 0).move(moved, direction, place);
     }
 
+    /** Whether any days in this length would pass on the session's calendar, as it moves that time. */
+    boolean hasCalendar(Expr time, Expr length) {
+        return !isUtc() && time.type() == ColumnType.TIMESTAMP && !isOnClock(time) && Types.isInteger(length.type());
+    }
+
+    /** For a length that is computed, of which {@code days} pass on the clock. No clock is read for 0, since it may show an hour twice. */
+    Expr moved(Expr time, Expr length, Expr days, Operator direction, Token place) {
+        Expr onCalendar = fromClock(Calls.arithmetic(direction, onClock(time, place), days, place));
+        Expr isNone = Comparisons.compare(Operator.EQUAL, days, Scalars.integer(0), place);
+        return Calls.arithmetic(
+                direction,
+                Calls.choose(List.of(isNone), List.of(time, onCalendar), place),
+                Calls.arithmetic(Operator.SUBTRACT, length, days, place),
+                place);
+    }
+
     private boolean isOnClock(Expr time) {
         return flavours.of(time) == Flavour.LOCAL || flavours.of(time) == Flavour.DATE;
     }

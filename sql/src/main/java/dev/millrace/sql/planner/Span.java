@@ -27,7 +27,7 @@ public record Span(long months, long millis, long daysMs) {
                     + "|([-+]?\\d{1,6}) *+(mon|month|year)s?\\b|([-+]?[\\d.]++ *+\\p{Alpha}++)) *+",
             Pattern.CASE_INSENSITIVE);
 
-    /** Null unless the value is an interval as written: {@code INTERVAL '1' DAY} or {@code '1 day'::interval}. */
+    /** Null unless the value is an interval as written: {@code INTERVAL '1' DAY}, or a text that is cast to one. */
     static @Nullable Span of(SqlParser.ValueContext value) {
         if (value instanceof SqlParser.IntervalLiteralContext literal) {
             SqlParser.IntervalContext interval = literal.interval();
@@ -43,6 +43,11 @@ public record Span(long months, long millis, long daysMs) {
                 && cast.value() instanceof SqlParser.LiteralContext literal
                 && literal.STRING() != null) {
             return parse(Tokens.unquote(literal.start), literal.start);
+        } else if (value instanceof SqlParser.CastContext cast
+                && cast.type().start.getType() == SqlLexer.INTERVAL
+                && cast.condition().start.equals(cast.condition().stop)
+                && cast.condition().start.getType() == SqlLexer.STRING) {
+            return parse(Tokens.unquote(cast.condition().start), cast.condition().start);
         }
         return null;
     }
