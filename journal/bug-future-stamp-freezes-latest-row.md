@@ -15,6 +15,7 @@ Any other time that lies ahead looks the same as a forecast, an expiry date, or 
 | Let any future time give way, with or without a watermark | `ORDER BY expires_at DESC` would give a wrong row in silence |
 | A notice for every row that is stamped ahead | Every look-up of forecasts would have one |
 
-**Left.** An integer that is far too high freezes its key, since nothing says which integers are possible.
+**Integers.** Nothing says which are possible, so the row stays, and look-ups give the notice once the key goes on below it: two records in a row that rise, or one under a hundredth of it.
+A notice for any record that is kept out would come with each swapped pair. Size alone would miss epoch seconds that are nine years ahead. A backlog that follows a live reading gives the notice until the next live one.
 
 **Tests.** `FutureStampsTest`, and `PostgresAnswersTest.aFutureStampGivesWayOrIsTold`.

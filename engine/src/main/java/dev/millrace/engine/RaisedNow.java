@@ -14,7 +14,7 @@ import java.util.List;
  * @param watermark for an alarm on measured time, no change that ends after this is in the rows
  * @param gap whether any of the rows rests on a window with a gap
  * @param heldBack how many keys the latest window would have taken towards a change, had a gap not been able to explain it. Of
- *     latest rows, how many are stamped ahead and hide a record that came after them
+ *     latest rows, how many seem to be ahead and hide a record that came after them
  * @param handling for each row, the values of {@link #HANDLING_COLUMNS}. Empty if no operator has handled any key
  */
 public record RaisedNow(int rowCount, Bytes rows, long watermark, boolean gap, int heldBack, Bytes handling) {

@@ -1,5 +1,6 @@
 package dev.millrace.engine;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static dev.millrace.engine.AlarmRig.START;
 import static dev.millrace.engine.AlarmRig.row;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -84,6 +85,29 @@ class FutureStampsTest {
                     .send(6000, reading(4000, 2));
             assertThat(rig.latestBy(7000)).containsExactly(1.0);
         }
+    }
+
+    /** "hides" is the notice. A far leap shows at the next record, and any other at the second. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            100 4294967295 101             | 4294967295 | true
+            1800000000 2100000000 1800000001 1800000002 | 2100000000 | true
+            65535 0                        | 65535      | true
+            50 1 2                         | 50         | true
+            50 1 2 51                      | 51         | false
+            1 3 2                          | 3          | false
+            3 2 2 1 0                      | 3          | false
+            1 3 2 5 4                      | 5          | false
+            """)
+    void anIntegerThatKeepsItsKeyFromGoingOnSaysSo(String numbers, double kept, boolean hides) {
+        AlarmRig rig = new AlarmRig("n BIGINT, k VARCHAR, v DOUBLE", LATEST.replace("ts", "n"));
+        long at = 0;
+        for (String number : numbers.split(" ")) {
+            at += 1000;
+            rig.send(at, row(Long.valueOf(number), "a long name of a key", Double.valueOf(number)))
+                    .restartAt(at + 500);
+        }
+        assertThat(rig.latestBy(at + 1000)).isEqualTo(hides ? List.of(kept, "hides") : List.of(kept));
     }
 
     private static Object[] reading(long stamp, double value) {

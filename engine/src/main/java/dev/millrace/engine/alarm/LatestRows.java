@@ -1,5 +1,6 @@
 package dev.millrace.engine.alarm;
 
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import dev.millrace.engine.Lookup;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.engine.time.Edition;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A stamp past its stream's {@code max_ahead} is known to be wrong, so such a record takes its key's row and leaves the key's time as it was.
  * Any other time that lies ahead may be a forecast. It keeps its place, and look-ups say when it hides a record that came after it.
+ * Nothing says which integers are possible, so look-ups say when a key seems to go on below the one that it has.
  */
 public final class LatestRows implements Alarm {
     /** An entry is the row's time, its length, and the row. It is written over in place, which leaves the collector nothing to do. */
@@ -42,10 +44,13 @@ public final class LatestRows implements Alarm {
     /** An entry's header and padding, and its slot in a map that is half full. */
     private static final int BYTES_BESIDE_A_ROW = ROW_AT + 48;
 
-    /** Begins a saved state in which some keys hide records. Any other begins with its number of keys, which is never this. */
+    /** Begins a saved state in which some keys hide records or keep them out. Any other begins with its number of keys, which is never this. */
     private static final long WITH_HIDING_KEYS = Integer.MAX_VALUE;
 
     private static final int BYTES_OF_A_HIDING_KEY = 16;
+
+    /** An integer that is so many times one that came after it is more likely wrong, or from before a wrap, than newer. */
+    private static final double LEAP = 100;
 
     /** How far ahead of its arrival a time may be, if no watermark speaks for it. It is the default of {@code max_ahead}. */
     private static final long USUAL_LEAD_MS = 60_000;
@@ -60,8 +65,11 @@ public final class LatestRows implements Alarm {
     private final Changes none;
     private long rowBytes;
 
-    /** The keys whose rows are stamped ahead, and have kept out a later record that was not. */
+    /** The keys whose rows seem to be ahead, and have kept out a later record that was not. */
     private final LongSet hiding = new LongOpenHashSet(0);
+
+    /** By key, the last integer that its present row has kept out. */
+    private final Long2LongOpenHashMap keptOut = new Long2LongOpenHashMap(0);
 
     /** Null unless the time is the column of the stream's watermark. */
     private @Nullable HoldClock clock;
@@ -88,8 +96,8 @@ public final class LatestRows implements Alarm {
     public boolean take(Readings readings) {
         int before = keyCount();
         long end = readings.end();
-        boolean doubts =
-                timeOfRecord.type() == ColumnType.TIMESTAMP && log.rules().appliesToClose(Edition.SEVENTH, end);
+        boolean tells = log.rules().appliesToClose(Edition.SEVENTH, end);
+        boolean doubts = tells && timeOfRecord.type() == ColumnType.TIMESTAMP;
         long possible = doubts && clock != null ? end - 1 + maxAheadMs : Long.MAX_VALUE;
         long believed = !doubts ? Long.MAX_VALUE : clock != null ? clock.horizon(end) : end + USUAL_LEAD_MS;
         ColumnVector times = readings.batch.column(keys.types().size());
@@ -99,13 +107,13 @@ public final class LatestRows implements Alarm {
                 readings.write(column, position, row);
             }
             long time = times.isNull(position) ? NO_TIME : times.longs[position];
-            offer(codes.codeOf(keys.encode(readings.batch, position)), time, possible, believed);
+            offer(codes.codeOf(keys.encode(readings.batch, position)), time, possible, believed, tells && !doubts);
         }
         return keyCount() > before;
     }
 
     /** For the record in {@link #row}. A time after {@code possible} is wrong, and one after {@code believed} may be. */
-    private void offer(long code, long time, long possible, long believed) {
+    private void offer(long code, long time, long possible, long believed, boolean judgesIntegers) {
         byte[] entry = entries.get(code);
         long known = entry == null ? NO_TIME : (long) TIME.get(entry, 0);
         if (known > possible && time != NO_TIME) {
@@ -117,9 +125,20 @@ public final class LatestRows implements Alarm {
             if (!hiding.isEmpty()) {
                 hiding.remove(code);
             }
-        } else if (known > believed && time <= believed && time != NO_TIME) {
+            if (!keptOut.isEmpty()) {
+                keptOut.remove(code);
+            }
+        } else if (time != NO_TIME
+                && (judgesIntegers ? goesOnBelow(code, known, time) : known > believed && time <= believed)) {
             hiding.add(code);
         }
+    }
+
+    /** One record that is a little behind is only out of order. */
+    private boolean goesOnBelow(long code, long known, long number) {
+        long before = keptOut.getOrDefault(code, Long.MAX_VALUE);
+        keptOut.put(code, number);
+        return number > before || known > LEAP * Math.max(1, Math.abs(number));
     }
 
     /** The rows come in no order. Those that hide a later record are counted as held back. */
@@ -151,7 +170,7 @@ public final class LatestRows implements Alarm {
     public long retainedBytes() {
         return rowBytes
                 + (long) BYTES_BESIDE_A_ROW * keyCount()
-                + (long) BYTES_OF_A_HIDING_KEY * hiding.size()
+                + (long) BYTES_OF_A_HIDING_KEY * (hiding.size() + 2L * keptOut.size())
                 + codes.retainedBytes();
     }
 
@@ -162,9 +181,14 @@ public final class LatestRows implements Alarm {
 
     @Override
     public void write(ByteWriter out) {
-        if (!hiding.isEmpty()) {
+        if (!hiding.isEmpty() || !keptOut.isEmpty()) {
             out.putUnsigned(WITH_HIDING_KEYS).putUnsigned(hiding.size());
             hiding.forEach((long code) -> codes.write(code, out));
+            out.putUnsigned(keptOut.size());
+            keptOut.long2LongEntrySet().fastForEach(entry -> {
+                codes.write(entry.getLongKey(), out);
+                out.putSigned(entry.getLongValue());
+            });
         }
         out.putUnsigned(keyCount());
         entries.long2ObjectEntrySet().fastForEach(entry -> {
@@ -179,6 +203,9 @@ public final class LatestRows implements Alarm {
         if (count == WITH_HIDING_KEYS) {
             for (int left = in.getCount(); left > 0; left--) {
                 hiding.add(codes.read(in));
+            }
+            for (int left = in.getCount(); left > 0; left--) {
+                keptOut.put(codes.read(in), in.getSigned());
             }
             count = in.getCount();
         }

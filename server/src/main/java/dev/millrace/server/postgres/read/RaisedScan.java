@@ -121,7 +121,7 @@ final class RaisedScan implements Source {
         if (keys.heldBack() > 0 && query.registration().keepsLatestRows()) {
             context.notices()
                     .accept("rows of " + name
-                            + " that are stamped in the future, and hide a record that came after them: "
+                            + " that are stamped in the future or numbered ahead, and hide a record that came after them: "
                             + keys.heldBack());
         } else if (keys.heldBack() > 0) {
             context.notices().accept(name + " is holding back; keys that a gap leaves in doubt: " + keys.heldBack());
