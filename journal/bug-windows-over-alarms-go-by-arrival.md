@@ -18,6 +18,6 @@ millisecond broke its hold. Over a subquery that alarm is now merged, and otherw
 | Merge every alarm over such a subquery | With no watermark and no `FOR` nothing was wrong, and its `at` and reported row would change. Seed 215 showed that |
 | A notice at `CREATE` | The windows would still be wrong |
 
-**Cost.** A `CREATE` that 0.3.0 took may now be refused, or go by stamps. Repeating it for a query that exists changes nothing.
+**Cost.** A `CREATE` that 0.3.0 took may now be refused, or go by stamps. Repeating it for a running query changes nothing, with or without `OR REPLACE`, so a script that is run at each deployment still works.
 
 **Tests.** `OwnTimeSqlTest` compares each merged plan with the direct one. `QueriesOverQueriesTest` has both outcomes on a cluster.

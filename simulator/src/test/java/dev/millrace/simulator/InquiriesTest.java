@@ -94,6 +94,20 @@ class InquiriesTest {
         assertThatThrownBy(() -> scene.sql(0, joined + " WHERE k = 1")).hasMessageContaining("more than one source");
     }
 
+    /** A script that says OR REPLACE is run again after an upgrade too, and a newer release may refuse a text that is running. */
+    @Test
+    void soDoesAReplacementWithTheSameText() {
+        String joined = "CREATE OR REPLACE QUERY joined AS SELECT feeder FROM s JOIN meters USING (id)";
+        scene.sql(0, "CREATE TABLE meters (id BIGINT PRIMARY KEY, feeder INT);" + joined);
+        scene.sql(0, "ALTER STREAM s ADD COLUMN feeder INT");
+        List<List<Object>> queries = rows("SHOW QUERIES");
+
+        scene.sql(1, joined);
+
+        assertThat(rows("SHOW QUERIES")).isEqualTo(queries);
+        assertThatThrownBy(() -> scene.sql(0, joined + " WHERE k = 1")).hasMessageContaining("more than one source");
+    }
+
     @Test
     void aScriptOfManyPagesIsWhole() {
         scene.sql(

@@ -1,5 +1,6 @@
 package dev.millrace.simulator;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.access.Backend;
@@ -61,6 +62,18 @@ class StoppedQueryTest {
                 .filteredOn(line -> !(line instanceof ResultLine.Progress))
                 .hasExactlyElementsOfTypes(ResultLine.Stopped.class);
         assertThat(status(scene).problems()).isEmpty();
+    }
+
+    @Test
+    void aReplacementThatCannotStartTheQueryAgainIsRefused() {
+        Scene scene = new Scene(1, ALERT);
+        String joined = "CREATE OR REPLACE QUERY joined AS " + ALERT.replace("SELECT", "SELECT feeder,")
+                + " LEFT JOIN meters USING (id)";
+        scene.sql(0, "CREATE TABLE meters (id BIGINT PRIMARY KEY, feeder INT);" + joined);
+        overfill(scene);
+        scene.sql(0, "ALTER STREAM s ADD COLUMN feeder INT");
+
+        assertThatThrownBy(() -> scene.sql(0, joined)).hasMessageContaining("more than one source");
     }
 
     /** Gives the end of the alert's window that had too many rows. */

@@ -110,7 +110,7 @@ public sealed interface Statement
     record Ask(int line, Inquiry inquiry) implements Statement {}
 
     /**
-     * A CREATE of a query that exists, which does not compile any more, as after a new column has made a name ambiguous. It changes nothing
+     * A CREATE, with or without OR REPLACE, of a query that exists, which does not compile any more, as after a new column has made a name ambiguous. It changes nothing
      * if it has that query's text, and is otherwise refused for its fault.
      */
     record RepeatQuery(Name name, int line, String text, String fault) implements Statement {}

@@ -131,11 +131,14 @@ final class QueryDrafts {
         return query;
     }
 
+    /** It may say OR REPLACE, which would start a stopped query again and cannot. */
     QueryInfo repeat(Statement.RepeatQuery repeat) {
         Standing existing = find(repeat.name());
         if (existing == null
                 || !existing.isLive()
-                || !existing.newestDefinition().text().equals(repeat.text())) {
+                || !existing.newestDefinition().text().equals(repeat.text())
+                || (view.follows(Edition.SEVENTH)
+                        && (isStopped(existing.life()) || isStopped(existing.newestDefinition())))) {
             throw new MillraceException(ErrorCode.BAD_SQL, repeat.fault());
         }
         return existing.newestDefinition().definition();
