@@ -22,4 +22,16 @@ The rule is in the plan (`CheckedSteps`), so stored queries give what they gave,
 
 **Test.** `BoundaryReadingsTest` and `RunRegistersTest`. The promise check's serial run has the rule too. `MetersTest` now reads 1 ms after each minute, which keeps its steps in the windows that they were in.
 
-**Limit.** Over results, a reading's time is its `window_end`, since the stamp is gone.
+## A condition that picks instants
+
+Judging a step 1 ms early broke `WHERE ts % 900000 = 0`: every reading passed, no step did, and each window was NULL with no mark. A tariff from 17:00 gives the same pattern
+for a meter that is silent from one evening to the next. So a step whose two readings pass now counts, with the mark. With no mark, such a step would count under both tariffs in silence.
+
+## E80: over results
+
+There a reading's time is its `window_end`, since the stamp is gone.
+
+| Input | Choice | Why |
+|---|---|---|
+| `SELECT DISTINCT` or `LAG` with no window | Refused | Its user wrote no window, and so does not expect one. A mark would come a window too late for the first short one |
+| An aggregate of a window, such as `MAX` | Left open | Nothing tells a reading on the boundary from a later one, and a refusal would break each query that is right today |

@@ -15,3 +15,8 @@ That a stream has any rows is not enough, since an exporter may have sent dates 
 **Test.** `DayNumbersTest` and `EpochUnitsTest`.
 
 **Cost.** Other epoch numbers from 32,874 to 58,440 must be written as ISO 8601 times, and so must a program's very first time if it is one of the 26. Each text body's TIMESTAMP columns are read once more.
+
+## E35: through Kafka
+
+`kafka in` still takes the 26 multiples of 1,000. It must judge a message alike when it reads it again after a crash, or the message could end in neither stream. So the verdict cannot rest on
+the other messages in its request, and rejecting them all would take 26 rows from each program that counts seconds from 0.

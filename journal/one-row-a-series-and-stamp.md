@@ -62,3 +62,8 @@ Integers cost less than they did, since `17i` no longer goes through `BigDecimal
 Reading ahead in both, so that misses overlap, gave 5.2, 5.5 and 7.3 µs, which is within the noise, and was dropped.
 
 With heaps of 768 MiB, 6,720,000 points of 480,000 series and then 4,000,000 of 1,000,000 series all went in, from 12 concurrent writers. After the leader was killed, and then all nodes, a retry that was cut anew was rejected and counted once.
+
+## E81: rows that were changed in other ways
+
+A statement has no stamp, so a delayed point overwrites its row, as any later writer does. Giving the statement the cluster's time would reject every point of a replay after one `UPDATE`,
+and would make each key of a loaded table a series to remember. Barring older points for the whole table would reject a lagging collector's points for other keys.

@@ -16,6 +16,7 @@ import dev.millrace.cli.local.LocalNode;
 import dev.millrace.client.ClientOptions;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.server.runtime.FreePorts;
+import dev.millrace.testkit.KnownBug;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -160,6 +161,17 @@ class InfluxClientTest {
         write(1, token, "wiring,meter=1 feeder=17i 10");
         assertThat(Logs.column(client, "wiring", "feeder")).containsExactly(18L);
         assertThat(Logs.column(client, "wiring_rejected", "content")).containsExactly("wiring,meter=1 feeder=17i 10");
+    }
+
+    /** A statement has no stamp to compare with. */
+    @Test
+    @KnownBug("E81")
+    void norDoesADelayedPointOverwriteARowThatSqlHasChanged() throws Exception {
+        client.sql("CREATE TABLE feeders (meter INT PRIMARY KEY, feeder INT)");
+        write(0, token, "feeders,meter=1 feeder=16i 10");
+        client.sql("UPSERT INTO feeders VALUES (1, 18)");
+        write(0, token, "feeders,meter=1 feeder=17i 20");
+        assertThat(Logs.column(client, "feeders", "feeder")).containsExactly(16L, 18L);
     }
 
     @Test

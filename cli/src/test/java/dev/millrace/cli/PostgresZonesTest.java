@@ -1,7 +1,5 @@
 package dev.millrace.cli;
 
-import org.postgresql.PGConnection;
-import org.junit.jupiter.params.provider.CsvSource;
 import static dev.millrace.cli.PostgresCluster.assertRefused;
 import static dev.millrace.cli.PostgresCluster.execute;
 import static dev.millrace.cli.PostgresCluster.rows;
@@ -24,7 +22,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 /** Sessions that are not on UTC, the types of dates, and times between two milliseconds. The rows lie around Berlin's clock changes. */
 class PostgresZonesTest {
@@ -127,7 +127,8 @@ class PostgresZonesTest {
             """)
     void aRollbackUndoesASetting(String script, String zone) throws SQLException {
         try (Connection jdbc = inBerlin("")) {
-            for (String statement : script.replace("TOKYO", "SET TIME ZONE 'Asia/Tokyo'").split("; ", -1)) {
+            for (String statement :
+                    script.replace("TOKYO", "SET TIME ZONE 'Asia/Tokyo'").split("; ", -1)) {
                 if (statement.startsWith("SELECT")) {
                     assertRefused("42703", "nothing", () -> execute(jdbc, statement));
                 } else {

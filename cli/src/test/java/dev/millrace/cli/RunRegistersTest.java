@@ -17,6 +17,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** INCREASE in {@code run}, over registers that are read on each quarter of an hour. */
@@ -71,6 +72,22 @@ class RunRegistersTest {
         }
     }
 
+    /** The register is a DOUBLE. An hour is shown as its use, or as ! if it has the mark. */
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+            a misread digit      | 7310 7311 7312 7313 7314 7615 7316 7317 7318 7319 7320 7321 7322 7323 7324 7325 7326 | 4.0 ! 4.0 4.0
+            a power cut          | 200 201 202 203 204 205 206 207 195 196 197 198 199 200 201 202 203 204 205 206 207  | 4.0 ! 4.0 4.0 4.0
+            a wrap at 16 bits    | 43000 46000 49000 52000 55000 58000 61000 64000 1464 4464 7464 10464 13464           | 12000.0 ! 12000.0
+            zeros for two hours  | 610 610.25 610.5 610.75 0 0 0 0 0 0 0 0 613 613.25 613.5 613.75 614                  | ! ! ! 1.0
+            """)
+    void faultsThatMetersAreKnownToHaveAreMarked(String name, String readings, String hours) throws IOException {
+        List<JsonNode> lines =
+                run(STREAM.replace("BIGINT", "DOUBLE") + "CREATE QUERY q" + HOURLY, List.of(readings.split(" ")));
+        assertThat(lines.stream().filter(line -> !line.has("partial")))
+                .map(line -> line.has("gap") ? "!" : line.at("/rows/0/wh").asText())
+                .containsExactly(hours.split(" "));
+    }
+
     @Test
     void aMarkReachesEveryLayerAndAlarm() throws IOException {
         String sql = "CREATE QUERY busy" + HOURLY + " HAVING wh > 0; CREATE QUERY passed AS SELECT * FROM busy;"
@@ -115,11 +132,16 @@ class RunRegistersTest {
     }
 
     private List<JsonNode> run(String queries, long[] levels) throws IOException {
-        Path sql = Files.writeString(dir.resolve("q.sql"), STREAM + queries);
+        return run(
+                STREAM + queries, LongStream.of(levels).mapToObj(Long::toString).toList());
+    }
+
+    private List<JsonNode> run(String statements, List<String> levels) throws IOException {
+        Path sql = Files.writeString(dir.resolve("q.sql"), statements);
         Path csv = Files.writeString(
                 dir.resolve("r.csv"),
-                IntStream.range(0, levels.length)
-                        .mapToObj(at -> (START + at * QUARTER) + ",1," + levels[at] + "\n")
+                IntStream.range(0, levels.size())
+                        .mapToObj(at -> (START + at * QUARTER) + ",1," + levels.get(at) + "\n")
                         .collect(Collectors.joining("", "ts,k,wh\n", "")));
         List<JsonNode> lines = new ArrayList<>();
         for (String line :

@@ -1,6 +1,5 @@
 package dev.millrace.engine;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static dev.millrace.engine.AlarmRig.START;
 import static dev.millrace.engine.AlarmRig.row;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import dev.millrace.engine.time.Edition;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A key of DISTINCT ON that is sent a stamp from the future. */
@@ -102,7 +102,7 @@ class FutureStampsTest {
     void anIntegerThatKeepsItsKeyFromGoingOnSaysSo(String numbers, double kept, boolean hides) {
         AlarmRig rig = new AlarmRig("n BIGINT, k VARCHAR, v DOUBLE", LATEST.replace("ts", "n"));
         long at = 0;
-        for (String number : numbers.split(" ")) {
+        for (String number : numbers.split(" ", -1)) {
             at += 1000;
             rig.send(at, row(Long.valueOf(number), "a long name of a key", Double.valueOf(number)))
                     .restartAt(at + 500);

@@ -1,7 +1,7 @@
 package dev.millrace.simulator;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.access.Backend;
 import dev.millrace.cluster.delivery.ResultLine;

@@ -16,6 +16,7 @@ import dev.millrace.records.text.LineProtocol.Unstamped;
 import dev.millrace.records.text.Precision;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
+import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -152,6 +153,24 @@ class SeriesRuleTest {
         now = new SeriesRule.Moment(1, now.time(), Limits.UNSTAMPED_POINTS_MS + 1);
         conditions.forgetOld(now);
         assertThat(send("m a=2")).isEqualTo(taken(1));
+    }
+
+    /** A new reading with the same values is the same bytes, and must count. */
+    @Test
+    @KnownBug("E8")
+    void anUnstampedLineThatIsRetriedMuchLaterDoesNotCountAgain() {
+        send("m a=1");
+        now = new SeriesRule.Moment(1, now.time(), Limits.UNSTAMPED_POINTS_MS + 1);
+        conditions.forgetOld(now);
+        assertThat(send("m a=1").taken()).isZero();
+    }
+
+    /** That release kept only a hash of the whole line. */
+    @Test
+    @KnownBug("E8")
+    void aCorrectionOfAPointThatAnEarlierReleaseTookIsRefused() {
+        conditions.sift(read("m a=1 10", 0, Unstamped.IN_DOUBT).lines(), target, now);
+        assertThat(send("m a=2 10")).isEqualTo(refused(0, 0, 1, Cause.TAKEN));
     }
 
     @Test

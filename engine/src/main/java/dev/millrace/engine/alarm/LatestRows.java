@@ -1,6 +1,5 @@
 package dev.millrace.engine.alarm;
 
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import dev.millrace.engine.Lookup;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.engine.time.Edition;
@@ -15,6 +14,7 @@ import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.QueryPlan;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * under 0 | register | key          1 + the stamp of its last reading | its shortest step in ms, or 0 | the counter | its check, if any
  * under 1 | register | key          the readings that were left out, as neighbours
  * under 1 | count + register | key  those that had no factor, as {@link Unjoined}. The count is that of the registers
+ * under 1 | 2 count + register | key  whether its last reading passed a condition on the time
  * under 2 | 0 | key                 what the lookbacks keep
  * under 3 + n | register | columns  the neighbours of the possible meter n
  * </pre>
@@ -43,6 +44,9 @@ final class Steps extends Lookbacks {
 
     /** Null for a plan from before data format 7. */
     private final @Nullable CounterCheck check;
+
+    /** As in {@link QueryPlan.Sequence.CheckedSteps}. It is empty for an earlier plan. */
+    private final List<List<Integer>> atReadings;
 
     /** See {@link Timing#trailing}. */
     private final boolean trails;
@@ -67,6 +71,8 @@ final class Steps extends Lookbacks {
         this.plan = plan;
         this.bare = bare;
         check = whole.checksSteps() ? new CounterCheck() : null;
+        atReadings =
+                whole.addition() instanceof QueryPlan.Sequence.CheckedSteps checked ? checked.atReadings() : List.of();
         trails = Timing.of(whole).trailMs() > 0;
         meters = plan.meters().stream()
                 .map(columns -> columns.stream().mapToInt(Integer::intValue).toArray())
@@ -162,6 +168,11 @@ final class Steps extends Lookbacks {
             boolean isGiven = passes && holds(register.counts(), readings, position);
             Step step = null;
             if (!values.isNull(position) && holds(register.isOwn(), readings, position)) {
+                if (trails && joinsReadingsThatPass(key, index, readings, position) && passes && !isGiven) {
+                    // The condition may pick readings, or be a tariff whose period is shorter than this step.
+                    isGiven = true;
+                    markIf(true);
+                }
                 step = takeOwn(key, index, stamp, readings, position, isGiven);
             } else if (!values.isNull(position)) {
                 leaveOut(key, index, new Reading(~ownerOf(key), stamp, levelOf(values, position), 0));
@@ -177,6 +188,21 @@ final class Steps extends Lookbacks {
             }
         }
         return hasSteps;
+    }
+
+    /** Takes one of the register's own readings. Returns whether it and the one before both pass a condition on the time. */
+    private boolean joinsReadingsThatPass(Key key, int index, Readings readings, int position) {
+        List<Integer> test = atReadings.get(index);
+        if (test.equals(plan.registers().get(index).counts())) {
+            return false;
+        }
+        Key entry = entry(Bytes.of(key.bytes), 2 * plan.registers().size() + index, LEFT_OUT);
+        boolean passed = keptFor(entry, UNSEEN)[0] != 0;
+        boolean passes = holds(test, readings, position);
+        if (passes != passed) {
+            keep(entry, new byte[] {(byte) (passes ? 1 : 0)});
+        }
+        return passes && passed;
     }
 
     /** Null for the counter's first reading. */

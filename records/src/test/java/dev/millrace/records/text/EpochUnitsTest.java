@@ -12,10 +12,12 @@ import dev.millrace.records.Schema;
 import dev.millrace.records.encoding.RowsReader;
 import dev.millrace.records.encoding.RowsWriter;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,6 +40,14 @@ class EpochUnitsTest {
                         .hasMessageContaining("as " + unit + " since 1970 it is 2027-01-31T08:30:00Z"));
         assertThatThrownBy(() -> new JsonMessages(SCHEMA).add(text("{\"ts\": \"" + count + "\"}")))
                 .hasMessageContaining("wrong unit");
+    }
+
+    /** A broker's message is judged alone, and a program that counts whole seconds from 0 sends the same. */
+    @Test
+    @KnownBug("E35")
+    void aDayThatIsAMultipleOfAThousandIsRefusedInAMessage() {
+        assertThatThrownBy(() -> new JsonMessages(SCHEMA).add(text("{\"ts\": 47000}")))
+                .hasMessageContaining("2028-09-04");
     }
 
     @ParameterizedTest

@@ -1,6 +1,5 @@
 package dev.millrace.server.postgres;
 
-import java.util.Map;
 import dev.millrace.cluster.view.Role;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.records.Limits;
@@ -11,6 +10,7 @@ import dev.millrace.server.postgres.wire.SqlState;
 import dev.millrace.sql.syntax.SqlErrors;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Holds changes back until the commit, and then sends them as one request, which is applied all or none. So a rollback has

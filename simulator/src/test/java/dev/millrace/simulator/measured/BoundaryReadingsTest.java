@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.testkit.KnownBug;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -124,6 +125,69 @@ final class BoundaryReadingsTest {
                 + query.replace("HOURS", "TUMBLE(s, ts, INTERVAL '1' HOUR)"));
         send(desk, 0, 100, 101, 103, 107, 115, 131);
         assertThat(shown(desk, "q")).isEqualTo(shown);
+    }
+
+    /** Such a condition may pick readings, or name a tariff whose period the step spans. */
+    @ParameterizedTest(name = "{0}")
+    @ValueSource(
+            strings = {
+                "INCREASE(v) FROM HALVES WHERE ts % 900000 = 0",
+                "INCREASE(v) FROM HALVES WHERE EXTRACT(MINUTE FROM ts) IN (0, 15, 30, 45)",
+                "INCREASE(v) FILTER (WHERE ts = DATE_TRUNC('minute', ts)) FROM HALVES"
+            })
+    void aStepWhoseReadingsBothPassCountsWithTheMarkThoughItsLastInstantFails(String query) {
+        Desk desk = new Desk(STREAM + "CREATE QUERY q AS SELECT "
+                + query.replace("HALVES", "TUMBLE(s, ts, INTERVAL '30' MINUTE)") + " GROUP BY window_end, k");
+        send(desk, 0, 100, 101, 103);
+        desk.restartFromCheckpoints();
+        send(desk, 45, 107, 115, 131);
+        assertThat(shown(desk, "q")).isEqualTo("30: 3!, 60: 12!");
+    }
+
+    @Test
+    void aCaseThatPicksReadingsByTheirTimeStepsOverTheOthers() {
+        Desk desk = new Desk(STREAM + "CREATE QUERY q AS SELECT INCREASE(CASE WHEN ts % 1800000 = 0 THEN v END)"
+                + " FROM TUMBLE(s, ts, INTERVAL '30' MINUTE) GROUP BY window_end, k");
+        send(desk, 0, 100, 101, 103, 107, 115, 131);
+        assertThat(shown(desk, "q")).isEqualTo("30: 3, 60: 12");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT DISTINCT ts, k, v FROM s",
+                "SELECT k, v, LAG(v) OVER (PARTITION BY k ORDER BY ts) AS was FROM s",
+                "SELECT * FROM (SELECT DISTINCT ts, k, v FROM s) WHERE v > 0",
+                "SELECT DISTINCT ts, k, v FROM s WHERE k = 1 UNION ALL SELECT DISTINCT ts, k, v FROM s WHERE k = 2"
+            })
+    void sortedRecordsWouldEachBeAStepLateAndAreRefused(String rows) {
+        Desk desk = new Desk(STREAM + "CREATE QUERY named AS " + rows);
+        String reader =
+                "CREATE QUERY q AS SELECT %s(v) FROM TUMBLE(%s, window_end, INTERVAL '15' MINUTE) GROUP BY window_end, k";
+        for (String input : List.of("named", "(" + rows + ")")) {
+            assertThatThrownBy(() -> desk.sql(reader.formatted("INCREASE", input)))
+                    .hasMessageContaining("a window late");
+        }
+        desk.sql(reader.formatted("MAX", "named"));
+    }
+
+    /** The results do not say when their readings were taken. */
+    @Test
+    @KnownBug("E80")
+    void aStepBetweenResultsCountsWhereItsReadingsWereTaken() {
+        Desk desk = new Desk(STREAM + "CREATE QUERY levels AS SELECT k, MAX(v) AS v" + QUARTERS
+                + "GROUP BY window_end, k; CREATE QUERY q AS SELECT INCREASE(v) FROM levels GROUP BY window_end, k");
+        send(desk, 0, 5000, 5100, 5900, 5950, 5960);
+        assertThat(shown(desk, "q")).containsPattern("30: (800|\\w+!)");
+    }
+
+    @Test
+    void readingsThatShareAWindowsEndGoByOffset() {
+        Desk desk = new Desk(STREAM + USED);
+        send(desk, 0, 5000);
+        desk.send(null, reading(T + 15 * MINUTE, 5100) + reading(T + 15 * MINUTE, 3000));
+        send(desk, 30, 3010, 3020);
+        assertThat(shown(desk, "q")).isEqualTo("15: null!, 30: 10");
     }
 
     @Test

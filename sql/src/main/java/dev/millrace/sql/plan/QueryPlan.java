@@ -210,8 +210,10 @@ public sealed interface QueryPlan
          *
          * <p>On a stream, its windows are {@link Timing#trailing}. A reading at a window's last instant then gives two rows: its steps in
          * that window, whatever {@code passes} says, and the record in the next. {@link RecordRows} tells them apart.
+         *
+         * @param atReadings for each register, its {@code counts} as judged at a reading's own stamp, and not at the instant before it
          */
-        public record CheckedSteps(WarySteps wary) implements Addition {}
+        public record CheckedSteps(WarySteps wary, List<List<Integer>> atReadings) implements Addition {}
 
         /**
          * The counter of one INCREASE. Its step is NULL where there is none, and negated where it may be a lifetime's total.
@@ -250,7 +252,7 @@ public sealed interface QueryPlan
         /** The same, on a stream that has had records. */
         public Sequence joiningLate() {
             if (addition instanceof CheckedSteps checked) {
-                return new Sequence(source, keyCount, new CheckedSteps(checked.wary.joiningLate()));
+                return new Sequence(source, keyCount, new CheckedSteps(checked.wary.joiningLate(), checked.atReadings));
             } else if (addition instanceof WarySteps wary) {
                 return new Sequence(source, keyCount, wary.joiningLate());
             } else if (addition instanceof Steps steps) {

@@ -116,9 +116,9 @@ final class Derivations {
                 .max(Comparator.naturalOrder())
                 .orElseThrow();
         Name name = ContentNames.of("results", Codec.of(Derivation.class).encode(derivation), cohort);
-        OwnTime ownTime = cadence.isOfRecords()
-                ? OwnTime.ofAll(inputs.stream().map(input -> input.schema().ownTime()))
-                : OwnTime.NONE;
+        OwnTime ownTime = OwnTime.ofAll(inputs.stream()
+                .map(input -> input.schema().ownTime())
+                .filter(time -> cadence.isOfRecords() || !time.goesByArrival()));
         return new Origin(
                 name,
                 name,

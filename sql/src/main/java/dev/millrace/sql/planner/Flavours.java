@@ -1,15 +1,15 @@
 package dev.millrace.sql.planner;
 
-import java.util.Collections;
-import java.util.Set;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Flavour;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.Operator;
 import dev.millrace.sql.syntax.SqlErrors;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
@@ -170,7 +170,9 @@ final class Flavours {
     private boolean isNarrow(Expr integer) {
         if (of(integer) == Flavour.WIDE || of(integer) == Flavour.NUMERIC) {
             return false;
-        } else if (integer.type() == ColumnType.INT || integer instanceof Expr.NullLiteral || narrowColumns.contains(integer)) {
+        } else if (integer.type() == ColumnType.INT
+                || integer instanceof Expr.NullLiteral
+                || narrowColumns.contains(integer)) {
             return true;
         }
         return integer instanceof Expr.Call call

@@ -217,9 +217,7 @@ public final class RequestPlanner {
                             streams, name, this::resultsOf, retentionMs, cohortOf(name, statement, replaces), budget))
                     .as(name, statement.start.getLine(), text, retentionMs, replaces);
         } catch (MillraceException fault) {
-            if (fault.code() != ErrorCode.BAD_SQL
-                    || existingQueries.apply(name) == null
-                    || resultsOf(name) == null) {
+            if (fault.code() != ErrorCode.BAD_SQL || existingQueries.apply(name) == null || resultsOf(name) == null) {
                 throw fault;
             }
             return new Statement.RepeatQuery(name, statement.start.getLine(), text, String.valueOf(fault.getMessage()));

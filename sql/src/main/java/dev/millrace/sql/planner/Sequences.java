@@ -1,5 +1,7 @@
 package dev.millrace.sql.planner;
 
+import static dev.millrace.sql.plan.OwnTime.STEP_MS;
+
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Watermark;
 import dev.millrace.sql.plan.Aggregate;
@@ -36,9 +38,6 @@ import org.jspecify.annotations.Nullable;
  * rest of the plan reads that as any query over results does.
  */
 final class Sequences {
-    /** Records that are given one by one go in windows of this length, which is an epoch of the lane that takes them. */
-    private static final long STEP_MS = 200;
-
     /** In the derived stream's rows. It is also where they are in a group row whose keys are the row's number and then those columns. */
     private static final int FIRST_COLUMN = Derivation.FIRST_BLOCK + 1;
 
@@ -182,6 +181,7 @@ final class Sequences {
         Expr isOwn = sorted.ofWhere(Picks.Kind.EITHER);
         List<QueryPlan.Sequence.Register> registers = new ArrayList<>();
         List<Integer> bare = new ArrayList<>();
+        List<List<Integer>> atReadings = new ArrayList<>();
         for (Expr.Call step : lags.stream().filter(Sequences::isStep).toList()) {
             Expr counter = step.operands().get(0);
             Expr filter = step.operands().get(1);
@@ -199,6 +199,8 @@ final class Sequences {
                                     testOfSteps(sorted.ofWhere(Picks.Kind.STEPS)),
                                     testOfSteps(sorted.of(filter, Picks.Kind.STEPS)))
                             : testOf(sorted.of(filter, Picks.Kind.STEPS))));
+            atReadings.add(testOf(
+                    trails ? sorted.ofWhere(Picks.Kind.STEPS) : Literals.TRUE, sorted.of(filter, Picks.Kind.STEPS)));
         }
         QueryPlan.Sequence.Steps steps = new QueryPlan.Sequence.Steps(
                 List.copyOf(registers),
@@ -206,7 +208,8 @@ final class Sequences {
                 testOf(isOwn, sorted.ofWhere(Picks.Kind.STEPS)),
                 sorted.possibleMeters(),
                 usualSlideMs);
-        return new QueryPlan.Sequence.CheckedSteps(new QueryPlan.Sequence.WarySteps(steps, List.copyOf(bare)));
+        return new QueryPlan.Sequence.CheckedSteps(
+                new QueryPlan.Sequence.WarySteps(steps, List.copyOf(bare)), List.copyOf(atReadings));
     }
 
     /** Steps that have a row of their own are judged at the instant before their reading. The others go with their record. */

@@ -75,6 +75,13 @@ final class Series {
      * be a lifetime's total and is out of proportion to the window's others.
      */
     Expr increase(Expr written, Expr filter, Token at) {
+        StreamColumns.OfResults results = columns.results();
+        if (results != null && results.ownTime() == OwnTime.OF_SORTED_RECORDS) {
+            throw SqlErrors.bad(
+                    at,
+                    "the rows of DISTINCT or LAG come just after their stamps, so INCREASE would count a reading at a window's end"
+                            + " a window late; take INCREASE of the stream itself, where a repeated reading adds nothing");
+        }
         Expr number = Types.requireNumber(written, "INCREASE", at);
         ColumnType type = Types.widened(number.type());
         Expr step = earlier(Operator.COUNTER_STEP, Types.cast(number, type), filter);

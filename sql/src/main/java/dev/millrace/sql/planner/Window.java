@@ -134,7 +134,7 @@ final class Window {
         Expr column = results.columns().find(time, place);
         if (results.columns().isArrival(column, place)) {
             return;
-        } else if (results.ownTime() != OwnTime.NONE) {
+        } else if (results.ownTime().goesByArrival()) {
             throw goesByArrival("a window", results.ownTime(), place);
         } else if (!ResultColumns.WINDOW_END.equals(column)) {
             throw SqlErrors.bad(place, "a window over results goes by their window_end");
