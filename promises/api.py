@@ -88,6 +88,11 @@ def read_lines(url, path, timeout=3.0):
         return Reply(200 if lines.ending == "complete" else NO_REPLY, lines.sent, now(), body)
 
 
+def is_routine_notice(line):
+    """Late rows and stalls give these in any run on a busy machine. A `lost` notice is never routine."""
+    return line.get("short", {}).get("cause") in ("late", "delayed")
+
+
 def subscribe(url, cursors, timeout=3.0, rest=None):
     """`cursors` maps each query's name to its `after`, or to None for "from now". `rest` has a name's other fields."""
     queries = [

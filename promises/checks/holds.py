@@ -30,7 +30,7 @@ def _joined(spans):
 def _awaited(attempts, signs):
     """The producers end together. If that is during a stall or just after one, the stream waits for them until they count as silent."""
     ended = max((attempt.got for attempt in attempts), default=0)
-    return [(ended, ended + _SILENCE_MS)] if any(ended < got + RETRIES_MS for _, got in signs) else []
+    return [(ended, ended + _SILENCE_MS)] if any(sent < ended < got + RETRIES_MS for sent, got in signs) else []
 
 
 def held_clock(spans, time):

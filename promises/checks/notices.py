@@ -143,6 +143,10 @@ def other_notices_have_a_cause(evidence):
                 kept = all(_may_pass_over(evidence, subscription, name) for name in _names_of(subscription, line))
                 yield unless(kept, lambda: f"{describe(subscription)} from {subscription.cursors}: {line} has no cause")
 
+    for story in evidence.events["story"]:
+        for line in (line for reading in story.readings for line in reading if _is("lost", line)):
+            yield f"{story.prefix}: {line} has no cause"
+
 
 def _may_pass_over(evidence, subscription, name):
     """The cursor has no `life`, and the name has had queries on both clocks."""
@@ -157,7 +161,7 @@ def marked_windows_are_told(evidence):
     """
     extents = sorted(marked_extents(evidence).get(evidence.run.stream, ()))
     marked_windows = cache(lambda name: _marked_windows(evidence, name, extents))
-    for subscription in (s for s in evidence.subscriptions if s.purpose not in ("SELECT", "tail", "kafka out")):
+    for subscription in (s for s in evidence.subscriptions if s.purpose not in ("SELECT", "kafka out")):
         passed = cursors_of(evidence, subscription)
         given, told = set(), defaultdict(list)
         for _, line in evidence.lines_of(subscription):

@@ -71,7 +71,7 @@ def eventually(what, attempt, seconds=PATIENCE_S):
 
 
 def results(url, name, through):
-    """Every line of the query but progress and notices, from its start until its progress reaches this time."""
+    """Every line of the query but progress and routine notices, from its start until its progress reaches this time."""
 
     def read():
         found = []
@@ -81,7 +81,7 @@ def results(url, name, through):
                     return [found]
                 if api.now() > lines.sent + PATIENCE_S * 1000:
                     break
-                if "query" in line and "short" not in line:
+                if line.keys() & {"query", "short"} and not api.is_routine_notice(line):
                     found.append(line)
 
     return eventually(f"{name} to reach {through} on {url}", read)[0]

@@ -92,7 +92,8 @@ class Target:
         """The first that is neither progress nor a notice."""
         with api.subscribe(self.url(), dict.fromkeys(queries, after), TIMEOUT_S) as lines:
             for line in map(json.loads, lines):
-                if not line.keys() & {"progress", "short"} or api.now() > lines.sent + TIMEOUT_S * 1000:
+                is_routine = "progress" in line or api.is_routine_notice(line)
+                if not is_routine or api.now() > lines.sent + TIMEOUT_S * 1000:
                     return line
         return {}
 

@@ -86,7 +86,8 @@ def _start_readers(run):
         run.repeat(partial(readers.visit, run), 0.3)
     run.repeat(readers.hopping_subscriber(run, [run.replay_query]), 0.1)
     run.repeat(partial(tools.select, run), 0.3)
-    run.repeat(partial(tools.tail, run), 0.5)
+    for template in ("sliding", "measured"):
+        run.repeat(partial(tools.tail, run, template), 0.5)
     run.repeat(partial(readers.ask_raised, run), 0.3)
     run.repeat(partial(readers.visit_brief_results, run), 0.5)
     run.repeat(partial(readers.sample_log, run), 0.3)

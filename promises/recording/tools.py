@@ -18,14 +18,14 @@ COULD_NOT_REACH = 3
 _FILE_ROWS = 3000
 
 
-def write_down(run, purpose, node, sent, cursors, lines, through):
-    texts = map(json.dumps, [*lines, {"progress": through}])
+def write_down(run, purpose, node, sent, cursors, lines, through, rest=None, notices_through=0):
+    texts = map(json.dumps, [*lines, {"progress": through, "notice_progress": notices_through}])
     run.recorder.write(
         "subscription",
         node=node,
         purpose=purpose,
         cursors=cursors,
-        rest={},
+        rest=rest or {},
         sent=sent,
         got=api.now(),
         status=200,
@@ -76,19 +76,22 @@ def run_until_killed(run, seconds, *arguments):
     return process.returncode, printed, complaints.decode()
 
 
-def tail(run, random):
+def tail(run, template, random):
     """`tail` is killed at any moment. Its cursor file must never be ahead of what it has printed."""
-    name = run.prefix + "sliding"
-    path = run.recorder.folder / "tail.cursor"
+    name = run.prefix + template
+    path = run.recorder.folder / f"{template}.cursor"
 
     def cursor():
-        return json.loads(path.read_text()).get(name, 0) if path.exists() else 0
+        saved = json.loads(path.read_text()) if path.exists() else {}
+        return saved.get(name, 0), saved.get("", {}).get("notices_after", {}).get(name, 0)
 
-    sent, after = api.now(), cursor()
+    sent, (after, notices_after) = api.now(), cursor()
     options = ["--from-start", "--json", "--cursor", path]
     code, printed, complaints = run_until_killed(run, random.uniform(1, 8), "tail", name, *options)
     run.recorder.write("tail", sent=sent, got=api.now(), code=code, printed=len(printed), complaints=complaints)
-    write_down(run, "tail", "any", sent, {name: after}, map(json.loads, printed.split(b"\n")[:-1]), cursor())
+    lines, (through, notices_through) = map(json.loads, printed.split(b"\n")[:-1]), cursor()
+    rest = {name: {"notices_after": notices_after}}
+    write_down(run, "tail", "any", sent, {name: after}, lines, through, rest, notices_through)
 
 
 def ingest_file(run, random):
