@@ -59,5 +59,5 @@ def causes(s):
     for stream, cause, a, z, queries in sorted(s.short, key=str):
         # A reader's notice reaches to the end of the last window that could hold the rows.
         reach = max([4000 * (s.life[n][0][0]["clock"] == "layer" or s.life[n][0][0]["shape"] == "reader") for n in queries if n in s.life], default=0)
-        if cause == "delayed": s.check("P25", a < z and all(s.troubled(t - reach, t + 1000, True) for t in range(a, z, 1000)), "a delayed notice has no cause", stream, a, z)
+        if cause == "delayed": s.check("P25", a < z and all(s.troubled(stream, t - reach, t + 1000, True) for t in range(a, z, 1000)), "a delayed notice has no cause", stream, a, z)
         else: s.check("P25 P45", cause == "lost" and any(s.in_doubt(s.life[n][0][0], a, z) for n in queries if n in s.life), "a lost notice has no cause", stream, cause, a, z, queries[:3])
