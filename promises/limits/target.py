@@ -89,7 +89,7 @@ class Target:
             return [json.loads(line) for line in lines]
 
     def first_line(self, *queries, after=0):
-        """The first that is neither progress nor a notice."""
+        """The first that is neither progress nor a routine notice."""
         with api.subscribe(self.url(), dict.fromkeys(queries, after), TIMEOUT_S) as lines:
             for line in map(json.loads, lines):
                 is_routine = "progress" in line or api.is_routine_notice(line)
