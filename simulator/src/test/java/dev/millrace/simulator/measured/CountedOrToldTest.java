@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -182,11 +183,12 @@ final class CountedOrToldTest {
             replay.jumpToTheEnd(Tracer.UNMATCHED_KEY);
             await(replay::isAnswered);
         }
-        long quiet = CLOSING_MS
-                + live.sent.stream().mapToLong(sent -> sent.ack().acceptedAt()).reduce(world.wallMs(), Math::max);
-        await(() -> holds.hasReached(quiet));
-        long end = holds.of(0).values().stream().reduce(quiet, Math::max);
-        await(() -> holds.hasReached(end));
+        long quiet =
+                live.sent.stream().mapToLong(sent -> sent.ack().acceptedAt()).reduce(world.wallMs(), Math::max);
+        // A hold is lengthened as it goes on, so its end is known only once the ticks have passed it.
+        LongSupplier closed = () -> holds.of(0).values().stream().reduce(quiet, Math::max) + CLOSING_MS;
+        await(() -> holds.hasReached(closed.getAsLong()));
+        long end = closed.getAsLong();
         watchers.add(new Watcher(fleet, names(), false));
         await(() -> watchers.stream().allMatch(watcher -> watcher.logTime >= end && watcher.noticeTime >= end));
         check(end);
