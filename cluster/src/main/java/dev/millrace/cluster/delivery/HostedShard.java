@@ -52,7 +52,7 @@ final class HostedShard implements ShardResults {
         ResultBlock results = store.append(from, to, computed);
         store.addStops(stops);
         if (results.windowCount() > 0 && view.topology().primaryOf(shard).equals(publisher.address())) {
-            timings.reach(Timings.Stage.CLOSED, shard.lane(), results.windowEnds()[0]);
+            timings.reach(Timings.Stage.RELEASED, shard.lane(), results.windowEnds()[0]);
         }
         for (Watch watch : watches.values()) {
             watch.cover(from, to);

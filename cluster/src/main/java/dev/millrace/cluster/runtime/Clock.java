@@ -18,6 +18,11 @@ public interface Clock {
         return steadyNanos();
     }
 
+    /** Runs the work. Where CPU time is accounted for, it is charged to the part of the node that this class belongs to. */
+    default void charge(Class<?> code, Runnable work) {
+        work.run();
+    }
+
     default long steadyMs() {
         return Math.floorDiv(steadyNanos(), 1_000_000);
     }

@@ -249,6 +249,10 @@ public final class Messenger {
     }
 
     private <Q, R> void dispatch(Route<Q, R> route, String from, Object message, long callId) {
+        environment.clock().charge(route.type(), () -> respond(route, from, message, callId));
+    }
+
+    private <Q, R> void respond(Route<Q, R> route, String from, Object message, long callId) {
         route.responder().respond(from, route.type().cast(message), reply -> {
             if (from.equals(address())) {
                 environment.loop().execute(() -> complete(callId, reply));
@@ -263,7 +267,7 @@ public final class Messenger {
         if (call != null) {
             call.timeout().cancel();
             health.onReply(call.to(), callId);
-            accept(call, reply);
+            environment.clock().charge(call.onReply().getClass(), () -> accept(call, reply));
         }
     }
 

@@ -18,6 +18,8 @@ public final class Timings {
         PARTIAL_ARRIVED,
         /** The shard's primary has its windows. */
         CLOSED,
+        /** The log has their place, so the primary may give them. */
+        RELEASED,
         /** They have reached the subscriber's node. */
         PUBLISHED,
         /** The subscriber's socket has taken them. */
@@ -72,6 +74,10 @@ public final class Timings {
         return queues.entrySet().stream()
                 .map(each -> new QueueCounts(each.getKey(), each.getValue().counts()))
                 .toList();
+    }
+
+    void charge(Class<?> code, Runnable work) {
+        clock.charge(code, work);
     }
 
     long nowNanos() {

@@ -33,20 +33,25 @@ public final class WorkQueue {
     }
 
     public <T extends @Nullable Object> void submit(Supplier<T> task, Consumer<T> then) {
+        submit(task.getClass(), task, then);
+    }
+
+    private <T extends @Nullable Object> void submit(Class<?> code, Supplier<T> task, Consumer<T> then) {
         unfinished++;
-        post(() -> {
+        post(code, () -> {
             T result = task.get();
             long doneAtNanos = timings.nowNanos();
             loop.execute(() -> {
                 timings.leave(Timings.Queue.LOOP, doneAtNanos);
                 unfinished--;
-                then.accept(result);
+                timings.charge(code, () -> then.accept(result));
             });
         });
     }
 
     public void run(Runnable task, Runnable then) {
         submit(
+                task.getClass(),
                 () -> {
                     task.run();
                     return true;
@@ -56,8 +61,12 @@ public final class WorkQueue {
 
     /** For a task whose end nobody waits for. It does not count in {@link #size}. */
     public void post(Runnable task) {
+        post(task.getClass(), task);
+    }
+
+    private void post(Class<?> code, Runnable task) {
         synchronized (tasks) {
-            tasks.add(task);
+            tasks.add(() -> timings.charge(code, task));
             if (tasks.size() > 1) {
                 return;
             }

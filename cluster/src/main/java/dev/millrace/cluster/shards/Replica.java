@@ -4,6 +4,7 @@ import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.delivery.ShardResults;
 import dev.millrace.cluster.reruns.RerunRequests;
 import dev.millrace.cluster.results.Spill;
+import dev.millrace.cluster.runtime.Timings;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
@@ -389,6 +390,7 @@ final class Replica {
         @Override
         public void results(long from, long to, ResultBlock block, List<QueryStop> stops) {
             if (isCurrent()) {
+                noteClosed(block);
                 gate.pass(from == 0 && block.windowCount() == 0 ? 0 : to, block, () -> append(from, to, block, stops));
             }
         }
@@ -406,6 +408,14 @@ final class Replica {
         @Override
         public LongFunction<Spill> spills() {
             return results.spills();
+        }
+
+        private void noteClosed(ResultBlock block) {
+            if (block.windowCount() > 0
+                    && block.windowEnds()[0] > resultsThrough
+                    && view.topology().primaryOf(shard).equals(context.environment().address())) {
+                context.environment().timings().reach(Timings.Stage.CLOSED, shard.lane(), block.windowEnds()[0]);
+            }
         }
 
         private void append(long from, long to, ResultBlock block, List<QueryStop> stops) {

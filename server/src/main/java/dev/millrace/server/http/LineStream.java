@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.text.JsonValues;
 import dev.millrace.server.runtime.Sockets;
+import dev.millrace.server.runtime.TaskCpu;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -43,7 +44,7 @@ final class LineStream {
     private final Channel channel;
     private final Runnable onEnd;
     private final ThreadTurns turns;
-    private final ThreadTurns.Taker turn = new ThreadTurns.Taker(this::writeChunk);
+    private final ThreadTurns.Taker turn = new ThreadTurns.Taker(() -> TaskCpu.OF_PROCESS.charge(LineStream.class, this::writeChunk));
     private final Sink sink = new Sink();
     private final JsonGenerator json;
     private final ArrayDeque<Sending> waiting = new ArrayDeque<>();

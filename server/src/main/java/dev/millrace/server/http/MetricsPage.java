@@ -7,6 +7,9 @@ import dev.millrace.cluster.status.Vitals;
 import dev.millrace.cluster.ticks.Accounts;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.StepCounts;
+import dev.millrace.server.runtime.Pools;
+import dev.millrace.server.runtime.TaskCpu;
+import dev.millrace.server.runtime.ThreadCpu;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -24,6 +27,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.stream.DoubleStream;
 
 /**
@@ -31,7 +35,11 @@ import java.util.stream.DoubleStream;
  * page is the same size in any cluster. A node that is never scraped never loads the library.
  */
 final class MetricsPage {
+    /** A page is too rare to be compiled, and takes milliseconds, for which an HTTP thread would read no records. Failures go to its future. */
+    static final Executor WRITER = Pools.newComputePool("metrics", 1, failure -> {});
+
     private static final double MS_PER_SECOND = 1000;
+    private static final double NANOS_PER_SECOND = 1e9;
 
     private final MetricSnapshots.Builder page = MetricSnapshots.builder();
 
@@ -55,6 +63,7 @@ final class MetricsPage {
         metrics.addCluster(vitals);
         metrics.addHttp(site);
         metrics.addProcess(vitals.health());
+        metrics.addCpu();
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         try {
             PrometheusTextFormatWriter.create().write(text, metrics.page.build());
@@ -182,6 +191,21 @@ final class MetricsPage {
         counter("millrace_gc_seconds", "Time spent collecting garbage.", collectingMs / MS_PER_SECOND);
         gauge("millrace_heap_used_bytes", "Heap in use, garbage included.", jvm.totalMemory() - jvm.freeMemory());
         gauge("millrace_heap_max_bytes", "The most that the heap may grow to.", jvm.maxMemory());
+    }
+
+    private void addCpu() {
+        Map<Labels, Double> threads = new TreeMap<>();
+        ThreadCpu.OF_PROCESS
+                .readMs()
+                .forEach((kind, ms) -> threads.put(Labels.of("threads", labelOf(kind)), ms / MS_PER_SECOND));
+        counters("millrace_thread_cpu_seconds", "CPU time used by each kind of thread.", threads);
+        Map<Labels, Double> tasks = new TreeMap<>();
+        for (TaskCpu.Total total : TaskCpu.OF_PROCESS.totals()) {
+            tasks.put(
+                    Labels.of("threads", labelOf(total.threads()), "cause", labelOf(total.cause())),
+                    total.nanos() / NANOS_PER_SECOND);
+        }
+        counters("millrace_task_cpu_seconds", "The part of the threads' CPU time that tasks used, by cause.", tasks);
     }
 
     private static String labelOf(Enum<?> value) {

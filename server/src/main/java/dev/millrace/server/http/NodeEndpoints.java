@@ -26,7 +26,8 @@ final class NodeEndpoints {
     static Call metrics(Request request) {
         return Call.withoutBody(() -> request.node()
                 .vitals()
-                .thenApplyAsync(vitals -> MetricsPage.of(vitals, request.site()), request.thread()));
+                .thenApplyAsync(vitals -> MetricsPage.of(vitals, request.site()), MetricsPage.WRITER)
+                .whenCompleteAsync((page, failure) -> {}, request.thread()));
     }
 
     /** Any answer will do: it shows that the node's loop is turning. */

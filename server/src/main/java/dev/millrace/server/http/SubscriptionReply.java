@@ -6,6 +6,7 @@ import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.records.WindowFrames;
+import dev.millrace.server.runtime.TaskCpu;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -67,7 +68,7 @@ final class SubscriptionReply implements Reply.Streamed, Subscriber {
     @Override
     public void deliver(List<ResultLine> lines, Runnable sent) {
         boolean isLast = !lines.isEmpty() && lines.get(lines.size() - 1) instanceof ResultLine.Failed;
-        thread.execute(() -> {
+        Runnable handOver = () -> {
             LineStream out = Objects.requireNonNull(stream);
             long raised = ResultText.bytesOf(lines, ResultLine.Raised.class::isInstance);
             long other = ResultText.bytesOf(lines, line -> true) - raised;
@@ -82,7 +83,8 @@ final class SubscriptionReply implements Reply.Streamed, Subscriber {
                     out.end();
                 }
             });
-        });
+        };
+        thread.execute(() -> TaskCpu.OF_PROCESS.charge(SubscriptionReply.class, handOver));
     }
 
     private SubscriptionReply attach(Subscription opened) {

@@ -60,7 +60,7 @@ public final class NettyLoop implements Loop {
     /** For callers that are already on the loop's thread. */
     public void runNow(Runnable task) {
         try {
-            task.run();
+            TaskCpu.OF_PROCESS.charge(task.getClass(), task);
         } catch (Throwable failure) {
             fail(failure);
         }

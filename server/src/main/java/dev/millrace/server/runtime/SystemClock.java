@@ -34,4 +34,9 @@ public final class SystemClock implements Clock {
     public long threadCpuNanos() {
         return Threads.BEAN.getCurrentThreadCpuTime();
     }
+
+    @Override
+    public void charge(Class<?> code, Runnable work) {
+        TaskCpu.OF_PROCESS.charge(code, work);
+    }
 }
