@@ -2,7 +2,9 @@ package dev.millrace.bench;
 
 import dev.millrace.bench.fault.Disruption;
 import dev.millrace.bench.measure.FleetMeter;
+import dev.millrace.bench.measure.NodeAccount;
 import dev.millrace.bench.measure.Percentiles;
+import dev.millrace.bench.measure.Phase;
 import dev.millrace.bench.measure.ProcessMeter;
 import dev.millrace.bench.reference.Hold;
 import java.util.List;
@@ -13,7 +15,7 @@ import java.util.Map;
  *
  * @param startedAt when the load began, by the driver's own clock
  * @param horizon the cluster's time up to which the ledger is complete
- * @param lagMs with {@code cores}, the driver's own
+ * @param lagMs with {@code cores}, the driver's own in the storm
  */
 record Drive(
         long startedAt,
@@ -24,6 +26,9 @@ record Drive(
         ProcessMeter.Usage nodeUsage,
         Percentiles lagMs,
         double cores,
+        Percentiles calmLagMs,
+        double calmCores,
         List<Disruption> disruptions,
         Map<String, FleetMeter.Usage> fleet,
-        List<Hold> holds) {}
+        List<Hold> holds,
+        Map<Phase, NodeAccount> accounts) {}

@@ -8,7 +8,9 @@ import dev.millrace.bench.fault.Recovery;
 import dev.millrace.bench.measure.Admissions;
 import dev.millrace.bench.measure.FleetMeter;
 import dev.millrace.bench.measure.Percentiles;
+import dev.millrace.bench.measure.Phase;
 import dev.millrace.bench.measure.ProcessMeter;
+import dev.millrace.bench.measure.StageAges;
 import dev.millrace.bench.workload.Load;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * @param failures why the run did not pass
  * @param routedShare by step, how much of its work was sent to another node; empty if the status was not followed
  * @param heldRate the highest rate that was accepted in full, and kept the bound, for 5 s on end
+ * @param marks how often subscribers were told that results may be short, by kind
+ * @param coresByCause the storm's add up to {@code engineCores}; empty where no node gave its account
+ * @param delayByStage by phase, lane and stage
  */
 public record Report(
         long offered,
@@ -49,7 +54,10 @@ public record Report(
         Map<String, FleetMeter.Usage> fleet,
         Admissions.Summary admission,
         Map<String, Double> routedShare,
-        long heldRate) {
+        long heldRate,
+        Map<String, Long> marks,
+        Map<Phase, Map<String, Double>> coresByCause,
+        Map<Phase, Map<String, Map<String, StageAges.Age>>> delayByStage) {
 
     /** The settings, as given or defaulted. */
     public record Run(
@@ -88,8 +96,19 @@ public record Report(
     /** How long it took to register all the standing queries, and single ones in the storm. */
     public record Registration(long allMs, Percentiles singleMs) {}
 
-    /** The driver's own share. Its lag, from a request's due time to its sending, is part of every delay. */
-    public record Driver(Percentiles lagMs, double cores, long checkMs) {}
+    /**
+     * The driver's own share, in the storm unless it is named for the calm.
+     *
+     * @param lagMs from a request's due time to its sending, which is part of every delay
+     * @param nanosPerRecord all its CPU time, subscribers included, for each record that was accepted
+     */
+    public record Driver(
+            Percentiles lagMs,
+            double cores,
+            long checkMs,
+            long nanosPerRecord,
+            Percentiles calmLagMs,
+            double calmCores) {}
 
     public String toJson() {
         try {

@@ -1,12 +1,19 @@
 package dev.millrace.bench;
 
 import dev.millrace.bench.fault.Recovery;
+import dev.millrace.bench.measure.CoresByCause;
 import dev.millrace.bench.measure.Delays;
 import dev.millrace.bench.measure.FleetMeter;
+import dev.millrace.bench.measure.LaneDelays;
 import dev.millrace.bench.measure.Percentiles;
+import dev.millrace.bench.measure.Phase;
+import dev.millrace.bench.measure.StageAges;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A report, for people. */
 public final class ReportText {
@@ -17,6 +24,8 @@ public final class ReportText {
     public static String of(Report report) {
         ReportText out = new ReportText();
         out.delays(report);
+        report.delayByStage().forEach(out::stages);
+        out.causes(report.coresByCause());
         out.faults(report.faults());
         out.fleet(report.fleet());
         out.totals(report);
@@ -29,6 +38,45 @@ public final class ReportText {
         report.delayMs().forEach(this::row);
         row("register one", report.registration().singleMs());
         row("driver lag", report.driver().lagMs());
+        row("driver lag, calm", report.driver().calmLagMs());
+    }
+
+    private void stages(Phase phase, Map<String, Map<String, StageAges.Age>> byLane) {
+        if (!byLane.isEmpty()) {
+            cells("%n%-22s", phase.label() + ", p50 / p99 ms", byLane.keySet().stream());
+        }
+        for (String stage : LaneDelays.STAGES) {
+            if (byLane.values().stream().anyMatch(ages -> ages.containsKey(stage))) {
+                cells("%-22s", stage, byLane.values().stream().map(ages -> age(ages.get(stage))));
+            }
+        }
+    }
+
+    private static String age(StageAges.@Nullable Age age) {
+        return age == null ? "" : String.format(Locale.ROOT, "%s / %5s", ms(age.p50()), ms(age.p99()));
+    }
+
+    private void causes(Map<Phase, Map<String, Double>> byPhase) {
+        List<String> causes = byPhase.values().stream()
+                .flatMap(cores -> cores.keySet().stream())
+                .distinct()
+                .toList();
+        if (causes.isEmpty()) {
+            return;
+        }
+        cells("%n%-22s", "cores, by cause", byPhase.keySet().stream().map(Phase::label));
+        for (String cause : causes) {
+            cells("%-22s", cause, byPhase.values().stream().map(cores -> cores(cores.getOrDefault(cause, 0.0))));
+        }
+        cells("%-22s", "all", byPhase.values().stream().map(cores -> cores(CoresByCause.sumOf(cores))));
+    }
+
+    private static String cores(double value) {
+        return String.format(Locale.ROOT, "%.3f", value);
+    }
+
+    private void cells(String headFormat, String head, Stream<String> cells) {
+        line(headFormat + "%s", head, cells.map("%16s"::formatted).collect(Collectors.joining()));
     }
 
     private void row(String label, Percentiles spread) {
@@ -89,6 +137,7 @@ public final class ReportText {
         line(
                 "Results   %,d windows checked in %,d ms (%,d rows): %,d wrong, %,d missing",
                 report.checked(), report.driver().checkMs(), report.resultRows(), report.wrong(), report.missing());
+        line("Marks     %s", report.marks().isEmpty() ? "none" : report.marks());
         if (report.engineCores() > 0) {
             line(
                     "Nodes     %.2f cores in the storm; %,d MB each after it, %,d MB at most",
@@ -97,8 +146,11 @@ public final class ReportText {
                     report.nodes().largestMemoryMb());
         }
         line(
-                "Driver    %.2f cores in the storm; seed %d",
-                report.driver().cores(), report.run().seed());
+                "Driver    %.2f cores in the storm, or %,d ns a record, and %.2f in the calm; seed %d",
+                report.driver().cores(),
+                report.driver().nanosPerRecord(),
+                report.driver().calmCores(),
+                report.run().seed());
         line("%s", report.passed() ? "PASSED" : "FAILED");
     }
 

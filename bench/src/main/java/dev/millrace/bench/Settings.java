@@ -70,6 +70,11 @@ public record Settings(
                 0);
     }
 
+    /** Whether nothing is done to the nodes, and they are not meant to be offered more than they can take. */
+    boolean isHealthy() {
+        return faults == null && !scenario.hinders() && !scenario.overloads() && load.doublingMs() == 0;
+    }
+
     Workload workload() {
         return mix == null
                 ? Workload.of(seed, load)

@@ -2,6 +2,7 @@ package dev.millrace.bench;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.millrace.bench.check.Ledger;
+import dev.millrace.bench.check.Marks;
 import dev.millrace.bench.driver.Share;
 import dev.millrace.bench.measure.NodeSamples;
 import dev.millrace.bench.measure.Percentiles;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A run that several drivers share. They never talk: they agree on a seed and a start, and are merged afterwards. */
 public final class Shares {
@@ -52,6 +54,7 @@ public final class Shares {
             Drive drive,
             List<Span> queries,
             List<String> wrong,
+            Marks.Summary marks,
             List<NodeSamples.Sample> statuses) {}
 
     /** When a query stood. The seed gives the rest of it. */
@@ -89,6 +92,7 @@ public final class Shares {
                         .map(live -> new Span(live.query().id(), live.startsAt(), live.endsAt()))
                         .toList(),
                 ledger.findings().examples(),
+                ledger.marks().summary(),
                 statuses.all());
         try {
             JSON.writeValue(folder.resolve(FILE).toFile(), saved);
@@ -116,6 +120,7 @@ public final class Shares {
                         planned.computeIfAbsent(span.id(), subject::passing), span.startsAt(), span.endsAt()));
             }
             share.wrong().forEach(ledger.findings()::addWrong);
+            ledger.marks().addAll(share.marks());
             shares.add(share);
         }
         shares.sort(Comparator.comparingInt(Saved::index));
@@ -165,13 +170,17 @@ public final class Shares {
                 first.nodes(),
                 first.registration(),
                 first.nodeUsage(),
-                drives.stream()
-                        .map(Drive::lagMs)
-                        .max(Comparator.comparingLong(Percentiles::p99))
-                        .orElseThrow(),
+                worst(drives.stream().map(Drive::lagMs)),
                 drives.stream().mapToDouble(Drive::cores).sum(),
+                worst(drives.stream().map(Drive::calmLagMs)),
+                drives.stream().mapToDouble(Drive::calmCores).sum(),
                 List.of(),
                 first.fleet(),
-                first.holds());
+                first.holds(),
+                first.accounts());
+    }
+
+    private static Percentiles worst(Stream<Percentiles> spreads) {
+        return spreads.max(Comparator.comparingLong(Percentiles::p99)).orElseThrow();
     }
 }

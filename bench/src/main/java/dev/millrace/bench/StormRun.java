@@ -13,7 +13,9 @@ import dev.millrace.bench.fault.Disruption;
 import dev.millrace.bench.fault.FaultInjector;
 import dev.millrace.bench.fault.FaultPlan;
 import dev.millrace.bench.measure.FleetMeter;
+import dev.millrace.bench.measure.NodeAccount;
 import dev.millrace.bench.measure.NodeSamples;
+import dev.millrace.bench.measure.Phase;
 import dev.millrace.bench.measure.ProcessMeter;
 import dev.millrace.bench.reference.Hold;
 import dev.millrace.bench.subject.Subject;
@@ -29,6 +31,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +54,15 @@ public final class StormRun {
         void run() throws InterruptedException;
     }
 
+    /** What the processes use in one phase. */
+    private record Meters(ProcessMeter nodes, ProcessMeter driver) {
+        Meters(Cluster cluster) {
+            this(
+                    new ProcessMeter(cluster::pids),
+                    new ProcessMeter(() -> List.of(ProcessHandle.current().pid())));
+        }
+    }
+
     private final Settings settings;
     private final Share share;
     private final Cluster cluster;
@@ -66,10 +78,10 @@ public final class StormRun {
     private final Churn churn;
     private final LateQueries late;
     private final NodeSamples nodeSamples = new NodeSamples();
-    private final ProcessMeter nodeMeter;
+    private final Scraper scraper;
+    private final Meters calm;
+    private final Meters storm;
     private final FleetMeter fleetMeter = new FleetMeter();
-    private final ProcessMeter driverMeter =
-            new ProcessMeter(() -> List.of(ProcessHandle.current().pid()));
     private final ExecutorService sideThreads = Executors.newCachedThreadPool();
     private volatile List<Disruption> disruptions = List.of();
 
@@ -90,7 +102,9 @@ public final class StormRun {
         stall = new Stall(settings.scenario().stalledSubscribers(), cluster);
         churn = new Churn(session, observer);
         late = new LateQueries(session, cluster, observer);
-        nodeMeter = new ProcessMeter(cluster::pids);
+        scraper = new Scraper(cluster);
+        calm = new Meters(cluster);
+        storm = new Meters(cluster);
     }
 
     /** Keeps files in the scratch folder, which must exist, and which the caller deletes. */
@@ -135,7 +149,7 @@ public final class StormRun {
             CompletableFuture<Void> sideWork = offerLoad(queries.size(), clock);
             horizon = awaitAnswers(clock, sideWork);
             failure = session.failure();
-            nodeMeter.sampleMemory();
+            storm.nodes().sampleMemory();
             if (failure.isEmpty() && share.definesQueries()) {
                 Thread.sleep(share.isAlone() ? 0 : Shares.LINGER_MS);
                 holds = readHolds();
@@ -152,12 +166,24 @@ public final class StormRun {
                 failure.stream().toList(),
                 cluster.urls().size(),
                 new Report.Registration(registerMs, churn.registration()),
-                nodeMeter.usage(),
-                producers.lag(),
-                driverMeter.usage().cores(),
+                storm.nodes().usage(),
+                producers.lag(Phase.STORM),
+                storm.driver().usage().cores(),
+                producers.lag(Phase.CALM),
+                calm.driver().usage().cores(),
                 disruptions,
                 fleetMeter.usage(),
-                holds);
+                holds,
+                Map.of(Phase.CALM, accountOf(Phase.CALM), Phase.STORM, accountOf(Phase.STORM)));
+    }
+
+    private NodeAccount accountOf(Phase phase) {
+        return NodeAccount.of(
+                scraper.growths(phase), metersOf(phase).nodes().usage().cores());
+    }
+
+    private Meters metersOf(Phase phase) {
+        return phase == Phase.CALM ? calm : storm;
     }
 
     private List<Hold> readHolds() {
@@ -176,6 +202,7 @@ public final class StormRun {
         if (share.definesQueries()) {
             observer.say(String.format(Locale.ROOT, "Registered %,d queries in %,d ms", queries.size(), registerMs));
             settings.scenario().exhibits(session.stream()).forEach(client::sql);
+            scraper.warmUp();
         }
         if (!share.isAlone()) {
             agreed.sleepUntil(-Shares.SUBSCRIBE_BEFORE_MS);
@@ -203,6 +230,7 @@ public final class StormRun {
                 beside("a fault", () -> injectFaults(clock)),
                 beside("reading the status", () -> meterFleet(clock)),
                 beside("reading the status", () -> followStatus(clock)),
+                beside("reading the metrics", () -> followMetrics(clock)),
                 beside("creating queries", () -> createLateQueries(clock)),
                 beside("the scenario", () -> hinderNodes(clock)));
         long records = 0;
@@ -214,9 +242,11 @@ public final class StormRun {
             long newRows = ledger.resultRows() - rows;
             records += newRecords;
             rows += newRows;
-            if (timeMs >= load.warmupMs() && timeMs <= load.stormEndMs()) {
-                nodeMeter.sampleCpu();
-                driverMeter.sampleCpu();
+            for (Phase phase : Phase.values()) {
+                if (timeMs >= phase.fromMs(load) && timeMs <= phase.untilMs(load)) {
+                    metersOf(phase).nodes().sampleCpu();
+                    metersOf(phase).driver().sampleCpu();
+                }
             }
             if (timeMs > 0) {
                 int region = workload.schedule().stormRegionAt(timeMs - 1);
@@ -250,6 +280,12 @@ public final class StormRun {
         for (long timeMs : List.of(settings.load().warmupMs(), settings.load().stormEndMs())) {
             clock.sleepUntil(timeMs);
             fleetMeter.sample(client.statusJson());
+        }
+    }
+
+    private void followMetrics(LoadClock clock) throws InterruptedException {
+        if (share.definesQueries()) {
+            scraper.follow(settings.load(), clock);
         }
     }
 

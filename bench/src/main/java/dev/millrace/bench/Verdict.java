@@ -6,15 +6,21 @@ import dev.millrace.bench.check.Ledger;
 import dev.millrace.bench.fault.FaultPlan;
 import dev.millrace.bench.fault.Recovery;
 import dev.millrace.bench.measure.Delays;
+import dev.millrace.bench.measure.LaneDelays;
+import dev.millrace.bench.measure.NodeAccount;
 import dev.millrace.bench.measure.NodeSamples;
 import dev.millrace.bench.measure.Percentiles;
+import dev.millrace.bench.measure.Phase;
+import dev.millrace.bench.measure.StageAges;
 import dev.millrace.bench.scenario.Measured;
 import dev.millrace.bench.subject.Subject;
 import dev.millrace.bench.workload.Workload;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 
 /** Checks a finished run, and makes its report. */
 record Verdict(Settings settings, Workload workload, Ledger ledger, Drive drive) {
@@ -51,6 +57,9 @@ record Verdict(Settings settings, Workload workload, Ledger ledger, Drive drive)
         }
         failures.addAll(findings.examples());
         failures.addAll(findings.shortfalls());
+        if (settings.isHealthy()) {
+            failures.addAll(ledger.marks().shortfalls());
+        }
         FaultPlan faults = settings.faults();
         List<Recovery> recoveries = Recovery.of(drive.disruptions(), delays);
         if (faults == null) {
@@ -84,11 +93,36 @@ record Verdict(Settings settings, Workload workload, Ledger ledger, Drive drive)
                 ledger.resultRows(),
                 drive.registration(),
                 drive.nodeUsage(),
-                new Report.Driver(drive.lagMs(), drive.cores(), checkMs),
+                driver(checkMs),
                 recoveries,
                 drive.fleet(),
                 ledger.admissions().summary(),
                 measured.nodes().routedShares(),
-                measured.heldRate());
+                measured.heldRate(),
+                ledger.marks().summary().byKind(),
+                byPhase((phase, account) -> account.cores()),
+                byPhase((phase, account) -> stagesByLane(delays.lanes(phase), account)));
+    }
+
+    private Report.Driver driver(long checkMs) {
+        long rate = ledger.admissions().summary().stormRate();
+        long nanosPerRecord = rate == 0 ? 0 : Math.round(drive.cores() * 1e9 / (double) rate);
+        return new Report.Driver(
+                drive.lagMs(), drive.cores(), checkMs, nanosPerRecord, drive.calmLagMs(), drive.calmCores());
+    }
+
+    private <T> Map<Phase, T> byPhase(BiFunction<Phase, NodeAccount, T> figure) {
+        Map<Phase, T> figures = new EnumMap<>(Phase.class);
+        drive.accounts().forEach((phase, account) -> figures.put(phase, figure.apply(phase, account)));
+        return figures;
+    }
+
+    private static Map<String, Map<String, StageAges.Age>> stagesByLane(LaneDelays delays, NodeAccount account) {
+        Map<String, Map<String, StageAges.Age>> lanes = new LinkedHashMap<>();
+        for (String lane : LaneDelays.LANES) {
+            lanes.put(lane, delays.around(lane, account.ages().getOrDefault(lane, Map.of())));
+        }
+        lanes.values().removeIf(Map::isEmpty);
+        return lanes;
     }
 }

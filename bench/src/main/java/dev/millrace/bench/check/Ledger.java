@@ -42,6 +42,7 @@ public final class Ledger {
     private final Spool windows;
     private final Spool refusals;
     private final Findings findings = new Findings();
+    private final Marks marks = new Marks();
     private final Map<Integer, LiveQuery> queries = new ConcurrentHashMap<>();
     private final LongAdder acceptedRows = new LongAdder();
     private final LongAdder resultRows = new LongAdder();
@@ -126,6 +127,10 @@ public final class Ledger {
 
     public Findings findings() {
         return findings;
+    }
+
+    public Marks marks() {
+        return marks;
     }
 
     public long acceptedRows() {

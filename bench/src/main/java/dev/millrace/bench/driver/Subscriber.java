@@ -74,15 +74,20 @@ final class Subscriber implements SubscriptionListener {
             }
         }
         session.ledger.addWindow(query, window.end(), digest.hash(), window.rowCount(), window.gap(), decodedAt);
+        if (window.gap()) {
+            session.ledger.marks().add("gap", session.nameOf(query), window.start(), window.end());
+        }
         observer.onWindow(query, window);
     }
 
-    /** Every window is checked against the acknowledged times, so a stall leaves none in doubt. */
+    @Override
+    public void onLoss(String query, long from, long to) {
+        session.ledger.marks().add("lost", query, from, to);
+    }
+
     @Override
     public void onShort(String query, Notice notice) {
-        if (notice.cause() != Notice.Cause.DELAYED) {
-            SubscriptionListener.super.onShort(query, notice);
-        }
+        session.ledger.marks().add(notice.cause().word() + "_notice", query, notice.from(), notice.to());
     }
 
     @Override

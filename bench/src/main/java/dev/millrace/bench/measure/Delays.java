@@ -31,6 +31,8 @@ public final class Delays {
     private final Map<String, Histogram> byLabel = new HashMap<>();
     private final Seconds resultSeconds = new Seconds();
     private final Seconds ackSeconds = new Seconds();
+    private final LaneDelays calmLanes = new LaneDelays();
+    private final LaneDelays stormLanes = new LaneDelays();
     private final Timeline resultTimeline;
     private final Timeline ackTimeline;
 
@@ -62,9 +64,11 @@ public final class Delays {
         if (stormRegion == Schedule.NO_REGION) {
             if (lastMs < schedule.load().warmupMs()) {
                 calm.recordValue(delayMs);
+                calmLanes.add(query, latenessMs, waitMs);
             }
             return;
         }
+        stormLanes.add(query, latenessMs, waitMs);
         (query.region() == stormRegion ? hot : cold).recordValue(delayMs);
         ofLabel(query.label()).recordValue(delayMs);
         Histogram literal = query.slideMs() == Query.INSTANT_MS ? literalAlerts : literalWindows;
@@ -90,6 +94,8 @@ public final class Delays {
         hot.add(other.hot);
         cold.add(other.cold);
         calm.add(other.calm);
+        calmLanes.addAll(other.calmLanes);
+        stormLanes.addAll(other.stormLanes);
         acks.add(other.acks);
         literalWindows.add(other.literalWindows);
         literalAlerts.add(other.literalAlerts);
@@ -149,6 +155,10 @@ public final class Delays {
 
     public List<Long> ackP99BySecond() {
         return ackSeconds.p99OfEach(stormSeconds());
+    }
+
+    public LaneDelays lanes(Phase phase) {
+        return phase == Phase.CALM ? calmLanes : stormLanes;
     }
 
     public Timeline resultTimeline() {

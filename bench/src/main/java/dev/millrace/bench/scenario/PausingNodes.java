@@ -17,6 +17,11 @@ final class PausingNodes extends OneCoreNodes {
     }
 
     @Override
+    public boolean hinders() {
+        return true;
+    }
+
+    @Override
     public void hinder(Pausable nodes, long fromMs, long untilMs, LoadClock clock) throws InterruptedException {
         Random random = new Random(clock.startedAt());
         List<Switch> switches = new ArrayList<>();

@@ -79,6 +79,11 @@ public interface Scenario {
         return 0;
     }
 
+    /** Whether it holds up nodes on purpose, so that results may rightly be marked. */
+    default boolean hinders() {
+        return false;
+    }
+
     /** Stops and resumes nodes between these times. It runs beside the load, on a thread of its own. */
     default void hinder(Pausable nodes, long fromMs, long untilMs, LoadClock clock) throws InterruptedException {}
 

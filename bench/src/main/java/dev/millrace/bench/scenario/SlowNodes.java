@@ -28,6 +28,11 @@ final class SlowNodes extends OneCoreNodes {
     }
 
     @Override
+    public boolean hinders() {
+        return true;
+    }
+
+    @Override
     public void hinder(Pausable nodes, long fromMs, long untilMs, LoadClock clock) throws InterruptedException {
         List<URI> all = nodes.urls();
         List<String> slow = all.subList(all.size() - tenthOf(all.size()), all.size()).stream()

@@ -1,11 +1,16 @@
 package dev.millrace.cli.storm;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.millrace.bench.Report;
+import dev.millrace.bench.ReportText;
 import dev.millrace.bench.Settings;
+import dev.millrace.bench.measure.CoresByCause;
+import dev.millrace.bench.measure.LaneDelays;
+import dev.millrace.bench.measure.Phase;
 import dev.millrace.bench.scenario.DemoStorm;
 import dev.millrace.bench.workload.Load;
 import dev.millrace.records.text.RecordFormat;
@@ -14,6 +19,7 @@ import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -40,5 +46,19 @@ class TestbedTest {
                 .toIterable()
                 .contains("offered", "accepted", "checked", "wrong", "missing", "engine_cores", "passed");
         assertThat(json.get("p99_ms").fieldNames()).toIterable().contains("hot", "cold", "alerts", "worst_5s", "ack");
+        assertThat(json.get("marks")).isEmpty();
+        Map<String, Double> cores = report.coresByCause().get(Phase.STORM);
+        assertThat(CoresByCause.sumOf(cores)).isCloseTo(report.engineCores(), within(0.0015));
+        for (String cause : List.of("requests", "batches", "ticks", "folding", "windows", "delivery", "compilers")) {
+            assertThat(json.at("/cores_by_cause/storm/" + cause).asDouble())
+                    .as(cause)
+                    .isPositive();
+        }
+        assertThat(json.at("/delay_by_stage/storm/whole_seconds").fieldNames())
+                .toIterable()
+                .containsExactlyElementsOf(LaneDelays.STAGES);
+        assertThat(json.at("/delay_by_stage/calm/alerts/decoded/samples").asLong())
+                .isPositive();
+        assertThat(ReportText.of(report)).contains("cores, by cause", "released", "Marks     none");
     }
 }

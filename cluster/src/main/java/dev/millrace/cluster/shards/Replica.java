@@ -413,7 +413,9 @@ final class Replica {
         private void noteClosed(ResultBlock block) {
             if (block.windowCount() > 0
                     && block.windowEnds()[0] > resultsThrough
-                    && view.topology().primaryOf(shard).equals(context.environment().address())) {
+                    && view.topology()
+                            .primaryOf(shard)
+                            .equals(context.environment().address())) {
                 context.environment().timings().reach(Timings.Stage.CLOSED, shard.lane(), block.windowEnds()[0]);
             }
         }

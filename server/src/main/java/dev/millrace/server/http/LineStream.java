@@ -44,7 +44,8 @@ final class LineStream {
     private final Channel channel;
     private final Runnable onEnd;
     private final ThreadTurns turns;
-    private final ThreadTurns.Taker turn = new ThreadTurns.Taker(() -> TaskCpu.OF_PROCESS.charge(LineStream.class, this::writeChunk));
+    private final ThreadTurns.Taker turn =
+            new ThreadTurns.Taker(() -> TaskCpu.OF_PROCESS.charge(LineStream.class, this::writeChunk));
     private final Sink sink = new Sink();
     private final JsonGenerator json;
     private final ArrayDeque<Sending> waiting = new ArrayDeque<>();
