@@ -5,7 +5,7 @@
 **Cause.** A voter knew a copy only by a log file whose `ctime` is later than its `mtime`. A tool that gives files new times leaves the two equal, as a write does.
 
 **Fix.** At each start a voter leaves an empty file whose name holds that file's own `mtime`, which it sets a minute back. A copy with new times breaks the match, and one with old times shows as before.
-The name changes with each start, so a tool that skips unchanged files cannot skip it.
+The name changes with each start, so a tool that skips unchanged files cannot skip it. The file lies beside the log's segments. At the top of the data folder it stayed in place when only the subfolders were put back, and an acknowledged record was lost untold.
 
 | Other signs | Why not |
 |---|---|
@@ -14,12 +14,12 @@ The name changes with each start, so a tool that skips unchanged files cannot sk
 | The time of birth | Java 17 does not give it everywhere, and copying over a file keeps it |
 | The time of each write, inside the log | It needs a tolerance, and a false copy on two voters stops the cluster |
 
-**`chmod -R` still looks like a restore.** It leaves each file with its inode, birth and `mtime`, and a new `ctime`. So does `cp -a` over the files that are there. No rule on times can tell the two apart, so both count as copies.
-The same holds for `chown` and `tar --atime-preserve`.
+**L51: `chmod -R` still looks like a restore.** It leaves each file with its inode, birth and `mtime`, and a new `ctime`. So does `cp -a` over the files that are there. No rule on times can tell the two apart, so both count as copies.
+The same holds for `chown`, `tar --atime-preserve` and a backup by hard links.
 
 **Not covered.** A folder that 0.3.0 wrote has no such file until its first start. A copy that was taken from a running node, and is put back before that node's next start by a tool that skips the unchanged file
-and keeps no times, shows nothing. Nor does a volume that is rolled back whole.
+and keeps no times, shows nothing. Nor does a copy with new times that leaves out empty files, or a volume that is rolled back whole.
 
-**Test.** `FileDiskTest.aFolderThatWasCopiedWithNewTimes...` copies in six ways.
+**Test.** `FileDiskTest.aFolderThatWasCopiedWithNewTimes...` copies in seven ways.
 
 **Cost.** Two syncs when a voter starts. Moving all folders with `cp -r` is now told as a possible loss, as it was with `cp -a`.

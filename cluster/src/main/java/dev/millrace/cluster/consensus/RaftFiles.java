@@ -76,7 +76,7 @@ final class RaftFiles {
         this.disk = disk;
         this.account = account;
         boolean restored = noteIfRestored(disk);
-        disk.markAsOriginal();
+        disk.markAsOriginal(LOG_FOLDER);
         snapshotFile = snapshotFile(disk);
 
         snapshotFile.first().spool().delete();

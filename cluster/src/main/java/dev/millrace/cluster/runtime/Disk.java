@@ -33,11 +33,11 @@ public interface Disk {
     /** Does nothing if the file is missing. */
     void delete(String path);
 
-    /** Whether the file was put here from a copy, as far as it or the folder still shows. A volume that was rolled back whole does not. */
+    /** Whether the file was put here from a copy, as far as it or its folder still shows. A volume that was rolled back whole does not. */
     boolean isCopy(String path);
 
-    /** Has the folder show any copy that is made from now on, and no longer one that was made before. */
-    void markAsOriginal();
+    /** Has the files in this folder show any copy that is made from now on, and no longer one that was made before. */
+    void markAsOriginal(String folder);
 
     long freeBytes();
 

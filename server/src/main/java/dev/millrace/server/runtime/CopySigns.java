@@ -17,13 +17,14 @@ import java.util.stream.Stream;
 
 /**
  * Tells a data folder that was copied from one that was not. A tool either keeps the time of each file's last write or does not, and each
- * way leaves a sign. The second needs a <em>witness</em>: an empty file whose name holds its own time.
+ * way leaves a sign. The second needs a <em>witness</em>: an empty file whose name holds its own time. It lies
+ * beside the files that it speaks for, so a restore of only some subfolders takes it along.
  */
 final class CopySigns {
     /** Not hidden, since a shell's {@code *} would leave it out of a copy. */
     private static final String WITNESS = "written-at-";
 
-    private static final String DRAFT = "witness.draft";
+    static final String DRAFT = "witness.draft";
     private static final long TIMES_OF_A_WRITE_WITHIN_MS = 10;
 
     /** So that a copy which is made at once has another time, however coarse the file system's are. */
@@ -63,8 +64,9 @@ final class CopySigns {
         }
     }
 
-    static boolean isWitness(String name) {
-        return name.startsWith(WITNESS);
+    /** A crash may leave the draft. */
+    static boolean isOwn(String name) {
+        return name.startsWith(WITNESS) || name.equals(DRAFT);
     }
 
     private static String nameFor(Path file) throws IOException {
@@ -73,7 +75,7 @@ final class CopySigns {
 
     private static List<Path> witnessesIn(Path folder) throws IOException {
         try (Stream<Path> entries = Files.list(folder)) {
-            return entries.filter(entry -> isWitness(entry.getFileName().toString()))
+            return entries.filter(entry -> entry.getFileName().toString().startsWith(WITNESS))
                     .toList();
         }
     }

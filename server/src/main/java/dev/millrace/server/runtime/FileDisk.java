@@ -93,19 +93,21 @@ public final class FileDisk implements Disk, AutoCloseable {
     public boolean isCopy(String path) {
         Path file = root.resolve(path);
         try {
-            return CopySigns.wasGivenItsOldTime(file) || CopySigns.hasNewTimes(root);
+            return CopySigns.wasGivenItsOldTime(file) || CopySigns.hasNewTimes(folderOf(file));
         } catch (IOException e) {
             throw IoErrors.failed("measure", file, e);
         }
     }
 
     @Override
-    public void markAsOriginal() {
+    public void markAsOriginal(String folder) {
+        Path draft = root.resolve(folder).resolve(CopySigns.DRAFT);
         try {
-            CopySigns.renewWitness(root);
-            sync(root);
+            Path place = durableFolderOf(draft);
+            CopySigns.renewWitness(place);
+            sync(place);
         } catch (IOException e) {
-            throw IoErrors.failed("write to", root, e);
+            throw IoErrors.failed("write to", folderOf(draft), e);
         }
     }
 
@@ -178,7 +180,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         try (Stream<Path> entries = Files.list(root.resolve(folder))) {
             return entries.filter(entry -> Files.isDirectory(entry) == ofFolders)
                     .map(entry -> entry.getFileName().toString())
-                    .filter(name -> !name.equals(LOCK_FILE) && !CopySigns.isWitness(name))
+                    .filter(name -> !name.equals(LOCK_FILE) && !CopySigns.isOwn(name))
                     .sorted()
                     .toList();
         } catch (NoSuchFileException e) {

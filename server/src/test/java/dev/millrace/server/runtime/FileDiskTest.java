@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.testkit.KnownBug;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -67,29 +68,42 @@ class FileDiskTest {
                 "cp -a data backup; cp -r backup/. data",
                 "cp -r data backup; rm -r data; mv backup data",
                 "cp -r data backup; rm -r data; cp -a backup data",
+                "cp -a data backup; rm -r data/a; cp -r backup/a data",
                 "tar cf backup data; rm -r data; tar xmf backup"
             })
     void aFolderThatWasCopiedWithNewTimesIsACopyUntilItIsMarkedAgain(String restore) throws Exception {
+        Path root = markedFolderAfter(restore);
+
+        try (FileDisk disk = FileDisk.lock(root);
+                Disk.File log = disk.open("a/log")) {
+            log.append(Bytes.of(new byte[1]));
+            assertThat(disk.isCopy("a/log")).isTrue();
+            disk.markAsOriginal("a");
+            assertThat(disk.isCopy("a/log")).isFalse();
+            assertThat(disk.list("a")).containsExactly("log");
+        }
+    }
+
+    @KnownBug("L51")
+    @Test
+    void aFolderWhoseModesWereChangedIsNoCopy() throws Exception {
+        try (FileDisk disk = FileDisk.lock(markedFolderAfter("sleep 0.1; chmod -R go-rwx data"))) {
+            assertThat(disk.isCopy("a/log")).isFalse();
+        }
+    }
+
+    private Path markedFolderAfter(String commands) throws Exception {
         Path root = folder.resolve("data");
         try (FileDisk disk = FileDisk.lock(root)) {
-            disk.open("log").close();
-            disk.markAsOriginal();
-            assertThat(disk.isCopy("log")).isFalse();
+            disk.markAsOriginal("a");
+            disk.open("a/log").close();
+            assertThat(disk.isCopy("a/log")).isFalse();
         }
-
-        Process shell = new ProcessBuilder("sh", "-ec", restore)
+        Process shell = new ProcessBuilder("sh", "-ec", commands)
                 .directory(folder.toFile())
                 .start();
         assertThat(shell.waitFor()).isZero();
-
-        try (FileDisk disk = FileDisk.lock(root);
-                Disk.File log = disk.open("log")) {
-            log.append(Bytes.of(new byte[1]));
-            assertThat(disk.isCopy("log")).isTrue();
-            disk.markAsOriginal();
-            assertThat(disk.isCopy("log")).isFalse();
-            assertThat(disk.list("")).containsExactly("log");
-        }
+        return root;
     }
 
     @Test

@@ -76,7 +76,7 @@ final class MountedDisk implements Disk {
 
     /** Here each file shows by itself that it is a copy. */
     @Override
-    public void markAsOriginal() {}
+    public void markAsOriginal(String folder) {}
 
     @Override
     public long freeBytes() {
