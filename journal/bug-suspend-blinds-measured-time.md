@@ -8,6 +8,8 @@
 **Fix.** While the voters' clocks show a later time than the cluster's, the leader looks at each request's median stamp (`StepWitness`). One that agrees with the clocks, and is too far ahead
 of the cluster, marks its stream. If no request has kept the old time for 2 s, the step is believed. The jump then marks the windows of the rows that were late meanwhile.
 
+Under a watermark that follows the data, any row that only the doubt makes late is such a witness. At first it had to be within 5 s of the clocks' watermark, so data that is always 20 s old was late for 5 minutes, with notices but no mark.
+
 | Rejected | Why |
 |---|---|
 | Believing a step of any length so | On one machine the producers share a wrong clock. Undoing a step of two days marks every window for four, while the doubt costs 5 minutes of marked results. The limit is an hour |

@@ -70,12 +70,21 @@ final class StepWitness {
             return;
         }
         for (long median : stamped.medians()) {
-            if (!agrees(rule, median, shownMs)) {
-                opposedAt = agrees(rule, median, time) ? time : opposedAt;
-            } else if (!agrees(rule, median, time) && median > time) {
+            if (isTooFarAhead(rule, median, time) && wouldCount(rule, median, shownMs)) {
                 blinded.add(streamId);
+            } else if (agrees(rule, median, time) && !agrees(rule, median, shownMs)) {
+                opposedAt = time;
             }
         }
+    }
+
+    /** A watermark that follows the data takes rows that are any way behind the clock. */
+    private static boolean wouldCount(Watermark rule, long stamp, long clock) {
+        return rule.followsData() ? !isTooFarAhead(rule, stamp, clock) : agrees(rule, stamp, clock);
+    }
+
+    private static boolean isTooFarAhead(Watermark rule, long stamp, long clock) {
+        return stamp > clock + rule.maxAheadMs();
     }
 
     private static boolean agrees(Watermark rule, long stamp, long clock) {

@@ -35,6 +35,21 @@ final class SuspendTest {
     }
 
     @Test
+    void soDoRowsThatAreAlwaysBehindTheClock() {
+        long lagMs = 20_000;
+        long stepMs = 900_000;
+        desk = new Desk(ON_DATA + countPer("1 s"));
+        send(-lagMs, 5_000);
+        desk.fleet.hosts().forEach(host -> host.stepClock(stepMs, false));
+        long wokeAt = desk.now() + stepMs;
+        send(stepMs - lagMs, 30_000);
+
+        assertThat(lateStamps).isNotEmpty().allMatch(stamp -> stamp < wokeAt - lagMs + 3_000);
+        assertLateRowsAreMarked();
+        assertThat(Desk.only(ResultLine.Window.class, lines())).last().matches(window -> !window.gap());
+    }
+
+    @Test
     void theNextLeaderKeepsTheNewTime() {
         begin(3, ON_CLOCK, 70_000);
         send(70_000, 10_000);
