@@ -195,6 +195,9 @@ final class BatchJudge {
         if (!(lookup instanceof ProducerTable.Lookup.Refusal)) {
             sources.note(streamId, producerId, stated, lookup instanceof ProducerTable.Lookup.Repeat, time);
         }
+        if (stated.through().isEnd() && lookup instanceof ProducerTable.Lookup.New) {
+            registry.watermarks().recovery().noteEnd(streamId, ProducerNumber.hashOf(producerId));
+        }
         return lookup;
     }
 }

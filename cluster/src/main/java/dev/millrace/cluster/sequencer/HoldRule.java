@@ -53,7 +53,7 @@ public final class HoldRule {
             if (decision instanceof Decision.AllHeldUp all) {
                 view.catalog().liveStreams().stream()
                         .filter(stream -> all.pastBound() || all.overdueMs() > Patience.of(stream))
-                        .forEach(stream -> cover(stream, time, 0, all.pastBound(), isThird));
+                        .forEach(stream -> cover(stream, time, until(time, 0), all.pastBound(), isThird));
                 if (isThird && (all.pastBound() || all.overdueMs() > Patience.MOST_MS)) {
                     view.catalog().liveStreams().forEach(stream -> noteStall(stream, proposal, time, 0));
                 }
@@ -71,12 +71,12 @@ public final class HoldRule {
         for (Envelope envelope : proposal.envelopes()) {
             if (envelope.submission() instanceof Submission.HeldUp sign) {
                 for (StreamInfo stream : streamsOf(sign)) {
-                    cover(stream, time, sign.retryAfterMs(), false, isThird);
+                    cover(stream, time, until(time, sign.retryAfterMs()), false, isThird);
                     lengthenDelay(stream, time);
                 }
             } else if (envelope.submission() instanceof Submission.Stalled stalled) {
                 for (StreamInfo stream : streamsOf(stalled.sign())) {
-                    cover(stream, time, stalled.sign().retryAfterMs(), false, isThird);
+                    cover(stream, time, until(time, stalled.sign().retryAfterMs()), false, isThird);
                     noteStall(stream, proposal, time, stalled.sign().retryAfterMs());
                 }
             } else if (envelope.submission() instanceof Submission.LateAsUsual usual) {
@@ -114,11 +114,14 @@ public final class HoldRule {
                 || (view.time() > 0 && proposal.decisions().contains(new Decision.BeginEdition(edition)));
     }
 
-    /** A source that is behind by its own word has no part in the cluster's delays, so it marks no window on {@code accepted_at}. */
+    /**
+     * A source that is behind by its own word has no part in the cluster's delays, so it marks no window on {@code accepted_at}. Nor does it
+     * need time for retries, since its next statement says that they have landed.
+     */
     private void waitForProducers(long time) {
-        watermarks.sources().awaitedAt(time).forEach(stream -> cover(stream, time, 0, false, true));
+        watermarks.sources().awaitedAt(time).forEach(stream -> cover(stream, time, Lane.WHOLE_SECONDS.epochEnd(time), false, true));
         for (StreamInfo stream : recovery.awaitedAt(time)) {
-            cover(stream, time, 0, false, true);
+            cover(stream, time, until(time, 0), false, true);
             lengthenDelay(stream, time);
         }
     }
@@ -231,7 +234,7 @@ public final class HoldRule {
         }
     }
 
-    private void cover(StreamInfo stream, long time, long waitMs, boolean pastBound, boolean isThird) {
+    private void cover(StreamInfo stream, long time, long until, boolean pastBound, boolean isThird) {
         if (!takesRecords(stream)) {
             return;
         }
@@ -239,7 +242,6 @@ public final class HoldRule {
         Holds holds = spells.holds();
         long before = view.time();
         long from = holds.clockAt(before);
-        long until = until(time, waitMs);
         if (stream.schema().watermark() == null) {
             // It has no clock to stop, so its alarms are marked from the first sign.
             mark(stream, from, until, false);

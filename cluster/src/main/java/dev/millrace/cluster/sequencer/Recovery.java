@@ -55,6 +55,11 @@ final class Recovery {
         }
     }
 
+    /** For a producer that says it has nothing more to send. */
+    void noteEnd(int streamId, long sender) {
+        producers.forget(streamId, sender);
+    }
+
     /** For each tick: the streams that must go on waiting for a producer. */
     List<StreamInfo> awaitedAt(long time) {
         List<Integer> streamIds =

@@ -192,6 +192,13 @@ final class SteadyProducers {
         count -= stream == null ? 0 : stream.present.size() + stream.awaited.size();
     }
 
+    void forget(int streamId, long id) {
+        OfStream stream = streams.get(streamId);
+        if (stream != null && (stream.present.remove(id) != null || stream.awaited.remove(id) != null)) {
+            count--;
+        }
+    }
+
     List<Saved> snapshot() {
         return streams.entrySet().stream()
                 .map(each -> new Saved(

@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Watermarks wait for the sources that say how far they have sent. */
 final class StatedProgressTest {
@@ -38,6 +40,41 @@ final class StatedProgressTest {
 
         assertThat(desk.view(0).spells(0).holds().all()).isEmpty();
         assertThat(desk.status().problems()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {2_500, 5_000, 15_000})
+    void aSourceThatUploadsLessOftenThanTheDelayIsWaitedForEachTimeAndMarksNothing(long periodMs) {
+        begin(ON_CLOCK + countPer("1 s"));
+        state("a", SentThrough.of(desk.now()));
+        for (int upload = 0; upload < 60_000 / periodMs; upload++) {
+            long oldest = desk.now();
+            desk.world.runFor(periodMs);
+            Condition stated = new Condition.Stated(SentThrough.of(desk.now()), null, true);
+            Ack ack = desk.send(new ProducerNumber("a", upload, stated), "{\"ts\":" + oldest + "}\n{\"ts\":" + desk.now() + "}");
+            assertThat(ack.late()).isZero();
+        }
+
+        assertThat(windows()).hasSizeGreaterThan(2).noneMatch(ResultLine.Window::gap);
+    }
+
+    @Test
+    void aProducerThatHasStatedItsEndIsNotAwaitedAfterARestart() {
+        begin(ON_CLOCK + countPer("1 s"));
+        for (int request = 0; request < 20; request++, desk.world.runFor(300)) {
+            desk.send(new ProducerNumber("batch", request), "{\"ts\":" + desk.now() + "}");
+        }
+        state("batch", SentThrough.END);
+        desk.fleet.hosts().forEach(Host::hold);
+        desk.fleet.hosts().forEach(host -> host.machine().kill());
+        desk.world.runFor(8_000);
+        desk.fleet.hosts().forEach(Host::release);
+        desk.world.runFor(3_000);
+        for (int request = 0; request < 60; request++, desk.world.runFor(300)) {
+            desk.send(desk.now());
+        }
+
+        assertThat(windows()).hasSizeGreaterThan(15).noneMatch(ResultLine.Window::gap);
     }
 
     @Test
