@@ -2,11 +2,14 @@ package dev.millrace.simulator.fault;
 
 import dev.millrace.cluster.Node;
 import dev.millrace.cluster.access.NodeApi;
+import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.simulator.fleet.Fleet;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.history.History;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Records when a damaged disk and another node's restart give the voters cause to doubt their log. */
@@ -22,10 +25,18 @@ final class BadDisks {
         this.history = history;
     }
 
-    /** Its node starts again on it, or is declared lost. */
+    /** Its node starts again on it. */
     void onDamage(Host host) {
         victim = host;
         damagedAt = logTime();
+    }
+
+    /** It counts as a bad disk only if it votes, and leaves the others a bare majority. */
+    void onDeclaredLost(Host host) {
+        List<String> voters = newestView().map(ClusterView::voters).orElse(List.of());
+        if (voters.isEmpty() || (voters.contains(host.address()) && voters.size() - 1 <= voters.size() / 2 + 1)) {
+            onDamage(host);
+        }
     }
 
     /** Its node runs on, and may come upon the damage at any later start. */
@@ -47,12 +58,16 @@ final class BadDisks {
         return node == null || !runningWhenMended.contains(node);
     }
 
-    /** The latest that a running node knows. */
     private long logTime() {
+        return newestView().map(ClusterView::time).orElse(0L);
+    }
+
+    /** Of the running nodes. */
+    private Optional<ClusterView> newestView() {
         return fleet.hosts().stream()
-                .mapToLong(
-                        host -> host.node() instanceof Node node ? node.view().time() : 0)
-                .max()
-                .orElse(0);
+                .map(Host::node)
+                .filter(Node.class::isInstance)
+                .map(node -> ((Node) node).view())
+                .max(Comparator.comparingLong(ClusterView::time));
     }
 }

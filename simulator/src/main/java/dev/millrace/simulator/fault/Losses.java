@@ -188,7 +188,7 @@ final class Losses {
         mended = false;
         long waitMs = dice.chance(0.3) ? 24_000 : dice.anyScale(100, 10_000);
         fleet.note(victim + " dies for good, and is declared lost in " + waitMs + " ms");
-        badDisks.onDamage(victim);
+        badDisks.onDeclaredLost(victim);
         fleet.takeAway(victim);
         if (fleet.hosts().size() < ClusterView.COPIES) {
             fleet.note(fleet.addHost() + " takes its place");
@@ -203,7 +203,7 @@ final class Losses {
         }
         mended = false;
         fleet.note(victim + " is down, and is declared lost");
-        badDisks.onDamage(victim);
+        badDisks.onDeclaredLost(victim);
         victim.hold();
         victim.machine().cutPower();
         operator.setStanding(
