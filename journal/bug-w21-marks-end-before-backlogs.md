@@ -85,7 +85,7 @@ Of `BacklogsTest`'s 54 cases, 45 passed before. Six of the other nine now end wh
 |---|---|
 | A producer gains nothing for over 10 minutes | Told in notices |
 | All producers of a watermark on the data stay behind together, and one then catches up. This was marked before | Told in notices. To judge them by the clock would mark a paced replay for 10 minutes after every pause |
-| On `accepted_at`, the backlog lands later than as long again as the stall | Its windows count what was accepted, unmarked. No stamp tells it from a real burst |
+| On `accepted_at`, the backlog lands later than as long again as the stall | Its windows count what was accepted, unmarked. No stamp tells it from a real burst. `alsoIfTheBacklogLandsOnlyAfterAWhile` stays marked as W21. A producer could be awaited until it has made up the rows of its former pace, but one that drops its rows in a stall never does, and would be marked for 10 minutes after each |
 
 The first stall after an upgrade is the upgrade itself, when no producer is known to be steady yet. Its backlog gets the plain hold, and then notices.
 

@@ -81,6 +81,30 @@ class SecondFoundingTest {
         nodes.forEach(node -> assertThatThrownBy(() -> init(node)).hasMessageContaining("already belongs"));
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2, 5, 20})
+    void ordersAtEveryNodeAtOnceFoundOneClusterEvenIfTheFounderThenLosesPower(long afterMs) {
+        NodeOptions options = awaitingInit(joining("n0:1", "n1:1", "n2:1"));
+        List<AtomicReference<Node>> nodes = options.join().stream()
+                .map(address -> start(world.machine(address), options))
+                .toList();
+        world.runFor(2_000);
+        List<CompletableFuture<Void>> replies =
+                nodes.stream().map(node -> node.get().init()).toList();
+        assertThat(world.runUntil(
+                        () -> replies.stream().anyMatch(reply -> reply.isDone() && !reply.isCompletedExceptionally()),
+                        3_000))
+                .isTrue();
+        world.runFor(afterMs);
+        founder.cutPower();
+        world.runFor(3_000);
+        AtomicReference<Node> again = start(founder, options);
+        world.runFor(10_000);
+
+        assertThat(statusOf(again).ready()).isTrue();
+        assertThat(statusOf(nodes.get(2)).nodes()).hasSize(3);
+    }
+
     @Test
     void anInitThatCameTooEarlyNamesWhoIsMissingAndFoundsNothingLater() {
         NodeOptions options = awaitingInit(joining("n0:1", "n1:1", "n2:1"));

@@ -13,8 +13,14 @@ import java.util.function.Consumer;
  */
 final class History {
     static final String FORK = "the history forked";
+    static final String NO_SNAPSHOT = "no snapshot can be taken";
 
     private final List<Long> commands = new ArrayList<>();
+    private boolean failsSnapshots;
+
+    void failSnapshots() {
+        failsSnapshots = true;
+    }
 
     int size() {
         return commands.size();
@@ -44,6 +50,9 @@ final class History {
 
         @Override
         public Image snapshot() {
+            if (failsSnapshots) {
+                throw new IllegalStateException(NO_SNAPSHOT);
+            }
             return new Point(applied, lastApplied());
         }
 

@@ -47,6 +47,16 @@ class RaftConsensusTest {
     }
 
     @Test
+    void aVoterStopsIfItsSnapshotFails() {
+        startSettled(THREE);
+        group.history.failSnapshots();
+
+        world.machine("n1").execute(group.node("n1")::takeSnapshot);
+
+        assertThatThrownBy(() -> world.runFor(100)).hasStackTraceContaining(History.NO_SNAPSHOT);
+    }
+
+    @Test
     void keepsItsLeaderThroughShortPausesSlowSyncsAndReturningNodes() {
         startSettled(THREE);
         String leader = leader();

@@ -14,6 +14,7 @@ import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.check.Repeatable;
 import dev.millrace.simulator.fleet.Host;
+import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
@@ -456,8 +457,15 @@ final class BacklogsTest {
         });
     }
 
+    @KnownBug("W21")
     @Test
     void alsoIfTheBacklogLandsOnlyAfterAWhile() {
+        beginWith("");
+        assertArrivalsAreMarked(this::landLate);
+    }
+
+    @Test
+    void whichAWatermarkShows() {
         begin(false);
         assertArrivalsAreMarked(this::landLate);
     }
