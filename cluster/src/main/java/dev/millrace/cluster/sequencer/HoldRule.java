@@ -119,7 +119,10 @@ public final class HoldRule {
      * need time for retries, since its next statement says that they have landed.
      */
     private void waitForProducers(long time) {
-        watermarks.sources().awaitedAt(time).forEach(stream -> cover(stream, time, Lane.WHOLE_SECONDS.epochEnd(time), false, true));
+        watermarks
+                .sources()
+                .awaitedAt(time)
+                .forEach(stream -> cover(stream, time, Lane.WHOLE_SECONDS.epochEnd(time), false, true));
         for (StreamInfo stream : recovery.awaitedAt(time)) {
             cover(stream, time, until(time, 0), false, true);
             lengthenDelay(stream, time);

@@ -51,7 +51,8 @@ final class StatedProgressTest {
             long oldest = desk.now();
             desk.world.runFor(periodMs);
             Condition stated = new Condition.Stated(SentThrough.of(desk.now()), null, true);
-            Ack ack = desk.send(new ProducerNumber("a", upload, stated), "{\"ts\":" + oldest + "}\n{\"ts\":" + desk.now() + "}");
+            Ack ack = desk.send(
+                    new ProducerNumber("a", upload, stated), "{\"ts\":" + oldest + "}\n{\"ts\":" + desk.now() + "}");
             assertThat(ack.late()).isZero();
         }
 
