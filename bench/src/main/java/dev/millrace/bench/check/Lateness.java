@@ -21,13 +21,13 @@ final class Lateness {
         byPane.merge(acceptedAt / PANE_MS, lateMs, Math::max);
     }
 
-    /** The longest among all requests, of any region, in a window's newest slide: one millisecond, or whole panes. */
+    /** The longest among all requests, of any region, in a window's newest slide: one millisecond, or the panes that it touches. */
     int longest(long windowEnd, int slideMs) {
         if (slideMs == Query.INSTANT_MS) {
             return byMillisecond.getOrDefault(windowEnd - 1, 0);
         }
         int longest = 0;
-        for (long pane = (windowEnd - slideMs) / PANE_MS; pane < windowEnd / PANE_MS; pane++) {
+        for (long pane = (windowEnd - slideMs) / PANE_MS; pane * PANE_MS < windowEnd; pane++) {
             longest = Math.max(longest, byPane.getOrDefault(pane, 0));
         }
         return longest;

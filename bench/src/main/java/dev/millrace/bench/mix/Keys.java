@@ -51,11 +51,19 @@ final class Keys {
         }
 
         Address range() {
-            return address("range", at -> within(at.run(LONGEST_RUN)));
+            return range(LONGEST_RUN);
+        }
+
+        Address range(int mostSites) {
+            return address("range", at -> within(at.run(mostSites)));
         }
 
         Address block() {
-            return address("block", at -> within(at.block(LONGEST_RUN)));
+            return block(LONGEST_RUN);
+        }
+
+        Address block(int sites) {
+            return address("block", at -> within(at.block(sites)));
         }
 
         Address notOutside() {

@@ -11,17 +11,19 @@ import java.util.function.Function;
 
 /** The mixes, by name. docs/benchmark.md says what each is there to stress. */
 public final class Mixes {
-    private static final Map<String, Function<Long, Mix>> BY_NAME = new TreeMap<>(Map.of(
-            "topics", seed -> topics(),
-            "web", seed -> web(),
-            "fleet", seed -> fleet(),
-            "process", seed -> process(),
-            "usage", seed -> usage(),
-            "latency", seed -> latency(),
-            "payments", seed -> payments(),
-            "assets", seed -> assets(),
-            "ticks", seed -> ticks(),
-            "drawn", DrawnMix::of));
+    private static final Map<String, Function<Long, Mix>> BY_NAME =
+            new TreeMap<>(Map.<String, Function<Long, Mix>>ofEntries(
+                    Map.entry("topics", seed -> topics()),
+                    Map.entry("web", seed -> web()),
+                    Map.entry("fleet", seed -> fleet()),
+                    Map.entry("process", seed -> process()),
+                    Map.entry("usage", seed -> usage()),
+                    Map.entry("latency", seed -> latency()),
+                    Map.entry("payments", seed -> payments()),
+                    Map.entry("assets", seed -> assets()),
+                    Map.entry("ticks", seed -> ticks()),
+                    Map.entry("drawn", DrawnMix::of),
+                    Map.entry("varied", VariedMix::of)));
 
     private Mixes() {}
 

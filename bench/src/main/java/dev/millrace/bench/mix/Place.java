@@ -29,7 +29,7 @@ final class Place {
     record Run(int first, int last) {}
 
     final RandomGenerator random;
-    private final int site;
+    private int site;
     private final Aim aim;
     private final Set<Integer> named = new TreeSet<>();
     private boolean missesLevel;
@@ -46,6 +46,11 @@ final class Place {
 
     int region() {
         return site / Grid.FEEDERS_PER_REGION;
+    }
+
+    /** To the same house on another street of its region. */
+    void moveToStreet(int street) {
+        site = region() * Grid.FEEDERS_PER_REGION + street * SITES_PER_STREET + site % SITES_PER_STREET;
     }
 
     int slot() {

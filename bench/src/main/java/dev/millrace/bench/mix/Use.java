@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 /** What queries are for. None gives over five rows a second from windows, so 40,000 stay within 200,000. */
 record Use(String label, Filters.Filter filter, Function<Place, Output> output) {
     /** The share of a site's records that set off one alert or alarm. */
-    private static final double RARE = 0.001;
+    static final double RARE = 0.001;
 
     private static final int[] SIZES_MS = {5000, 10_000, 30_000, 60_000};
 

@@ -24,8 +24,13 @@ class MixesTest {
         return Mixes.names();
     }
 
+    /** {@link VariedMixTest} has the other. */
+    static List<String> namesWithFewMatches() {
+        return names().stream().filter(name -> !name.equals("varied")).toList();
+    }
+
     @ParameterizedTest
-    @MethodSource("names")
+    @MethodSource("namesWithFewMatches")
     void queriesMatchOnlyTheSitesThatTheyNameAndAtMostTwentyMatchARecord(String name) {
         Mix mix = Mixes.named(name, 5);
         NaivePass pass = NaivePass.over(mix.layout(), draw(id -> mix.standing(5, id)), 1000, 5);
