@@ -5,16 +5,21 @@ import dev.millrace.cluster.view.Spells;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.engine.Lane;
 import dev.millrace.records.Watermark;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Each stream's last stall, and whether its backlog may still be landing. It has nothing from before the seventh edition. */
 final class Recovery {
     record Saved(List<Stall> stalls, List<SteadyProducers.Saved> producers) {}
+
+    /** Marks that outlast their stall by more than this are explained in the status. */
+    private static final long LONG_MARK_MS = 60_000;
 
     private final ClusterView view;
     private final Watermarks watermarks;
@@ -97,13 +102,26 @@ final class Recovery {
 
     /** For the cluster's status. */
     List<String> problems() {
+        return Stream.concat(producersBehind(), longMarks()).toList();
+    }
+
+    private Stream<String> longMarks() {
+        return stalls.values().stream()
+                .filter(stall -> stall.backlogUntil() > Math.max(view.time(), stall.signAt() + LONG_MARK_MS))
+                .mapToLong(Stall::backlogUntil)
+                .max()
+                .stream()
+                .mapToObj(until -> "Windows on accepted_at are marked until " + Instant.ofEpochMilli(until)
+                        + ", since the backlog of a long stall or shutdown may be landing in them.");
+    }
+
+    private Stream<String> producersBehind() {
         return stalls.keySet().stream()
                 .filter(streamId -> !isStalled(streamId, view.time()) && isInSpell(streamId, view.time()))
                 .filter(streamId -> producers.awaitedCount(streamId) > 0)
                 .map(streamId -> "Producers of "
                         + view.catalog().stream(streamId).name().written() + " that are still behind after a stall: "
-                        + producers.awaitedCount(streamId) + ". Its results wait for them, or are marked.")
-                .toList();
+                        + producers.awaitedCount(streamId) + ". Its results wait for them, or are marked.");
     }
 
     void forget(int streamId) {

@@ -16,6 +16,7 @@ import dev.millrace.simulator.check.Repeatable;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -497,6 +498,20 @@ final class BacklogsTest {
 
         // Starting takes a few seconds, which count twice.
         assertThat(desk.view(0).spells(0).delayedBefore() - restartedAt).isBetween(15_000L, 23_000L);
+    }
+
+    @Test
+    void statusSaysUntilWhenALongShutdownMarksThem() {
+        beginWith("");
+        restartAll(70_000);
+        desk.world.runFor(10_000);
+        String problem = String.join(" ", desk.status().problems());
+        desk.world.runFor(80_000);
+
+        Instant until = Instant.parse(problem.replaceAll(".*accepted_at are marked until (\\S+),.*", "$1"));
+        assertThat(desk.view(0).spells(0).delayedBefore() - until.toEpochMilli())
+                .isBetween(0L, 4_000L);
+        assertThat(desk.status().problems()).isEmpty();
     }
 
     @Test
