@@ -1,5 +1,7 @@
 package dev.millrace.cluster.fold;
 
+import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.runtime.Work;
 import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryAccount;
@@ -61,6 +63,7 @@ public final class Combiner implements Ticks.Listener {
     private final ShardMail mail;
     private final MemoryAccount memory;
     private final WorkQueue queue;
+    private final Clock clock;
     private final Map<Name, Gathering> gatherings = new LinkedHashMap<>();
     private long batchesSentDirect;
     private long batchesSentUp;
@@ -73,6 +76,7 @@ public final class Combiner implements Ticks.Listener {
         view = ticks.view();
         memory = environment.memory();
         queue = environment.newCpuQueue();
+        clock = environment.clock();
         messenger.on(PartialToCombine.class, (from, message) -> {
             batchesCombined += message.partial().covered().length;
             gather(message.partial());
@@ -150,8 +154,11 @@ public final class Combiner implements Ticks.Listener {
         }
         gathering.held = new ArrayList<>();
         gathering.heldBytes = 0;
-        Supplier<LanePartial> merge =
-                () -> LanePartial.merge(partials, pieces -> Engine.combine(gathering.lane, pieces));
+        Supplier<LanePartial> merge = () -> {
+            LanePartial merged = LanePartial.merge(partials, pieces -> Engine.combine(gathering.lane, pieces));
+            clock.count(Work.MERGED_BYTE, bytes);
+            return merged;
+        };
         Consumer<LanePartial> then = merged -> {
             share().giveBack(bytes);
             forward(merged, gathering.place);

@@ -232,7 +232,7 @@ final class Family {
                 .map(query -> query.registration().inPartition(0))
                 .toList();
         Map<Edition, Long> editions = view.editions();
-        FoldWorker made = new FoldWorker(queue, 1, () -> 0, node.environment().memory());
+        FoldWorker made = new FoldWorker(queue, 1, () -> 0, node.environment());
         made.change(graph -> {
             graph.pauseWith(this::pause);
             editions.forEach(graph::changeRulesAt);

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.fold;
 
+import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.LargeArrays;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
@@ -53,10 +54,11 @@ final class FoldWorker {
     private int overflowsKnown;
     private boolean retired;
 
-    FoldWorker(WorkQueue queue, int partitions, LongSupplier cpuNanos, MemoryAccount memory) {
+    FoldWorker(WorkQueue queue, int partitions, LongSupplier cpuNanos, Environment environment) {
+        MemoryAccount memory = environment.memory();
         this.queue = queue;
         this.cpuNanos = cpuNanos;
-        bench = new Workbench(partitions);
+        bench = new Workbench(partitions, environment.clock()::count);
         workspaceBytes = Math.min(WORKSPACE_BYTES, memory.share(MemoryUse.FOLDS).limitBytes() / 32);
         mostScratchBytes = memory.share(MemoryUse.FOLDS).limitBytes() / 2;
         holding = memory.share(MemoryUse.FOLDS).newHolding();

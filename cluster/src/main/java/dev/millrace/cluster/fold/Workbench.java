@@ -1,5 +1,7 @@
 package dev.millrace.cluster.fold;
 
+import java.util.function.ObjLongConsumer;
+import dev.millrace.cluster.runtime.Work;
 import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.engine.Engine;
 import dev.millrace.engine.Lane;
@@ -22,6 +24,7 @@ final class Workbench {
     private static final long BYTES_PER_MS = 25_000;
 
     final MegaGraph graph;
+    final ObjLongConsumer<Work> counter;
     final List<OpenPartial> live = new ArrayList<>();
 
     /** How many batches have been given up, and the last one's stream. */
@@ -35,7 +38,8 @@ final class Workbench {
     /** By lane, the end of the last epoch whose bulk went ahead. */
     private final Map<Lane, Long> sentAheadOf = new EnumMap<>(Lane.class);
 
-    Workbench(int partitions) {
+    Workbench(int partitions, ObjLongConsumer<Work> counter) {
+        this.counter = counter;
         graph = Engine.newGraph(partitions);
     }
 

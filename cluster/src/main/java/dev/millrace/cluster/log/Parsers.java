@@ -1,5 +1,6 @@
 package dev.millrace.cluster.log;
 
+import dev.millrace.cluster.runtime.Work;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.FadingSum;
@@ -41,6 +42,7 @@ final class Parsers {
                         () -> {
                             long beganNanos = clock.threadCpuNanos();
                             Runnable nextStep = task.get();
+                            clock.count(Work.BODY_BYTE, bytes);
                             return new Parsed(nextStep, clock.threadCpuNanos() - beganNanos);
                         },
                         parsed -> {

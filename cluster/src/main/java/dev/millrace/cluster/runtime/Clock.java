@@ -23,6 +23,9 @@ public interface Clock {
         work.run();
     }
 
+    /** Says that the calling thread has just done so much work. Real time has passed by itself, but simulated time passes by this. */
+    default void count(Work work, long amount) {}
+
     default long steadyMs() {
         return Math.floorDiv(steadyNanos(), 1_000_000);
     }

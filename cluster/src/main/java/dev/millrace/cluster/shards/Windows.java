@@ -1,5 +1,7 @@
 package dev.millrace.cluster.shards;
 
+import java.util.function.ObjLongConsumer;
+import dev.millrace.cluster.runtime.Work;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.delivery.ShardResults;
 import dev.millrace.cluster.results.Spill;
@@ -92,6 +94,7 @@ final class Windows {
     private Stops stops;
     private final Handovers handovers = new Handovers();
     private final Spills spills;
+    private final ObjLongConsumer<Work> counter;
     private final long pieceBytes;
     private final StepLimits limiter;
     private final Departures departures;
@@ -148,6 +151,7 @@ final class Windows {
         spills = new Spills(output.spills(), startTime);
         pieceBytes = context.environment().memory().pieceBytes();
         this.id = id;
+        counter = context.environment().clock()::count;
         stepName = "a step of shard " + id;
         loop = context.environment().loop();
         shard = Engine.newShard(id.lane(), context.view().shardMap().keysOf(id));
@@ -272,6 +276,7 @@ final class Windows {
         step(() -> {
             limit(limits, epochEnd);
             shard.merge(epochEnd, partial);
+            counter.accept(Work.MERGED_BYTE, partial.length());
         });
         steps.add(() -> {
             inboxes.giveBack(partial.length());
@@ -348,13 +353,16 @@ final class Windows {
             return;
         }
         StepLimits.Limits applied = limiter.limitsAfter(from, retainedBytes);
+        boolean closesEpoch = id.lane().epochStart(to) > from;
         changedSinceAdvance = false;
         wasBusy = true;
         growingBytes.addAndGet(growthBytes);
         submit(
                 () -> {
                     limit(applied, to);
+                    long closingBytes = shard.retainedBytes();
                     ResultBlock results = handovers.trim(shard.advanceTo(to), to);
+                    counter.accept(Work.CLOSED_BYTE, closesEpoch ? closingBytes : 0);
                     chargeState();
                     settledBytes = retainedBytes;
                     outgrown.addAll(shard.takeOutgrown());
@@ -387,7 +395,11 @@ final class Windows {
     /** Only straight after an advance to this time, or a restore. */
     void checkpoint(long time, long nextTickIndex) {
         submit(
-                () -> new Checkpoint(time, nextTickIndex, shard.checkpoint(), 0, shard.retainedBytes()),
+                () -> {
+                    Bytes saved = shard.checkpoint();
+                    counter.accept(Work.CHECKPOINT_BYTE, saved.length());
+                    return new Checkpoint(time, nextTickIndex, saved, 0, shard.retainedBytes());
+                },
                 made -> limiter.release(() -> output.checkpoint(made)));
     }
 

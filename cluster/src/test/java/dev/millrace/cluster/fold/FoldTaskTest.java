@@ -35,7 +35,7 @@ class FoldTaskTest {
                             .get(0))
             .schema();
 
-    private final Workbench bench = new Workbench(ClusterView.PARTITIONS);
+    private final Workbench bench = new Workbench(ClusterView.PARTITIONS, (work, amount) -> {});
     private final List<LanePartial> sent = new ArrayList<>();
     private long queryCount;
     private long nextKey;
