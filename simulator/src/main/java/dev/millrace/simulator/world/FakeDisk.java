@@ -1,5 +1,6 @@
 package dev.millrace.simulator.world;
 
+import org.jspecify.annotations.Nullable;
 import dev.millrace.records.wire.Bytes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,6 +37,7 @@ public final class FakeDisk {
     private double nanosPerByte;
     private boolean ignoresSyncs;
     private boolean broken;
+    private @Nullable Cellar cellar;
 
     FakeDisk(RandomGenerator random) {
         this.random = random;
@@ -65,6 +67,11 @@ public final class FakeDisk {
     /** Plants a bug, to show that a test would notice a missing sync. */
     public void setIgnoresSyncs(boolean ignores) {
         ignoresSyncs = ignores;
+    }
+
+    /** Moves what is synced out of the heap. No node can tell. Call it once. */
+    public void setCellar(Cellar store) {
+        cellar = store;
     }
 
     public List<String> paths() {
@@ -169,6 +176,9 @@ public final class FakeDisk {
     void sync(FakeFile file) {
         if (!ignoresSyncs) {
             file.sync();
+        }
+        if (cellar != null) {
+            file.stowIn(cellar);
         }
     }
 

@@ -1,14 +1,12 @@
 package dev.millrace.simulator.world;
 
 import dev.millrace.records.wire.Bytes;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.random.RandomGenerator;
 
 /** A file's bytes, and how many of them are safe from a power cut. */
 final class FakeFile {
-    private byte[] bytes = new byte[0];
-    private int size;
+    private final FileBytes bytes = new FileBytes();
     private int syncedSize;
 
     /** The bytes that a failed sync gave up on. They can be read until the power goes, and no later sync saves them. */
@@ -20,35 +18,35 @@ final class FakeFile {
     boolean isCopy;
 
     int size() {
-        return size;
+        return bytes.size();
     }
 
     void append(Bytes more) {
         isCopy = false;
-        if (size + more.length() > bytes.length) {
-            bytes = Arrays.copyOf(bytes, Math.max(size + more.length(), 2 * bytes.length));
-        }
-        System.arraycopy(more.array(), more.offset(), bytes, size, more.length());
-        size += more.length();
+        bytes.append(more);
     }
 
     byte[] read(long position, int length) {
-        return Arrays.copyOfRange(bytes, (int) Math.min(position, size), (int) Math.min(position + length, size));
+        return bytes.read((int) Math.min(position, size()), (int) Math.min(position + length, size()));
     }
 
     void truncate(long newSize) {
         isCopy = false;
-        size = (int) Math.min(size, newSize);
-        syncedSize = Math.min(syncedSize, size);
-        abandoned.clear(size, Integer.MAX_VALUE);
+        bytes.truncate((int) Math.min(size(), newSize));
+        syncedSize = Math.min(syncedSize, size());
+        abandoned.clear(size(), Integer.MAX_VALUE);
     }
 
     void sync() {
-        syncedSize = size;
+        syncedSize = size();
+    }
+
+    void stowIn(Cellar cellar) {
+        bytes.stowIn(cellar);
     }
 
     void failSync() {
-        abandoned.set(syncedSize, size);
+        abandoned.set(syncedSize, size());
     }
 
     void rewriteFrom(long position) {
@@ -58,15 +56,16 @@ final class FakeFile {
 
     /** The unsynced tail is lost, cut short, garbled, left with a hole of zeros, or kept. */
     void losePower(RandomGenerator random) {
-        abandoned.stream().forEach(place -> bytes[place] = 0);
+        abandoned.stream().forEach(place -> bytes.zero(place, place + 1));
         abandoned.clear();
+        int size = size();
         if (size > syncedSize) {
             int somewhere = random.nextInt(syncedSize, size);
             switch (random.nextInt(6)) {
-                case 0, 1 -> size = syncedSize;
-                case 2 -> size = somewhere;
+                case 0, 1 -> bytes.truncate(syncedSize);
+                case 2 -> bytes.truncate(somewhere);
                 case 3 -> flipBit(syncedSize, random);
-                case 4 -> Arrays.fill(bytes, somewhere, random.nextInt(somewhere, size) + 1, (byte) 0);
+                case 4 -> bytes.zero(somewhere, random.nextInt(somewhere, size) + 1);
                 default -> {}
             }
         }
@@ -74,13 +73,12 @@ final class FakeFile {
     }
 
     void flipBit(int from, RandomGenerator random) {
-        bytes[random.nextInt(from, size)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+        bytes.flip(random.nextInt(from, size()), 1 << random.nextInt(Byte.SIZE));
     }
 
     FakeFile copy() {
         FakeFile copy = new FakeFile();
-        copy.bytes = Arrays.copyOf(bytes, size);
-        copy.size = size;
+        copy.bytes.append(Bytes.of(read(0, size())));
         copy.syncedSize = syncedSize;
         return copy;
     }

@@ -28,6 +28,8 @@ public final class FakeNetwork {
     private final Map<Connection, Long> lastArrivalNanos = new HashMap<>();
     private final Map<Link, Pipe> wires = new HashMap<>();
     private final Map<String, Pipe> stacks = new HashMap<>();
+    private final Map<Connection, SharedConnection> betweenCards = new HashMap<>();
+    private long connectionBytesPerSecond = Long.MAX_VALUE;
     private BiPredicate<String, String> narrowLinks = (from, to) -> false;
     private double nanosPerByte;
     private long packetNanos;
@@ -63,6 +65,16 @@ public final class FakeNetwork {
     public void setBandwidth(BiPredicate<String, String> links, long bytesPerSecond) {
         narrowLinks = links;
         nanosPerByte = 1e9 / bytesPerSecond;
+    }
+
+    /** Limits each connection between machines that {@linkplain Machine#fitCard have cards}. Call it before any starts. */
+    public void setConnectionBandwidth(long bytesPerSecond) {
+        connectionBytesPerSecond = bytesPerSecond;
+    }
+
+    /** Runs a step after the usual delay of a link, for traffic with something that is no machine. */
+    public void afterDelay(Runnable step) {
+        world.events().add(random.nextLong(minDelayNanos, maxDelayNanos + 1), step);
     }
 
     /** Each frame takes this long of its sender's time and of its receiver's, and a machine handles one at a time. */
@@ -139,15 +151,35 @@ public final class FakeNetwork {
         if (cutLinks.contains(link) || happens(lossRate)) {
             return;
         }
-        long sentNanos = throughStack(from);
-        if (narrowLinks.test(from, to)) {
+        Connection connection = new Connection(link, traffic);
+        if (!hasCards(link)) {
+            transmit(connection, frame);
+            return;
+        }
+        SharedConnection shared = betweenCards.computeIfAbsent(
+                connection,
+                unused -> new SharedConnection(
+                        world.events(), world.machine(from).card(), world.machine(to).card(), connectionBytesPerSecond));
+        if (shared.waitingBytes() <= MOST_WAITING_BYTES) {
+            shared.send(frame.length(), () -> transmit(connection, frame));
+        }
+    }
+
+    private boolean hasCards(Link link) {
+        return world.machine(link.from()).hasCard() && world.machine(link.to()).hasCard();
+    }
+
+    private void transmit(Connection connection, Bytes frame) {
+        Link link = connection.link();
+        Traffic traffic = connection.traffic();
+        long sentNanos = throughStack(link.from());
+        if (narrowLinks.test(link.from(), link.to())) {
             Pipe wire = wires.computeIfAbsent(link, unused -> new Pipe());
             if (wire.freeAtNanos(traffic) - sentNanos > MOST_WAITING_BYTES * nanosPerByte) {
                 return;
             }
             sentNanos = wire.pass(sentNanos, (long) (frame.length() * nanosPerByte), traffic);
         }
-        Connection connection = new Connection(link, traffic);
         deliver(connection, frame, sentNanos);
         if (happens(repeatRate)) {
             deliver(connection, frame, sentNanos);
@@ -167,7 +199,7 @@ public final class FakeNetwork {
             delayNanos =
                     lastArrivalNanos.merge(connection, world.nowNanos() + delayNanos, Math::max) - world.nowNanos();
         }
-        Runnable receive = () -> world.machine(link.to()).ifUp(node -> node.receive(link.from(), frame));
+        Runnable receive = () -> world.machine(link.to()).ifUp(node -> node.receive(link.from(), frame, connection.traffic()));
         world.events()
                 .add(
                         delayNanos,

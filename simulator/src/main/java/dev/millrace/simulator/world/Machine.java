@@ -1,5 +1,6 @@
 package dev.millrace.simulator.world;
 
+import java.util.Objects;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.records.Invariants;
@@ -25,6 +26,9 @@ public final class Machine {
     private long backgroundWaitNanos;
     private long clockErrorMs;
     private boolean powered = true;
+    private @Nullable CpuCosts cpuCosts;
+    private @Nullable NetworkCard card;
+    private long cpuNanosUsed;
 
     Machine(World world, String address, SplittableRandom random) {
         this.world = world;
@@ -106,6 +110,33 @@ public final class Machine {
         cpuCount = count;
     }
 
+    /**
+     * Gives the node a real one's threads, which share its cores, and makes all their work take time, the loop's too. It replaces the
+     * other costs of tasks. Takes effect at the next start.
+     */
+    public void setCpuCosts(CpuCosts costs) {
+        cpuCosts = costs;
+    }
+
+    /** What the {@linkplain #setCpuCosts costs} of all its starts have come to. */
+    public long cpuNanosUsed() {
+        return cpuNanosUsed;
+    }
+
+    /** Runs a task on a thread that serves clients, at this cost, unless the node is down or goes down first. */
+    public void serveClient(long cpuNanos, Runnable task) {
+        ifUp(running -> running.serveClient(cpuNanos, task));
+    }
+
+    /** Limits what it sends to all machines that have a card, and what it receives from them. Call it once. */
+    public void fitCard(long bytesPerSecond) {
+        card = new NetworkCard(world.events(), bytesPerSecond);
+    }
+
+    public NetworkCard card() {
+        return Objects.requireNonNull(card, "a card has been fitted");
+    }
+
     /** As in {@link MemoryAccount}. Takes effect at the next start. */
     public void setMemory(long planned, long heap) {
         plannedBytes = planned;
@@ -128,8 +159,21 @@ public final class Machine {
     }
 
     /** A machine with no power is merely silent. */
-    boolean refusesConnections() {
+    public boolean refusesConnections() {
         return powered && process == null;
+    }
+
+    boolean hasCard() {
+        return card != null;
+    }
+
+    @Nullable
+    CpuCosts cpuCosts() {
+        return cpuCosts;
+    }
+
+    void noteCpuUsed(long nanos) {
+        cpuNanosUsed += nanos;
     }
 
     long wallMs() {

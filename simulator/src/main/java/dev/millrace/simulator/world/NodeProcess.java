@@ -1,5 +1,6 @@
 package dev.millrace.simulator.world;
 
+import dev.millrace.cluster.runtime.Work;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.runtime.Environment;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A pool task runs all at once, and runs up a bill of virtual time. Whatever it hands to the loop or to a pool
  * arrives only when the bill so far has passed, and its thread is busy until then. Loop tasks cost nothing.
+ *
+ * <p>With {@link CpuCosts}, the loop is a pool of one thread, and every bill but the disk's is in time on cores that all threads share.
  */
 final class NodeProcess implements Loop, Clock, Network {
     private static final int IO_THREADS = 4;
@@ -32,6 +35,10 @@ final class NodeProcess implements Loop, Clock, Network {
     private final SplittableRandom random;
     private final Environment environment;
     private final long steadyOriginNanos;
+    private final @Nullable CpuCosts costs;
+    private final TimeShare cores;
+    private final Pool loopThread;
+    private final Pool clientThreads;
     private final ArrayDeque<Runnable> heldByPause = new ArrayDeque<>();
     private BiConsumer<String, Bytes> receiver = (from, frame) -> {};
     private boolean alive = true;
@@ -48,13 +55,24 @@ final class NodeProcess implements Loop, Clock, Network {
         this.machine = machine;
         this.random = random;
         steadyOriginNanos = random.nextLong(-(1L << 50), 1L << 50);
-        Pool cpu = new Pool(cpuCount, machine::cpuTaskNanos, machine::cpuTaskNanos);
+        costs = machine.cpuCosts();
+        cores = new TimeShare(world.events(), cpuCount);
+        loopThread = computePool(1, () -> 0);
+        clientThreads = computePool((cpuCount + 1) / 2, () -> 0);
+        Pool cpu = computePool(costs == null ? cpuCount : 2 * cpuCount - 1, machine::cpuTaskNanos);
+        int backgroundThreads = costs == null ? cpuCount : Math.max(1, cpuCount / 2);
         FairScheduler background = new FairScheduler(
-                new Pool(cpuCount, machine::backgroundTaskNanos, machine::cpuTaskNanos), cpuCount, this);
-        Pool io = new Pool(IO_THREADS, () -> 0, () -> 0);
+                computePool(backgroundThreads, machine::backgroundTaskNanos), backgroundThreads, this);
+        Pool io = new Pool(IO_THREADS, () -> 0, () -> 0, false);
         Disk disk = new MountedDisk(machine.disk(), this);
         environment = new Environment(
                 machine.address(), this, this, random.split(), this, disk, memory, cpu, cpuCount, background, io);
+    }
+
+    private Pool computePool(int threads, LongSupplier usualTaskNanos) {
+        return costs == null
+                ? new Pool(threads, usualTaskNanos, machine::cpuTaskNanos, false)
+                : new Pool(threads, costs::ofTask, () -> 0, true);
     }
 
     Environment environment() {
@@ -109,19 +127,45 @@ final class NodeProcess implements Loop, Clock, Network {
         }
     }
 
-    void receive(String from, Bytes frame) {
-        runUnlessPaused(() -> receiver.accept(from, frame));
+    void receive(String from, Bytes frame, Traffic traffic) {
+        runUnlessPaused(() -> runOnLoop(() -> {
+            billNanos += costs == null ? 0 : costs.ofReceiving(frame.length(), traffic);
+            receiver.accept(from, frame);
+        }));
+    }
+
+    void serveClient(long cpuNanos, Runnable task) {
+        clientThreads.execute(() -> {
+            billNanos += cpuNanos;
+            post(0, task);
+        });
+    }
+
+    @Override
+    public void count(Work work, long amount) {
+        if (costs != null && isOnCores()) {
+            billNanos += costs.of(work, amount);
+        }
+    }
+
+    @Override
+    public long cpuMs() {
+        return machine.cpuNanosUsed() / World.NANOS_PER_MS;
     }
 
     @Override
     public void execute(Runnable task) {
-        post(0, task);
+        post(0, () -> runOnLoop(task));
     }
 
     @Override
     public Timer schedule(long delayMs, Runnable task) {
         Cancellable timer = new Cancellable(task);
-        post(delayMs * World.NANOS_PER_MS, timer);
+        post(delayMs * World.NANOS_PER_MS, () -> {
+            if (timer.task != null) {
+                runOnLoop(timer);
+            }
+        });
         return timer;
     }
 
@@ -140,8 +184,12 @@ final class NodeProcess implements Loop, Clock, Network {
 
     @Override
     public void send(String to, Bytes frame, Traffic traffic) {
-        if (alive) {
-            world.network().send(machine.address(), to, frame, traffic);
+        Runnable sending = () -> world.network().send(machine.address(), to, frame, traffic);
+        if (costs != null && isOnCores()) {
+            billNanos += costs.ofSending(frame.length());
+            post(0, sending);
+        } else if (alive) {
+            sending.run();
         }
     }
 
@@ -157,7 +205,24 @@ final class NodeProcess implements Loop, Clock, Network {
     }
 
     private void post(long delayNanos, Runnable task) {
-        world.events().add(billNanos + delayNanos, () -> runUnlessPaused(task));
+        Runnable due = () -> runUnlessPaused(task);
+        if (isOnCores()) {
+            cores.after(billNanos, delayNanos == 0 ? due : () -> world.events().add(delayNanos, due));
+        } else {
+            world.events().add(billNanos + delayNanos, due);
+        }
+    }
+
+    private boolean isOnCores() {
+        return runningPool != null && runningPool.sharesCores;
+    }
+
+    private void runOnLoop(Runnable task) {
+        if (costs == null) {
+            task.run();
+        } else {
+            loopThread.enqueue(task);
+        }
     }
 
     private void runUnlessPaused(Runnable task) {
@@ -188,9 +253,11 @@ final class NodeProcess implements Loop, Clock, Network {
         /** Time passes between two readings of the clock in a task, but its wait for a core is paid only once. */
         private final LongSupplier readingNanos;
 
+        private final boolean sharesCores;
         private int idleThreads;
 
-        Pool(int threads, LongSupplier taskNanos, LongSupplier readingNanos) {
+        Pool(int threads, LongSupplier taskNanos, LongSupplier readingNanos, boolean sharesCores) {
+            this.sharesCores = sharesCores;
             this.readingNanos = readingNanos;
             idleThreads = threads;
             this.taskNanos = taskNanos;
@@ -198,10 +265,12 @@ final class NodeProcess implements Loop, Clock, Network {
 
         @Override
         public void execute(Runnable task) {
-            post(0, () -> {
-                waiting.add(task);
-                runNext();
-            });
+            post(0, () -> enqueue(task));
+        }
+
+        private void enqueue(Runnable task) {
+            waiting.add(task);
+            runNext();
         }
 
         private void runNext() {
@@ -216,11 +285,17 @@ final class NodeProcess implements Loop, Clock, Network {
                 spend(taskNanos.getAsLong());
                 task.run();
                 world.noteBusyFor(billNanos);
-                post(0, () -> {
+                Runnable end = () -> {
                     idleThreads++;
                     running.remove(task);
                     runNext();
-                });
+                };
+                if (sharesCores) {
+                    machine.noteCpuUsed(billNanos);
+                    cores.use(billNanos, () -> runUnlessPaused(end));
+                } else {
+                    post(0, end);
+                }
             } finally {
                 runningPool = null;
                 billNanos = 0;
