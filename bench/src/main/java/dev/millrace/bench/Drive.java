@@ -17,7 +17,7 @@ import java.util.Map;
  * @param horizon the cluster's time up to which the ledger is complete
  * @param lagMs with {@code cores}, the driver's own in the storm
  */
-record Drive(
+public record Drive(
         long startedAt,
         long horizon,
         List<String> failures,

@@ -154,7 +154,7 @@ public final class ReportText {
         line("%s", report.passed() ? "PASSED" : "FAILED");
     }
 
-    private static String ms(long value) {
+    public static String ms(long value) {
         return value >= Delays.NEVER_MS ? "never" : Long.toString(value);
     }
 

@@ -23,8 +23,8 @@ import java.util.Map;
 import java.util.function.BiFunction;
 
 /** Checks a finished run, and makes its report. */
-record Verdict(Settings settings, Workload workload, Ledger ledger, Drive drive) {
-    static Report of(
+public record Verdict(Settings settings, Workload workload, Ledger ledger, Drive drive) {
+    public static Report of(
             Settings settings,
             Workload workload,
             Subject subject,

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * Bounds what the driver has sent and not heard back about, and so its memory and connections. Other due requests wait
  * here in order, not yet made, and keep their due times. Only a cluster that is far past the bound on delay gets there.
  */
-final class InFlight {
+public final class InFlight {
     /** What 1,000 producers send in 300 ms. */
     private static final int MOST_REQUESTS = 6000;
 
@@ -25,24 +25,24 @@ final class InFlight {
     private final Set<Request> sent = new HashSet<>();
     private long rows;
 
-    InFlight(Load load) {
+    public InFlight(Load load) {
         mostRows = Math.max(1 << 20, load.peakRate() / 2);
     }
 
     /** Returns the requests to send now. */
-    synchronized List<Request> onDue(List<Request> due) {
+    public synchronized List<Request> onDue(List<Request> due) {
         waiting.addAll(due);
         return admit();
     }
 
     /** Returns the requests to send now. */
-    synchronized List<Request> onAnswered(Request request) {
+    public synchronized List<Request> onAnswered(Request request) {
         sent.remove(request);
         rows -= request.rows();
         return admit();
     }
 
-    synchronized LongStream unansweredDueTimes() {
+    public synchronized LongStream unansweredDueTimes() {
         return Arrays.stream(Stream.concat(sent.stream(), waiting.stream())
                 .mapToLong(Request::dueMs)
                 .toArray());

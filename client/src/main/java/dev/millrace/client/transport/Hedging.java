@@ -1,7 +1,7 @@
 package dev.millrace.client.transport;
 
 /** When an unanswered request is also sent to a second node. The budget keeps copies from deepening an overload. */
-final class Hedging {
+public final class Hedging {
     private static final long LEAST_DELAY_MS = 30;
     private static final long GREATEST_DELAY_MS = 2000;
     private static final double USUAL_REPLIES_TO_WAIT = 2;
@@ -14,17 +14,17 @@ final class Hedging {
 
     private double savedCopies = MOST_SAVED_COPIES;
 
-    long delayMs() {
+    public long delayMs() {
         return Math.max(LEAST_DELAY_MS, Math.min(GREATEST_DELAY_MS, (long) (USUAL_REPLIES_TO_WAIT * usualReplyMs)));
     }
 
-    void onReply(long tookMs) {
+    public void onReply(long tookMs) {
         // The cap lets lasting slowness raise the delay, but not one stall.
         usualReplyMs += SMOOTHING * (Math.min(tookMs, delayMs()) - usualReplyMs);
         savedCopies = Math.min(MOST_SAVED_COPIES, savedCopies + COPIES_PER_REPLY);
     }
 
-    boolean trySpend() {
+    public boolean trySpend() {
         if (savedCopies < 1) {
             return false;
         }

@@ -7,7 +7,7 @@ import java.util.Deque;
  * How many of a route's requests may be out at once. A refusal halves it, and each request that is served adds one. If every
  * refused request were retried by itself, the retries alone would keep the cluster overloaded.
  */
-final class Turns {
+public final class Turns {
     private static final int UNLIMITED = 1 << 20;
 
     private final Deque<Runnable> waiting = new ArrayDeque<>();
@@ -16,22 +16,22 @@ final class Turns {
     private boolean granting;
 
     /** The task gets a turn, which must be given back. */
-    void await(Runnable task) {
+    public void await(Runnable task) {
         waiting.add(task);
         grant();
     }
 
-    void giveBack() {
+    public void giveBack() {
         taken--;
         grant();
     }
 
-    void onServed() {
+    public void onServed() {
         limit = Math.min(UNLIMITED, limit + 1);
     }
 
     /** Whether the refused request is one too many, and so should give its turn back. */
-    boolean onRefused() {
+    public boolean onRefused() {
         limit = Math.max(1, Math.min(limit, taken) / 2);
         return taken > limit;
     }

@@ -1,13 +1,13 @@
 package dev.millrace.cluster.fold;
 
-import dev.millrace.cluster.runtime.Clock;
-import dev.millrace.cluster.runtime.Work;
 import dev.millrace.cluster.coverage.LanePartial;
+import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.PeerHealth;
+import dev.millrace.cluster.runtime.Work;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.cluster.ticks.Ticks;

@@ -133,8 +133,8 @@ public final class FoldStage {
 
             LongSupplier cpuNanos = environment.clock()::threadCpuNanos;
             while (workers.size() < workerCount) {
-                FoldWorker worker = new FoldWorker(
-                        environment.newCpuQueue(), ClusterView.PARTITIONS, cpuNanos, environment);
+                FoldWorker worker =
+                        new FoldWorker(environment.newCpuQueue(), ClusterView.PARTITIONS, cpuNanos, environment);
                 worker.change(standingQueries);
                 workers.add(worker);
             }

@@ -1,8 +1,7 @@
 package dev.millrace.cluster.fold;
 
-import java.util.function.ObjLongConsumer;
-import dev.millrace.cluster.runtime.Work;
 import dev.millrace.cluster.coverage.LanePartial;
+import dev.millrace.cluster.runtime.Work;
 import dev.millrace.engine.Engine;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.MegaGraph;
@@ -11,6 +10,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.ObjLongConsumer;
 
 /** What a worker's queue alone may touch: a copy of the mega graph, and the partials that live batches are being added to. */
 final class Workbench {

@@ -1,7 +1,5 @@
 package dev.millrace.cluster.shards;
 
-import java.util.function.ObjLongConsumer;
-import dev.millrace.cluster.runtime.Work;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.delivery.ShardResults;
 import dev.millrace.cluster.results.Spill;
@@ -10,6 +8,7 @@ import dev.millrace.cluster.runtime.LargeArrays;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.cluster.runtime.Work;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ShardId;
@@ -37,6 +36,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

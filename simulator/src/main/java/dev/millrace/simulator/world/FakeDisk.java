@@ -1,6 +1,5 @@
 package dev.millrace.simulator.world;
 
-import org.jspecify.annotations.Nullable;
 import dev.millrace.records.wire.Bytes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A machine's disk as a test sees it. Replace its contents only while the node is down. */
 public final class FakeDisk {

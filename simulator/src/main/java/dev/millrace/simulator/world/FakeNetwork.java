@@ -159,7 +159,10 @@ public final class FakeNetwork {
         SharedConnection shared = betweenCards.computeIfAbsent(
                 connection,
                 unused -> new SharedConnection(
-                        world.events(), world.machine(from).card(), world.machine(to).card(), connectionBytesPerSecond));
+                        world.events(),
+                        world.machine(from).card(),
+                        world.machine(to).card(),
+                        connectionBytesPerSecond));
         if (shared.waitingBytes() <= MOST_WAITING_BYTES) {
             shared.send(frame.length(), () -> transmit(connection, frame));
         }
@@ -199,7 +202,8 @@ public final class FakeNetwork {
             delayNanos =
                     lastArrivalNanos.merge(connection, world.nowNanos() + delayNanos, Math::max) - world.nowNanos();
         }
-        Runnable receive = () -> world.machine(link.to()).ifUp(node -> node.receive(link.from(), frame, connection.traffic()));
+        Runnable receive =
+                () -> world.machine(link.to()).ifUp(node -> node.receive(link.from(), frame, connection.traffic()));
         world.events()
                 .add(
                         delayNanos,

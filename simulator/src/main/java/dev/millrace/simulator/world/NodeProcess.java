@@ -1,6 +1,5 @@
 package dev.millrace.simulator.world;
 
-import dev.millrace.cluster.runtime.Work;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.runtime.Environment;
@@ -8,6 +7,7 @@ import dev.millrace.cluster.runtime.FairScheduler;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.Network;
+import dev.millrace.cluster.runtime.Work;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
