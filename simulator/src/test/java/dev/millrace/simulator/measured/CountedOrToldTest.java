@@ -81,6 +81,7 @@ final class CountedOrToldTest {
         finish(() -> true);
 
         assertThat(shardEvents.counts().get(ShardEvents.Kind.FORKS_WITH_ALARMS)).isPositive();
+        assertResumedAmongNotices();
     }
 
     /** A query is cut by key only once it has a fork to itself, so there are few. */
@@ -107,6 +108,7 @@ final class CountedOrToldTest {
         finish(() -> true);
 
         assertThat(markedEmptyWindows).isPositive();
+        assertResumedAmongNotices();
     }
 
     @Test
@@ -212,7 +214,6 @@ final class CountedOrToldTest {
                 }
             }
         }
-        assertThat(first.connectionsWithNotices).as("resumes among the notices").hasSizeGreaterThan(1);
         checkMarkedWindows(first, end - SerialRun.DELAY_MS);
     }
 
@@ -242,6 +243,10 @@ final class CountedOrToldTest {
         assertThat(untold)
                 .as("the ends of marked windows that nobody was told of")
                 .isEmpty();
+    }
+
+    private void assertResumedAmongNotices() {
+        assertThat(watchers.get(0).connectionsWithNotices).hasSizeGreaterThan(5);
     }
 
     private List<String> names() {
