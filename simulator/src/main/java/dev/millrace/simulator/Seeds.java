@@ -52,7 +52,7 @@ public final class Seeds implements Callable<Integer> {
     @Option(names = "--without", split = ",", description = "Withdraw these allowances: ${COMPLETION-CANDIDATES}.")
     private Set<Allowance> without = EnumSet.noneOf(Allowance.class);
 
-    /** It is off because faults find more. Turn it on after a change to what marks results; see journal/simulator.md. */
+    /** It is off because faults find more. Turn it on after a change to what marks results; see journal/checking-counted-or-told.md. */
     @Option(names = "--healthy", description = "Run with no fault, and require that nothing is marked.")
     private boolean healthy;
 
