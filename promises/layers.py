@@ -53,8 +53,17 @@ class Layer:
     def is_alarm(self):
         return self.text.startswith("ON ")
 
+    @property
+    def _wait_ms(self):
+        """INCREASE takes the readings at a slide's end with that slide, so it waits for them."""
+        return int("INCREASE" in self.text)
+
+    def earliest(self, stamp):
+        """The first time at which a row with this stamp counts."""
+        return stamp - self._wait_ms if stamp % self.slide == 0 else stamp
+
     def leaves_out(self, row):
-        return end_after(row["time"], self.slide) <= row.get("watermark", 0)
+        return end_after(self.earliest(row["time"]), self.slide) + self._wait_ms <= row.get("watermark", 0)
 
     def create(self, prefix, name, clock):
         text = self.text.format(p=prefix, t="accepted_at" if clock == "arrival" else "ts")

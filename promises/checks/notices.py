@@ -46,7 +46,7 @@ def late_notices_come_once(evidence):
             notices = evidence.late_notices(name)
             got, reached, is_in_order = _follow_notices(name, lines)
             if notices or got:
-                position = _position(subscription, name, lines)
+                position = _position(subscription, name)
                 if position is None:
                     due = [at for at in notices if at in got or _concerns(evidence, subscription, name, at)]
                 else:
@@ -77,12 +77,9 @@ def _position_in(line, name):
     return max(line.get("notice_progress", 0), line.get("notices_after", {}).get(name, 0))
 
 
-def _position(subscription, name, lines):
-    """None if the cursor has only an `after`."""
-    after = subscription.cursors[name]
-    if after is None:
-        return _position_in(lines[0], name) or None if lines else 0
-    return subscription.rest.get(name, {}).get("notices_after", None if after else 0)
+def _position(subscription, name):
+    """None if the subscriber starts from now, or has only an `after`."""
+    return subscription.rest.get(name, {}).get("notices_after", 0 if subscription.cursors[name] == 0 else None)
 
 
 def _concerns(evidence, subscription, name, at):
@@ -93,7 +90,7 @@ def _concerns(evidence, subscription, name, at):
     next_end = end_after(after, query.slide, query.offset)
     if next_end > life.last_end:
         return False
-    has_closed = life.stream == evidence.run.stream and evidence.own_time(life, at - 1000) > after
+    has_closed = life.stream == evidence.run.stream and evidence.own_time(life, at - 1) > after
     sound = evidence.late_notices(name, serial.has_sound_stamp).get(at)
     return has_closed or sound and sound["to"] > next_end - query.size
 
@@ -122,7 +119,8 @@ def _notices_of_layer(story, name, rows, ends_at):
     starts_at = story.newcomer_starts_at if name == "newcomer" else 0
     missed = [row for row in rows if layers.source_of(layer).leaves_out(row)]
     reach = layers.last_end_holding if name == "newcomer" else layers.end_of_notice
-    notices = serial.notices(((row["accepted_at"], row["ts"], reach(layer, row["ts"])) for row in missed), ends_at)
+    spans = ((row["accepted_at"], layers.source_of(layer).earliest(row["ts"]), reach(layer, row["ts"])) for row in missed)
+    notices = serial.notices(spans, ends_at)
     return {at: notice for at, notice in notices.items() if at > starts_at}
 
 

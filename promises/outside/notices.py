@@ -14,8 +14,8 @@ def missed(s, q, starts_at, ends_at):
     # A reader of a long-lived query gets that query's notices, so its first and last are of whole seconds.
     if shape == "reader" and q["least"] is None: starts_at, ends_at = starts_at // 1000 * 1000, next_end(ends_at - 1, 1000)
     if q["stream"] == "g" and shape != "ordered-alarm":
-        rows = [r for r in s.registers if (r[5] if shape == "held-alarm" else not serial.in_step(r)) and (shape != "previous" or r[2] % 5 == 0)]
-        return [(r[0], r[1], r[1] + 1 + 401 * (shape == "sessions")) for r in rows]
+        rows = [r for r in s.registers if (r[5] if shape == "held-alarm" else not serial.in_step(shape)(r)) and (shape != "previous" or r[2] % 5 == 0)]
+        return [(r[0], r[1] - (shape == "increase" and r[1] % 200 == 0), r[1] + 1 + 401 * (shape == "sessions")) for r in rows]
     if q["clock"] == "layer":
         if not reads_measured(q): return []
         return [(at, a, next_end(a, 1000)) for at, a, _ in missed(s, s.queries["m_feeder"], starts_at, ends_at)]
