@@ -23,7 +23,7 @@ final class StallNoticesTest {
             + SUM.formatted("seconds", SECONDS)
             + SUM.formatted("measured", "TUMBLE(s, ts, INTERVAL '1 s')")
             + SUM.formatted("sliding", "HOP(s, accepted_at, INTERVAL '1 s', INTERVAL '30 s')")
-            + SUM.formatted("alert_sums", "TUMBLE(alert, window_end, INTERVAL '1 s')")
+            + SUM.formatted("alert_sums", "TUMBLE(alert, accepted_at, INTERVAL '1 s')")
             + "CREATE QUERY over_sliding AS SELECT kw FROM sliding");
 
     private Host leader;
