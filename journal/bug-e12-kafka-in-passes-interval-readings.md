@@ -34,6 +34,10 @@ The plain rule needed these additions:
 `MergeTest` plays the stream's part, and asserts that no row is behind the watermark that the statements allow. `KafkaOutageTest` has real brokers.
 
 ## Cost
-Results on a data watermark are 45 s later beside an unused partition, where they were up to 5 s later. The same goes for the end of a replay whose last row is in one partition only.
+Results on a data watermark are 45 s later beside a silent partition, where they were up to 5 s later. The same goes for the end of a replay whose last row is in one partition only.
+
+At first that went for a partition that had never had a message too, so a topic with few keys had every result 45 s late for good. No rule can tell such a partition from one whose producer is about to start. But once the others have had
+messages for 45 s, it now counts as having reached all that the topic had at the last look. That can make its first rows late, once in its life, and they are told. Passing every partition that has been silent for 45 s in the same way
+was rejected: a sparse one that is a few seconds behind would give notices all day.
 
 Two inputs that were waited for now get notices instead: a replay that stays under twice real speed for 45 s beside other history, and a partition that has too few replicas in step for over 45 s.

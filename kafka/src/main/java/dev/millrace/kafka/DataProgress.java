@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * For a watermark that follows the data, a topic has been sent through the least stamp that its partitions have reached. One that has been
  * read to its end counts as having reached whatever was in the topic {@link #PATIENCE_MS} ago, unless it is {@link #isOnItsWay on its way}
- * there. So an unused partition, a long pause or a slow clock makes results that much later, and does not stop them.
+ * there. So a long pause or a slow clock makes results that much later, and does not stop them. A partition that has never had a message is
+ * waited for only until the others have had some for that long.
  *
  * <p>Messages need not wait for that, since the stream's watermark does. They may go about a minute ahead, which bounds the windows that
  * stay open.
@@ -165,9 +166,11 @@ final class DataProgress implements Progress {
         long own = feed.stamp() == NONE ? feed.highestPassed() : feed.stamp();
         Look old = old();
         boolean hasStampsToWrite = feed.holdsAny() && (feed.stamp() != NONE || !feed.isWaiting());
-        return old == null || hasStampsToWrite || !latest().ends.isReachedBy(feed) || isOnItsWay(feed, old)
-                ? own
-                : Math.max(own, old.highest);
+        if (old == null || hasStampsToWrite || !latest().ends.isReachedBy(feed) || isOnItsWay(feed, old)) {
+            return own;
+        }
+        boolean isUnused = latest().ends.of(feed) == 0 && feed.fetchedUpTo() == 0 && old.highest != NONE;
+        return Math.max(own, isUnused ? latest().highest : old.highest);
     }
 
     /** Whether it gives rows that are on time, and waiting for it to reach the others will end. */

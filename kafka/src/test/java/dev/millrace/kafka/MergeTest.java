@@ -21,6 +21,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,6 +51,7 @@ class MergeTest {
     private Progress progress = Progress.of(rule, feeds);
     private Merge merge = new Merge(feeds, progress);
     private boolean hasKeys;
+    private boolean passesAPartition;
     private boolean answers = true;
     private int mostInAFetch = Integer.MAX_VALUE;
     private int unfetchable = -1;
@@ -60,6 +62,11 @@ class MergeTest {
 
     MergeTest() {
         feeds.forEach(feed -> feed.restartAt(Mark.at(0), 0));
+    }
+
+    @AfterEach
+    void noRowIsLateUnlessItsPartitionHasBeenPassed() {
+        assertThat(passesAPartition ? List.of() : late).isEmpty();
     }
 
     @Test
@@ -94,7 +101,10 @@ class MergeTest {
     }
 
     @Test
-    void rowsPassAnEmptyPartitionSoonAndTheWatermarkLater() {
+    void rowsPassASilentPartitionSoonAndTheWatermarkLater() {
+        send(0, 0);
+        send(1, 0);
+        assertThat(due()).containsExactly(0, 0);
         send(0, 1);
         assertThat(dueAfter(4)).isEmpty();
         assertThat(dueAfter(1)).containsExactly(1);
@@ -105,6 +115,23 @@ class MergeTest {
             assertThat(through()).isLessThanOrEqualTo(Math.max(1, second - PATIENCE));
         }
         assertThat(through()).isEqualTo(99 - PATIENCE);
+    }
+
+    @Test
+    void aPartitionThatHasNeverHadAMessageIsWaitedForOnlyAtFirst() {
+        hasKeys = true;
+        dueAfter(600);
+        for (int second = 1; second < 100; second++) {
+            send(0, second);
+            dueAfter(1);
+            assertThat(through()).isEqualTo(second <= PATIENCE ? -START_MS / 1000 : second);
+        }
+        send(1, 99);
+        for (int second = 100; second < 130; second++) {
+            send(0, second);
+            dueAfter(1);
+        }
+        assertThat(through()).isEqualTo(99);
     }
 
     @Test
@@ -221,12 +248,14 @@ class MergeTest {
         mostInAFetch = 1;
         send(0, 9);
         send(1, NO_STAMP);
-        assertThat(secondsUntil(() -> through() >= 9, second -> {
-                    send(1, NO_STAMP);
-                    step();
-                    send(1, NO_STAMP);
-                }))
-                .isLessThan(PATIENCE + 2);
+        IntConsumer staysBehind = second -> {
+            send(1, NO_STAMP);
+            step();
+            send(1, NO_STAMP);
+        };
+        int rowWaited = secondsUntil(() -> passed.contains(9), staysBehind);
+        assertThat(rowWaited).isLessThan(8);
+        assertThat(rowWaited + secondsUntil(() -> through() >= 9, staysBehind)).isLessThan(PATIENCE + 2);
     }
 
     @Test
@@ -290,6 +319,41 @@ class MergeTest {
             dueAfter(1);
         }
         assertThat(late).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {15, 60})
+    void orStumblesJustAfterItHasPassedARound(int secondsInARound) {
+        send(0, IntStream.rangeClosed(1, 60 / secondsInARound).map(round -> round * secondsInARound).toArray());
+        send(0, 3600);
+        int stamp = 0;
+        for (int second = 0; stamp <= 3600; second++) {
+            send(1, stamp);
+            dueAfter(1);
+            stamp += second < 12 || second == 15 || second > 19 ? 5 : 0;
+        }
+        assertThat(passed).contains(3600);
+    }
+
+    @Test
+    void butOneThatEndsInASlowClockIsPassed() {
+        send(0, 3600);
+        for (int second = 0; second < 100; second++) {
+            send(1, 5 * second);
+            dueAfter(1);
+        }
+        assertThat(late).isEmpty();
+        assertThat(secondsUntil(() -> through() >= 3600, second -> send(1, 500 + second)))
+                .isLessThan(70);
+    }
+
+    /** Beside history too, so that its rows are then told in notices. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0.5, 1.9})
+    void andSoIsOneThatStaysUnderTwiceAClocksPace(double pace) {
+        send(0, DAY / 2);
+        assertThat(secondsUntil(() -> through() >= DAY / 2, second -> send(1, (int) (second * pace))))
+                .isBetween(PATIENCE - 1, PATIENCE + 2);
     }
 
     @ParameterizedTest
@@ -397,6 +461,7 @@ class MergeTest {
     }
 
     private int secondsUntil(BooleanSupplier condition, IntConsumer eachSecond) {
+        passesAPartition = true;
         int second = 0;
         do {
             eachSecond.accept(second);
