@@ -15,6 +15,14 @@ Nothing in Kafka says that a topic is a copy, and MirrorMaker changes offsets, s
 whether the earlier topic is still in sight under an unrelated name. That also works for positions that 0.3.0 wrote, which have no name. `--skip-lost` does not pass the check: it is often left on, and would read the whole copy again.
 The new options name an id, so one that is left in a script consents to nothing later.
 
+That left a copy in the same cluster under any other name, which is how a topic is given more partitions, and all of it counted twice. `TopicSamples` now looks for a partition's first value in the other topic: at its start, and at the same
+timestamp. Refusing whenever the earlier topic has no running connector was rejected, since a restart of several connectors would then depend on their order.
+
+## A key that moves behind an open transaction
+
+A stream's rows passed another partition's open transaction, and with it any committed rows behind that. Always waiting would add the length of each transaction to every alert. Keys move only when partitions are added,
+so the rows wait for 5 minutes after that, which is a producer's default `metadata.max.age.ms`. `KafkaInTest.andWhileATransactionIsOpen` had the order 2, 0, 1 before.
+
 ## Tombstones
 
 Knowing `Struct{...}` alone would leave `meter-A7`, base64 and a key that is the feeder's number. Stopping at any tombstone that finds no row would stop every first read of a compacted topic, where the row before it is gone.

@@ -218,6 +218,37 @@ class KafkaInStopTest extends KafkaFixture {
         assertThat(Logs.column(client, "mirrored", "id")).containsExactly(1L, 2L, 3L, 4L);
     }
 
+    /** One copy is whole, and has times and partitions of its own. The other begins in the middle, and keeps Kafka's timestamps. */
+    @Test
+    void aCopyUnderAnUnrelatedNameIsKnownByItsMessages() throws Exception {
+        client.sql("CREATE STREAM copied (id BIGINT)");
+        createTopics(2, "original", "whole", "part", "own");
+        try (KafkaProducer<String, String> producer = broker.producer(Map.of())) {
+            long now = System.currentTimeMillis();
+            for (int id = 0; id < 4; id++) {
+                String row = "{\"id\": " + id + "}";
+                producer.send(new ProducerRecord<>("original", id % 2, now + id / 3, "meter", row));
+                producer.send(new ProducerRecord<>("whole", 1, now + 1000, null, row));
+                producer.send(new ProducerRecord<>("own", id % 2, now + id / 3, "meter", "{\"id\": 1" + id + "}"));
+            }
+            producer.send(new ProducerRecord<>("part", 0, now, "meter", "{\"id\": 2}"));
+        }
+        connector("in", "copied", "--topic=original");
+        await(() -> Logs.sizeOf(client, "copied") == 4);
+        stopConnectors();
+
+        for (String copy : List.of("whole", "part")) {
+            ChildJvm in = connector("in", "copied", "--topic=" + copy);
+            connectors.remove(in);
+            try (in) {
+                await(() -> in.output().contains("Reading") || in.output().contains("--separate"));
+                assertThat(in.output()).contains("--continues " + idOf("original"));
+            }
+        }
+        connector("in", "copied", "--topic=own");
+        await(() -> Logs.sizeOf(client, "copied") == 8);
+    }
+
     /** To the connector, a topic that has been deleted is as one in another cluster. */
     @Test
     void aFurtherTopicNeedsConsentOnlyIfAnEarlierOneIsOutOfSight() throws Exception {

@@ -24,6 +24,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How {@code kafka in} orders rows, resumes and waits. */
 @SuppressWarnings("FutureReturnValueIgnored") // A message that is not sent shows as a missing row.
@@ -135,6 +136,34 @@ class KafkaInTest extends KafkaFixture {
         connector("in", name, "--topic=" + name);
         await(() -> Logs.sizeOf(client, name) == 4);
         assertThat(Logs.column(client, name, "id")).containsExactly(0L, 1L, 2L, 3L);
+    }
+
+    /** The key's first row is committed, but lies behind another producer's open transaction. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void andWhileATransactionIsOpen(boolean isRunning) throws Exception {
+        String name = "behind_" + isRunning;
+        client.sql("CREATE STREAM " + name + " (id BIGINT)");
+        createTopics(1, name);
+        connector("in", name, "--topic=" + name).awaitOutput("Reading");
+        if (!isRunning) {
+            stopConnectors();
+        }
+        try (KafkaProducer<String, String> producer = broker.producer(Map.of("transactional.id", name))) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>(name, 0, "other", "{\"id\": 0}")).get();
+            send(name, 0, "meter", "{\"id\": 1}");
+            addPartitions(name, 2);
+            send(name, 1, "meter", "{\"id\": 2}");
+            if (!isRunning) {
+                connector("in", name, "--topic=" + name).awaitOutput("Reading");
+            }
+            pause(5000);
+            producer.commitTransaction();
+        }
+        await(() -> Logs.sizeOf(client, name) == 3);
+        assertThat(Logs.column(client, name, "id")).containsExactly(0L, 1L, 2L);
     }
 
     /** The row is older than the delay when the connector is back. */

@@ -65,8 +65,8 @@ final class StreamWriter {
         return lineage.position();
     }
 
-    Succession succession(SourceTopic topic, Consumer<String> log) {
-        return new Succession(topic, rows, this, log);
+    Succession succession(SourceTopic topic, TopicSamples samples, Consumer<String> log) {
+        return new Succession(topic, samples, rows, this, log);
     }
 
     void adoptTopic() {

@@ -17,12 +17,14 @@ import org.apache.kafka.common.IsolationLevel;
  */
 final class Succession {
     private final SourceTopic topic;
+    private final TopicSamples samples;
     private final Source.Destination stream;
     private final StreamWriter writer;
     private final Consumer<String> log;
 
-    Succession(SourceTopic topic, Source.Destination stream, StreamWriter writer, Consumer<String> log) {
+    Succession(SourceTopic topic, TopicSamples samples, Source.Destination stream, StreamWriter writer, Consumer<String> log) {
         this.topic = topic;
+        this.samples = samples;
         this.stream = stream;
         this.writer = writer;
         this.log = log;
@@ -69,7 +71,8 @@ final class Succession {
         Optional<String> name = Topics.nameOf(topic.admin(), otherId);
         return name.isEmpty()
                 || topic.name().endsWith("." + name.get())
-                || name.get().endsWith("." + topic.name());
+                || name.get().endsWith("." + topic.name())
+                || samples.mayShareMessages(topic, SourceTopic.find(topic.admin(), name.get()));
     }
 
     /** The last step makes this void, and no row is read before it, so it may be begun any number of times. */

@@ -31,6 +31,9 @@ final class TopicReader {
     private static final long RECHECK_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long REPORT_WAIT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+    /** By default, a producer learns of a new partition within this time. Its keys move then. */
+    private static final long KEYS_MOVE_NANOS = TimeUnit.MINUTES.toNanos(5);
+
     private final TopicImport job;
     private final SourceTopic topic;
     private final KafkaConsumer<byte[], byte[]> consumer;
@@ -53,6 +56,7 @@ final class TopicReader {
     /** Null if it fills a table. */
     private @Nullable CompactionWatch compaction;
 
+    private long keysMoveUntilNanos = System.nanoTime();
     private long recheckedAtNanos = System.nanoTime();
     private long unhinderedAtNanos = System.nanoTime();
     private boolean hasBegun;
@@ -115,9 +119,9 @@ final class TopicReader {
         for (int count = topic.partitionCount(); feeds.size() < count; ) {
             feeds.add(new PartitionFeed(new TopicPartition(job.topic(), feeds.size()), System.nanoTime()));
         }
-        consumer.assign(feeds.stream().map(feed -> feed.partition).toList());
         writer.takeOver(feeds.size());
-        writer.succession(topic, log).settle(job.kinship(), feeds.size());
+        writer.succession(topic, new TopicSamples(consumer), log).settle(job.kinship(), feeds.size());
+        consumer.assign(feeds.stream().map(feed -> feed.partition).toList());
         if (writer.topicWasReplaced()) {
             onLoss(
                     "The topic " + job.topic()
@@ -148,6 +152,9 @@ final class TopicReader {
                 .toList();
         if (unmarked.isEmpty()) {
             return;
+        }
+        if (unmarked.size() < feeds.size()) {
+            keysMoveUntilNanos = System.nanoTime() + KEYS_MOVE_NANOS;
         }
         boolean isFirstStart = writer.mark(0).equals(Mark.NONE) && !writer.topicWasReplaced();
         Map<TopicPartition, Mark> starts = new HashMap<>();
@@ -211,8 +218,8 @@ final class TopicReader {
     }
 
     /**
-     * A table would keep an older change for good, so it waits for every message. A stream's rows do not wait for an open transaction
-     * in another partition, nor for a partition that has no leader.
+     * A table would keep an older change for good, so it waits for every message. A stream's rows wait for an open transaction
+     * in another partition only while keys are moving, and never for a partition that has no leader.
      */
     private Ends endsToMergeBy(List<TopicPartitionInfo> partitions, boolean isTable) {
         long nowNanos = System.nanoTime();
@@ -220,8 +227,9 @@ final class TopicReader {
                 .filter(partition -> isTable || hasLeader(partition))
                 .map(partition -> feeds.get(partition.partition()).partition)
                 .toList();
+        boolean awaitsTransactions = isTable || nowNanos - keysMoveUntilNanos < 0;
         Map<TopicPartition, Long> ends = new HashMap<>(Topics.endOffsets(
-                topic.admin(), asked, isTable ? IsolationLevel.READ_UNCOMMITTED : IsolationLevel.READ_COMMITTED));
+                topic.admin(), asked, awaitsTransactions ? IsolationLevel.READ_UNCOMMITTED : IsolationLevel.READ_COMMITTED));
         feeds.forEach(feed -> ends.putIfAbsent(feed.partition, feed.fetchedUpTo()));
         return new Ends(ends, nowNanos);
     }
