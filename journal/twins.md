@@ -39,7 +39,6 @@ On a busy machine, against release 0.3.0, in alternate runs:
 
 Only the last difference is beyond the noise between runs. A block with no late row is only scanned, where it used to be scanned and copied.
 
-## What it does not cover
+## Rows from before a definition began
 
-A subscriber is told of the rows that are accepted while its definition is in force. A replacement with a wider filter does not tell of those that it left out before it took over,
-and a reader does not tell of those that its input left out before the reader was created. Either matters only to sliding windows that span that moment, or to stamps past `max_ahead`.
+[A new reader and a sliding replacement](bug-earlier-rows-untold.md) are told of those in their first notice.

@@ -10,9 +10,12 @@ from ..queries import QUERIES
 from ..serial import end_after
 from .evidence import describe, exactly, unless
 from .results import cursors_of
-from .stories import layer_of, rows_of
+from .stories import layer_of, rows_of, watermark_at
 from .ticks import overlapping
 from .timing import each_may_have_stalled, marked_extents
+
+# The most that a layer's results may be behind its stream's watermark when a reader joins it.
+_TRAIL_MS = 5000
 
 
 def _is(cause, line):
@@ -106,7 +109,8 @@ def late_rows_are_told_in_every_layer(evidence):
                 lines = [line for line in reading if line.get("query") == story.prefix + name]
                 got = [(line["at"], line["short"]) for line in lines if _is("late", line)]
                 ends_at = next((line["ends_at"] for line in lines if "ends_at" in line), math.inf)
-                wanted = list(_notices_of_layer(story, name, rows, ends_at).items())
+                allowed = _notices_of_layer(story, name, rows, ends_at, lines)
+                wanted = got if got in allowed else allowed[0]
                 yield unless(
                     exactly(got) == exactly(wanted),
                     lambda: f"{story.prefix}{name} on {story.clock}: got {[n for n in got if n not in wanted]},"
@@ -114,14 +118,31 @@ def late_rows_are_told_in_every_layer(evidence):
                 )
 
 
-def _notices_of_layer(story, name, rows, ends_at):
+def _notices_of_layer(story, name, rows, ends_at, lines):
+    """The lists that it may give. Only the newcomer has several, since how far its input had come is known only within bounds."""
     layer = layer_of(story, name)
-    starts_at = story.newcomer_starts_at if name == "newcomer" else 0
     missed = [row for row in rows if layers.source_of(layer).leaves_out(row)]
     reach = layers.last_end_holding if name == "newcomer" else layers.end_of_notice
     spans = ((row["accepted_at"], layers.source_of(layer).earliest(row["ts"]), reach(layer, row["ts"])) for row in missed)
     notices = serial.notices(spans, ends_at)
-    return {at: notice for at, notice in notices.items() if at > starts_at}
+    if name != "newcomer" or not notices:
+        return [list(notices.items())]
+    starts_at = story.newcomer_starts_at
+    ends = (line["window_end"] - 1 for line in lines if "window_end" in line)
+    latest = min([watermark_at(story, starts_at), *ends])
+    bounds = {latest, *(notice["to"] - 1 for notice in notices.values() if latest - _TRAIL_MS < notice["to"] <= latest)}
+    return [_with_earlier_rows(notices, starts_at, ends_at, bound) for bound in sorted(bounds, reverse=True)]
+
+
+def _with_earlier_rows(notices, starts_at, ends_at, passed):
+    """A new reader's first notice also has the earlier seconds' rows that reach the windows which its input had yet to pass."""
+    first_at = min(end_after(starts_at, 1000), ends_at)
+    first = [n for at, n in notices.items() if at <= first_at and (at > starts_at or n["to"] > passed)]
+    later = [(at, notice) for at, notice in notices.items() if at > first_at]
+    if not first:
+        return later
+    span = {"from": min(n["from"] for n in first), "to": max(n["to"] for n in first)}
+    return [(first_at, first[0] | span | {"count": sum(n["count"] for n in first)}), *later]
 
 
 def _names_of(subscription, line):

@@ -33,14 +33,13 @@ def rows_of(story):
     rows = sorted(story.rows + story.late, key=lambda row: row["accepted_at"])
     if story.clock == "arrival":
         return rows
-    holds = [(hold["from"], hold["until"]) for hold in story.holds]
+    return [row | {"watermark": watermark_at(story, row["accepted_at"])} for row in rows]
 
-    def followed(row):
-        if story.clock == "live":
-            return held_clock(holds, row["accepted_at"])
-        return max((other["ts"] for other in rows if other["accepted_at"] < row["accepted_at"]), default=0)
 
-    return [row | {"watermark": followed(row) - layers.DELAY_MS} for row in rows]
+def watermark_at(story, time):
+    if story.clock == "live":
+        return held_clock([(hold["from"], hold["until"]) for hold in story.holds], time) - layers.DELAY_MS
+    return max((row["ts"] for row in story.rows + story.late if row["accepted_at"] < time), default=0) - layers.DELAY_MS
 
 
 @cache

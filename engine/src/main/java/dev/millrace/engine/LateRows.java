@@ -13,9 +13,21 @@ import java.util.Objects;
  * @param to just past their greatest
  */
 public record LateRows(long count, long from, long to) {
-    /** From the row of a {@link Twin}'s window. */
-    public static LateRows read(Bytes row) {
-        ByteReader in = new ByteReader(row);
+    public static final LateRows NONE = new LateRows(0, Long.MAX_VALUE, Long.MIN_VALUE);
+
+    /** From the first row of a {@link Twin}'s window. */
+    public static LateRows read(Bytes rows) {
+        return read(new ByteReader(rows));
+    }
+
+    /** From the second row of a {@link Twin}'s window, if it has one. */
+    public static LateRows readEarlier(Bytes rows) {
+        ByteReader in = new ByteReader(rows);
+        read(in);
+        return in.remaining() > 0 ? read(in) : NONE;
+    }
+
+    private static LateRows read(ByteReader in) {
         return new LateRows(readValue(in), readValue(in), readValue(in));
     }
 

@@ -6,6 +6,9 @@ package dev.millrace.engine;
  *
  * <p>It has a window for each second of {@code accepted_at} in which rows were left out, whose one row is a {@link LateRows}. If the query
  * ends within a second, so does that window. Of a query's slices, only the first gives any.
+ *
+ * <p>A query that takes over with sliding windows lacks the rows that it left out while it gathered. Those are a second row of the window in
+ * which it takes over, whose first row may then count none.
  */
 public final class Twin {
     public static final long WINDOW_MS = 1000;

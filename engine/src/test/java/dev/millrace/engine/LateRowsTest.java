@@ -110,7 +110,11 @@ final class LateRowsTest {
         Lane.ORDINARY.forEach(run::runLane);
         for (Query query : run.queries) {
             long id = query.registered.id();
-            assertThat(run.told.getOrDefault(id, Map.of())).as(query.text).isEqualTo(run.expectedNotices(query));
+            assertThat(run.told.getOrDefault(id, Map.of())).as(query.text).isEqualTo(run.expectedNotices(query, false));
+            assertThat(run.toldAtTakeOver.getOrDefault(id, Map.of()))
+                    .as(query.text)
+                    .isEqualTo(
+                            query.grid.sizeMs() > query.grid.slideMs() ? run.expectedNotices(query, true) : Map.of());
             if (!query.registered.isAlarm()) {
                 assertThat(run.given.getOrDefault(id, Map.of())).as(query.text).isEqualTo(run.expectedWindows(query));
             }
@@ -121,6 +125,7 @@ final class LateRowsTest {
     private static final class Run {
         final List<Query> queries = new ArrayList<>();
         final Map<Long, Map<Long, LateRows>> told = new TreeMap<>();
+        final Map<Long, Map<Long, LateRows>> toldAtTakeOver = new TreeMap<>();
 
         /** By query, window end and key: the count, the sum, and the count in a band. */
         final Map<Long, Map<Long, Map<Long, List<Long>>>> given = new TreeMap<>();
@@ -214,16 +219,18 @@ final class LateRowsTest {
             queries.add(query);
         }
 
-        Map<Long, LateRows> expectedNotices(Query query) {
+        Map<Long, LateRows> expectedNotices(Query query, boolean beforeItTookOver) {
             Map<Long, LateRows> notices = new TreeMap<>();
             for (Batch batch : seenBy(query)) {
                 for (Row row : batch.rows) {
                     if (row.value >= query.least
-                            && batch.acceptedAt >= Math.max(upgradedAt, query.tellsFrom)
+                            && batch.acceptedAt >= upgradedAt
+                            && (batch.acceptedAt < query.tellsFrom) == beforeItTookOver
                             && isLeftOut(query, batch, row)) {
                         long stamp = Objects.requireNonNullElse(row.stamp, batch.acceptedAt);
                         notices.merge(
-                                Math.min(query.endsAt, batch.acceptedAt / 1000 * 1000 + 1000),
+                                Math.min(
+                                        query.endsAt, Math.max(batch.acceptedAt, query.tellsFrom) / 1000 * 1000 + 1000),
                                 new LateRows(1, stamp, stamp + 1),
                                 LateRows::plus);
                     }
@@ -388,9 +395,11 @@ final class LateRowsTest {
                 long id = block.queryIds()[window];
                 long end = block.describe(window, 0).end();
                 if (Twin.isTwin(id)) {
-                    Map<Long, LateRows> notices = told.computeIfAbsent(Twin.queryOf(id), absent -> new TreeMap<>());
-                    assertThat(notices.put(end, LateRows.read(block.rowsOf(window))))
-                            .isNull();
+                    LateRows rows = LateRows.read(block.rowsOf(window));
+                    LateRows earlier = LateRows.readEarlier(block.rowsOf(window));
+                    assertThat(rows.plus(earlier).count()).isPositive();
+                    note(told, id, end, rows);
+                    note(toldAtTakeOver, id, end, earlier);
                 } else if (!queries.get((int) id).registered.isAlarm()) {
                     Map<Long, List<Long>> groups = new TreeMap<>();
                     for (ByteReader in = new ByteReader(block.rowsOf(window)); in.remaining() > 0; ) {
@@ -401,6 +410,14 @@ final class LateRowsTest {
                             .isNull();
                 }
             }
+        }
+    }
+
+    private static void note(Map<Long, Map<Long, LateRows>> byQuery, long twinId, long end, LateRows rows) {
+        if (!rows.equals(LateRows.NONE)) {
+            assertThat(byQuery.computeIfAbsent(Twin.queryOf(twinId), absent -> new TreeMap<>())
+                            .put(end, rows))
+                    .isNull();
         }
     }
 

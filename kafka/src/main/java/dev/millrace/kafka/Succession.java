@@ -22,7 +22,12 @@ final class Succession {
     private final StreamWriter writer;
     private final Consumer<String> log;
 
-    Succession(SourceTopic topic, TopicSamples samples, Source.Destination stream, StreamWriter writer, Consumer<String> log) {
+    Succession(
+            SourceTopic topic,
+            TopicSamples samples,
+            Source.Destination stream,
+            StreamWriter writer,
+            Consumer<String> log) {
         this.topic = topic;
         this.samples = samples;
         this.stream = stream;

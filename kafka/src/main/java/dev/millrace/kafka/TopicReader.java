@@ -229,7 +229,9 @@ final class TopicReader {
                 .toList();
         boolean awaitsTransactions = isTable || nowNanos - keysMoveUntilNanos < 0;
         Map<TopicPartition, Long> ends = new HashMap<>(Topics.endOffsets(
-                topic.admin(), asked, awaitsTransactions ? IsolationLevel.READ_UNCOMMITTED : IsolationLevel.READ_COMMITTED));
+                topic.admin(),
+                asked,
+                awaitsTransactions ? IsolationLevel.READ_UNCOMMITTED : IsolationLevel.READ_COMMITTED));
         feeds.forEach(feed -> ends.putIfAbsent(feed.partition, feed.fetchedUpTo()));
         return new Ends(ends, nowNanos);
     }

@@ -41,10 +41,7 @@ final class TopicSamples {
     }
 
     /** A whole copy begins as its original does. One that was begun later can be found if it keeps Kafka's timestamps. */
-    private boolean beginsIn(
-            List<Fetch> copy,
-            SourceTopic original,
-            List<Fetch> beginnings) {
+    private boolean beginsIn(List<Fetch> copy, SourceTopic original, List<Fetch> beginnings) {
         List<ConsumerRecord<byte[], byte[]>> firsts =
                 copy.stream().map(fetch -> fetch.messages.get(0)).toList();
         Set<ByteBuffer> values =

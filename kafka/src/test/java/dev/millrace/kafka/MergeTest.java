@@ -324,7 +324,11 @@ class MergeTest {
     @ParameterizedTest
     @ValueSource(ints = {15, 60})
     void orStumblesJustAfterItHasPassedARound(int secondsInARound) {
-        send(0, IntStream.rangeClosed(1, 60 / secondsInARound).map(round -> round * secondsInARound).toArray());
+        send(
+                0,
+                IntStream.rangeClosed(1, 60 / secondsInARound)
+                        .map(round -> round * secondsInARound)
+                        .toArray());
         send(0, 3600);
         int stamp = 0;
         for (int second = 0; stamp <= 3600; second++) {

@@ -75,7 +75,8 @@ final class CatalogSweep {
                 .filter(Objects::nonNull)
                 .filter(query -> !catalog.hasExpired(query)
                         && query.ending() != QueryInfo.Ending.MOVED
-                        && query.endsAt() <= view.purges().through(query.id()))
+                        && query.endsAt() <= view.purges().through(query.id())
+                        && !view.twinRetentions().isNeededAbove(query))
                 .limit(MOST_AT_ONCE)
                 .mapToLong(QueryInfo::id)
                 .toArray();

@@ -35,7 +35,7 @@ final class NameNotices implements CatalogFollower {
         /** The newest that lacks any of the rows. */
         QueryInfo life;
 
-        LateRows rows = new LateRows(0, Long.MAX_VALUE, Long.MIN_VALUE);
+        LateRows rows = LateRows.NONE;
 
         Gathered(QueryInfo life) {
             this.life = life;
@@ -43,8 +43,12 @@ final class NameNotices implements CatalogFollower {
 
         /** A reader and its replacement follow the same twins through the second of the handover. */
         void add(QueryInfo reader, long twinId, LateRows more) {
+            add(reader, twinIds.add(twinId) ? more : new LateRows(0, more.from(), more.to()));
+        }
+
+        void add(QueryInfo reader, LateRows more) {
             life = reader.id() > life.id() ? reader : life;
-            rows = rows.plus(twinIds.add(twinId) ? more : new LateRows(0, more.from(), more.to()));
+            rows = rows.plus(more);
         }
     }
 
@@ -86,13 +90,17 @@ final class NameNotices implements CatalogFollower {
         long readAfter = start.readAfter() - start.readAfter() % Twin.WINDOW_MS;
         for (QueryInfo life : catalog.rememberedLives(track.life().name())) {
             if (dropped == null && life.id() > toldThroughId && life.endsAt() > readAfter) {
-                for (LateSource source : LateSource.of(life, view)) {
+                boolean wantsFirst = readAfter < firstSecondOf(life);
+                for (LateSource source :
+                        wantsFirst ? LateSource.withEarlierRows(life, view) : LateSource.of(life, view)) {
                     Key key = new Key(life.id(), source.twin().id());
                     TwinTrack twin = before.remove(key);
                     if (twin != null) {
                         twin.refresh(life, source);
                     }
-                    twins.put(key, twin != null ? twin : new TwinTrack(this, view, life, source, readAfter));
+                    twins.put(
+                            key,
+                            twin != null ? twin : new TwinTrack(this, view, life, source, wantsFirst ? 0 : readAfter));
                 }
                 dropped = life.isDropped() && life.ending() == QueryInfo.Ending.DROPPED ? life : null;
             }
@@ -103,11 +111,26 @@ final class NameNotices implements CatalogFollower {
     }
 
     void add(long second, QueryInfo life, long twinId, LateRows rows) {
+        gatheredFor(second, life).add(life, twinId, rows);
+    }
+
+    /** Rows that were left out before the life began are in its first notice, if they reach its windows. */
+    void addEarlier(QueryInfo life, LateRows rows) {
+        if (rows.to() > life.givesEndsAfter()) {
+            gatheredFor(firstSecondOf(life), life).add(life, rows);
+        }
+    }
+
+    static long firstSecondOf(QueryInfo life) {
+        return Twin.windowEnd(life.givesAfter());
+    }
+
+    private Gathered gatheredFor(long second, QueryInfo life) {
         if (!waiting.containsKey(second)) {
             subscription.allowance().hold(BYTES_PER_SECOND);
         }
-        waiting.computeIfAbsent(second, unused -> new Gathered(life)).add(life, twinId, rows);
         all.watch(this);
+        return waiting.computeIfAbsent(second, unused -> new Gathered(life));
     }
 
     /** Notices through this place are past their retention. They could have been about any earlier window. */

@@ -48,15 +48,22 @@ final class TwinTrack implements Reading {
     @Override
     public void send(List<WindowPart> parts) {
         StoredWindow window = parts.get(0).window();
-        if (window.place() <= lastPlace) {
+        LateRows leftOut = source.rowsIn(window.body(), view);
+        if (window.place() <= lastPlace && leftOut.count() > 0) {
             long second = Twin.windowEnd(window.place() - 1);
-            notices.add(second, reader, life().id(), source.widen(LateRows.read(window.body()), second));
+            LateRows rows = source.widen(leftOut, second);
+            if (window.place() > reader.givesAfter()) {
+                notices.add(second, reader, life().id(), rows);
+            } else {
+                notices.addEarlier(reader, rows);
+            }
         }
     }
 
     @Override
     public void onDeleted(long throughEnd) {
-        notices.onDeleted(reader, source, Math.min(throughEnd, Math.min(lastPlace, view.time())));
+        long place = Math.min(throughEnd, Math.min(lastPlace, view.time()));
+        notices.onDeleted(reader, source, place > reader.givesAfter() ? place : NameNotices.firstSecondOf(reader));
     }
 
     /** Takes in the drops, stops and splits that the view shows. */

@@ -2,6 +2,8 @@ package dev.millrace.cluster.view;
 
 import dev.millrace.engine.LateRows;
 import dev.millrace.engine.Twin;
+import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.Cadence;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.Comparator;
@@ -37,13 +39,61 @@ public final class LateSource {
                 // A derived stream's watermark waits for its rows, so a reader's own twin gives nothing.
                 .filter(query -> !view.catalog().isReader(query) && query.hasTwin())
                 .sorted(Comparator.comparingLong(QueryInfo::id))
-                .map(query -> new LateSource(query.twinFor(life), query.clock(), layers))
+                .map(query -> new LateSource(query.twinFor(life, life.givesAfter()), query.clock(), layers))
                 .toList();
+    }
+
+    /**
+     * The same, but a new reader's twins go back to the rows that were left out before it began, and that its inputs' open windows lack. A
+     * replacement has the inputs of the definition before it, which has told of those.
+     */
+    public static List<LateSource> withEarlierRows(QueryInfo life, ClusterView view) {
+        boolean goesBack = view.catalog().isReader(life) && !life.registration().takesOver();
+        return of(life, view).stream()
+                .map(source -> goesBack ? source.goingBackFor(life, view) : source)
+                .toList();
+    }
+
+    private LateSource goingBackFor(QueryInfo reader, ClusterView view) {
+        QueryInfo query = Objects.requireNonNull(view.catalog().query(Twin.queryOf(twin.id())));
+        long earliest = earliestStampFor(reader.givesEndsAfter());
+        // A row is left out only once a window that holds it has closed.
+        long closed =
+                WindowGrid.of(query.registration().plan()).lastEndAtOrBefore(clock.endAt(reader.givesAfter(), view));
+        long after = Math.min(reader.givesAfter(), clock.placeOf(earliest, view));
+        return earliest < closed ? new LateSource(query.twinFor(reader, after), clock, layers) : this;
     }
 
     /** It gives only the windows that concern the query above it. */
     public QueryInfo twin() {
         return twin;
+    }
+
+    /** Those of one of the twin's windows. A replacement's from before it took over count if its windows lack them, and they may be news. */
+    public LateRows rowsIn(Bytes window, ClusterView view) {
+        LateRows rows = LateRows.read(window);
+        LateRows earlier = LateRows.readEarlier(window);
+        QueryInfo heir = view.catalog().query(Twin.queryOf(twin.id()));
+        if (earlier.count() == 0 || heir == null) {
+            return rows;
+        }
+        QueryPlan plan = heir.registration().plan();
+        boolean wereTold = view.catalog().rememberedLives(heir.name()).stream()
+                .filter(life -> life.id() < heir.id())
+                .max(Comparator.comparingLong(QueryInfo::id))
+                .filter(before -> leaveOutAlike(before.registration().plan(), plan))
+                .isPresent();
+        return wereTold || earlier.to() <= Spread.reachBackThrough(plan, heir.givesEndsAfter())
+                ? rows
+                : rows.plus(earlier);
+    }
+
+    private static boolean leaveOutAlike(QueryPlan one, QueryPlan other) {
+        return one.source() instanceof QueryPlan.Windowed first
+                && other.source() instanceof QueryPlan.Windowed second
+                && first.filter().equals(second.filter())
+                && first.slideMs() == second.slideMs()
+                && first.timing().equals(second.timing());
     }
 
     /** Widens the row of the twin's window with this end to the stamps that it would have had in the rows that the query reads. */

@@ -164,7 +164,7 @@ public record QueryInfo(
 
     /** Its {@link Twin}, as a query on {@code accepted_at} with the same name, shard and span. Its plan is still the query's. */
     public QueryInfo twin() {
-        return twinFor(this);
+        return twinFor(this, givesAfter);
     }
 
     /** The queries, and then their twins. So if they are in order of id, so is the answer. */
@@ -175,8 +175,8 @@ public record QueryInfo(
                 .toList();
     }
 
-    /** The same, for no longer than it concerns a query that reads this one. */
-    QueryInfo twinFor(QueryInfo reader) {
+    /** The same from this place on, and for no longer than it concerns a query that reads this one. */
+    QueryInfo twinFor(QueryInfo reader, long after) {
         return new QueryInfo(
                 name,
                 registration.withId(Twin.idOf(id())),
@@ -184,7 +184,7 @@ public record QueryInfo(
                 Twin.WINDOW_MS,
                 retentionMs,
                 startsAt,
-                Math.max(givesAfter, reader.givesAfter),
+                Math.max(givesAfter, after),
                 reader.isDropped() ? Math.min(endsAt, Twin.windowEnd(reader.endsAt - 1)) : endsAt,
                 ending,
                 null);

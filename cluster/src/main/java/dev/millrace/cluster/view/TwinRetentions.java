@@ -35,7 +35,16 @@ public final class TwinRetentions {
                         && !LateSource.of(life, view).isEmpty());
     }
 
+    /** Whether a query above this one is in the catalog, and finds twins through it. A PURGE does not delete that query's notices. */
+    public boolean isNeededAbove(QueryInfo query) {
+        return longestAbove(query) > 0 && !LateSource.of(query, view).isEmpty();
+    }
+
     private long longestOf(QueryInfo query) {
+        return Math.max(query.retentionMs(), longestAbove(query));
+    }
+
+    private long longestAbove(QueryInfo query) {
         if (asOfTick != view.tickIndex()) {
             asOfTick = view.tickIndex();
             longestAboveMs.clear();
@@ -43,7 +52,7 @@ public final class TwinRetentions {
                 view.catalog().queries().forEach(reader -> passDown(reader, reader.retentionMs()));
             }
         }
-        return Math.max(query.retentionMs(), longestAboveMs.getOrDefault(Twin.queryOf(query.id()), 0L));
+        return longestAboveMs.getOrDefault(Twin.queryOf(query.id()), 0L);
     }
 
     private void passDown(QueryInfo reader, long retentionMs) {

@@ -1,5 +1,7 @@
 package dev.millrace.engine.measured;
 
+import dev.millrace.engine.window.FoldReader;
+
 /** A query on a measured timestamp, as its shard follows it. */
 final class MeasuredQuery {
     final long id;
@@ -18,6 +20,9 @@ final class MeasuredQuery {
 
     /** Its twin tells of the rows that are accepted from this time on. */
     long tellsFrom;
+
+    /** See {@link FoldReader#lacksFrom}. */
+    long lacksFrom = Long.MAX_VALUE;
 
     /** How many rows it has given at its latest place. */
     private long rowsAtPlace;

@@ -176,11 +176,14 @@ final class MeasuredStream {
     }
 
     void add(RegisteredQuery query, QueryPlan plan) {
-        long sizeMs = ((QueryPlan.Windowed) plan.source()).sizeMs();
+        QueryPlan.Windowed windows = (QueryPlan.Windowed) plan.source();
         Cohort cohort = panes.cohortFor(query, plan.source());
-        MeasuredQuery measured = new MeasuredQuery(query.id(), sizeMs, cohort);
+        MeasuredQuery measured = new MeasuredQuery(query.id(), windows.sizeMs(), cohort);
         measured.takesOver = query.takesOver();
         measured.tellsFrom = query.takesOver() ? Long.MAX_VALUE : 0;
+        if (query.takesOver() && windows.sizeMs() > windows.slideMs()) {
+            measured.lacksFrom = query.completeFrom();
+        }
         cohort.queries.add(measured);
         queries.put(query.id(), measured);
         inner.add(
@@ -357,7 +360,7 @@ final class MeasuredStream {
                 .filter(cohort -> cohort.startsAt <= newest.startsAt)
                 .flatMap(cohort -> cohort.queries.stream())
                 .filter(query -> !query.shed)
-                .map(query -> new FoldReader(query.id, query.tellsFrom, query.endsAt))
+                .map(query -> new FoldReader(query.id, query.tellsFrom, query.endsAt, query.lacksFrom))
                 .toList();
     }
 

@@ -7,6 +7,7 @@ import dev.millrace.engine.Twin;
 import dev.millrace.engine.sharing.LateEntry;
 import dev.millrace.engine.sharing.LateEntry.Audience;
 import dev.millrace.engine.window.FoldReader;
+import dev.millrace.records.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -18,8 +19,19 @@ import java.util.function.LongFunction;
 
 /** The open windows of one shard's {@link Twin}s. Only a query that has left rows out in this second has one. */
 final class Twins {
-    /** It ends with its second, or with its query if that is sooner. */
-    record Window(long queryId, long end, LateRows rows) {}
+    /**
+     * It ends with its second, or with its query if that is sooner.
+     *
+     * @param earlier those from before its query took over
+     */
+    record Window(long queryId, long end, LateRows rows, LateRows earlier) {
+        Window endingAt(long time) {
+            return new Window(queryId, time, rows, earlier);
+        }
+    }
+
+    /** The end of a window whose query has yet to take over. */
+    private static final long NOT_YET = Long.MAX_VALUE;
 
     /** For a query's id, the unshed queries of its fold that started no later. */
     private final LongFunction<List<FoldReader>> readers;
@@ -43,8 +55,17 @@ final class Twins {
 
     void end(long queryId, long endsAt) {
         Window window = open.get(queryId);
-        if (window != null && endsAt < window.end) {
-            put(new Window(queryId, endsAt, window.rows));
+        if (window != null && window.end == NOT_YET) {
+            open.remove(queryId);
+        } else if (window != null && endsAt < window.end) {
+            put(window.endingAt(endsAt));
+        }
+    }
+
+    void takeOver(long queryId, long time) {
+        Window window = open.get(queryId);
+        if (window != null && window.end == NOT_YET) {
+            put(window.endingAt(Twin.windowEnd(time)));
         }
     }
 
@@ -69,7 +90,7 @@ final class Twins {
         firstEnd = Long.MAX_VALUE;
         for (Window window : List.copyOf(open.values())) {
             if (window.end <= time) {
-                closed.add(Twin.idOf(window.queryId), window.end, 1, window.rows.toRow());
+                close(window);
                 open.remove(window.queryId);
             } else {
                 firstEnd = Math.min(firstEnd, window.end);
@@ -104,22 +125,44 @@ final class Twins {
         for (Window window : saved) {
             readers.apply(window.queryId).stream()
                     .filter(reader -> reader.queryId() == window.queryId)
-                    .forEach(reader -> add(reader, window.end, window.rows));
+                    .forEach(reader -> add(reader, window));
         }
     }
 
     private void tell(Audience audience, LateRows rows) {
         for (FoldReader reader : readers.apply(audience.queryId())) {
-            if (reader.tellsFrom() <= audience.time() && audience.time() < reader.endsAt()) {
-                add(reader, Twin.windowEnd(mergedEpochEnd - 1), rows);
+            if (audience.time() >= reader.endsAt()) {
+                continue;
+            }
+            if (audience.time() >= reader.tellsFrom()) {
+                add(reader, new Window(reader.queryId(), Twin.windowEnd(mergedEpochEnd - 1), rows, LateRows.NONE));
+            } else if (rows.to() > reader.lacksFrom()) {
+                add(reader, new Window(reader.queryId(), NOT_YET, LateRows.NONE, rows));
             }
         }
     }
 
-    private void add(FoldReader reader, long end, LateRows rows) {
-        Window before = open.get(reader.queryId());
+    private void add(FoldReader reader, Window more) {
+        boolean hasTakenOver = reader.tellsFrom() != NOT_YET;
+        if (!hasTakenOver && reader.endsAt() != Long.MAX_VALUE) {
+            return;
+        }
+        long end = more.end == NOT_YET && hasTakenOver ? Twin.windowEnd(reader.tellsFrom()) : more.end;
+        Window before = open.getOrDefault(more.queryId, new Window(more.queryId, end, LateRows.NONE, LateRows.NONE));
         put(new Window(
-                reader.queryId(), Math.min(end, reader.endsAt()), before == null ? rows : before.rows.plus(rows)));
+                more.queryId,
+                Math.min(end, reader.endsAt()),
+                before.rows.plus(more.rows),
+                before.earlier.plus(more.earlier)));
+    }
+
+    private void close(Window window) {
+        boolean hasEarlier = window.earlier.count() > 0;
+        ByteWriter rows = new ByteWriter().putRaw(window.rows.toRow());
+        if (hasEarlier) {
+            rows.putRaw(window.earlier.toRow());
+        }
+        closed.add(Twin.idOf(window.queryId), window.end, hasEarlier ? 2 : 1, rows.view());
     }
 
     private void put(Window window) {

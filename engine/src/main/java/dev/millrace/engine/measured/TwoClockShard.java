@@ -140,6 +140,7 @@ public final class TwoClockShard implements WindowShard {
     @Override
     public void takeOver(long queryId, long time) {
         Optional.ofNullable(streamsByQuery.get(queryId)).ifPresent(stream -> stream.takeOver(queryId, time));
+        twins.takeOver(queryId, time);
     }
 
     @Override

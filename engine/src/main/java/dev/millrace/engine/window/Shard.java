@@ -298,7 +298,7 @@ public final class Shard {
                 ? List.of()
                 : newest.fold.queries.stream()
                         .filter(query -> !query.shed && query.startsAt <= newest.startsAt)
-                        .map(query -> new FoldReader(query.id, 0, query.endsAt))
+                        .map(query -> new FoldReader(query.id, 0, query.endsAt, Long.MAX_VALUE))
                         .toList();
     }
 
