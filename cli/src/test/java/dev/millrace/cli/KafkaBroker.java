@@ -81,6 +81,7 @@ final class KafkaBroker implements AutoCloseable {
                 transaction.state.log.min.isr=1
                 log.cleaner.dedupe.buffer.size=4000000
                 log.cleaner.backoff.ms=100
+                log.retention.ms=-1
                 """.formatted(role, id, data, listener, quorum) + String.join("\n", more));
         new Formatter()
                 .setPrintStream(new PrintStream(OutputStream.nullOutputStream()))
