@@ -22,8 +22,10 @@ Not covered: `INCREASE` and `TIME_WEIGHTED_AVG`, whose results do not name their
 ## Wrong guesses
 
 - Five of the first 18 seeds seemed to lose their last rows. The test had read a hold's end once, and the hold was then lengthened, so those windows were still open.
-- Two of 12 healthy runs had `WindowsMarked` in their ticks. Those were on derived streams. In the seed that was traced, `INCREASE` ran over counts that fall, which is of the data's making.
-  `QuietWhenHealthy` allows marks there alone.
+- Two of 12 healthy runs had `WindowsMarked` in their ticks. Those were on derived streams. In one, `INCREASE` ran over counts that fall. In the other, a `LAG` stepped from a partial window.
+  Both marks are documented and are not of the cluster's making, so `QuietWhenHealthy` leaves those two kinds of query to `Stacked`.
+- Seed 40010 failed `DoubtsOnlyWithCause` at fc2d964d, but the doubt was right: one of three voters was declared lost. Every running node had just restarted, and
+  the simulator counted the voters in their old views. It now remembers the newest view.
 
 ## Planted bugs
 
@@ -41,3 +43,8 @@ Each was caught at e964f3d9.
 | `accept-overlap`, refreshed | `Stacked`, at seed 2 |
 
 `jump-without-results` was refreshed too. It and the other 17 older patches apply, but were not run again.
+
+## Not mended
+
+At fc2d964d, `simulator/run 20 --healthy` fails. In a cluster of 40 nodes with no fault, about 2 s after it was ready, the leader had no report from two members for 486 ms. `SilenceWatch.hasStalled` took that
+for a stall, and windows were marked for 3.3 s. No result was wrong. Why the reports were missing was not traced.

@@ -6,13 +6,16 @@ import dev.millrace.simulator.history.Layer;
 import dev.millrace.simulator.history.StreamSpec;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * A run with no fault has no stall, mark, {@code lost} line or notice. Only an {@code INCREASE} may have a mark, for a doubtful step,
- * which is of the data's making. {@link Stacked} allows it no other.
+ * A run with no fault has no stall, mark, {@code lost} line or notice. Only an {@code INCREASE} or a {@code LAG} may have a mark,
+ * for a step that is doubtful or starts in a partial window. {@link Stacked} allows them no other.
  */
 final class QuietWhenHealthy implements Promise {
+    private static final Set<Layer.Kind> WITH_STEPS = Set.of(Layer.Kind.INCREASE, Layer.Kind.LAG);
+
     @Override
     public void check(History history, Reference reference) {
         long from = history.healthyFrom;
@@ -33,7 +36,8 @@ final class QuietWhenHealthy implements Promise {
                                         .lines()
                                         .filter(line -> isNotice(line)
                                                 || (isMark(line)
-                                                        && query.layer().kind() != Layer.Kind.INCREASE))))
+                                                        && !WITH_STEPS.contains(
+                                                                query.layer().kind())))))
                 .toList();
         require(alarming.isEmpty(), () -> "subscribers got " + alarming);
     }

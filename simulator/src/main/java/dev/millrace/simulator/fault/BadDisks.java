@@ -14,15 +14,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Records when a damaged disk and another node's restart give the voters cause to doubt their log. */
 final class BadDisks {
+    private static final long LOOK_EVERY_MS = 50;
+
     private final Fleet fleet;
     private final History history;
     private List<NodeApi> runningWhenMended = List.of();
     private @Nullable Host victim;
     private long damagedAt;
 
+    /** By the newest view that any node has had, since one that has just restarted may have a much older one. */
+    private List<String> voters = List.of();
+
+    private long votersAsOf;
+
     BadDisks(Fleet fleet, History history) {
         this.fleet = fleet;
         this.history = history;
+        fleet.world().every(LOOK_EVERY_MS, this::lookAtVoters);
     }
 
     /** Its node starts again on it. */
@@ -33,7 +41,7 @@ final class BadDisks {
 
     /** It counts as a bad disk only if it votes, and leaves the others a bare majority. */
     void onDeclaredLost(Host host) {
-        List<String> voters = newestView().map(ClusterView::voters).orElse(List.of());
+        lookAtVoters();
         if (voters.isEmpty() || (voters.contains(host.address()) && voters.size() - 1 <= voters.size() / 2 + 1)) {
             onDamage(host);
         }
@@ -56,6 +64,13 @@ final class BadDisks {
     private boolean hasRestarted(Host host) {
         NodeApi node = host.node();
         return node == null || !runningWhenMended.contains(node);
+    }
+
+    private void lookAtVoters() {
+        newestView().filter(view -> view.time() >= votersAsOf).ifPresent(view -> {
+            voters = List.copyOf(view.voters());
+            votersAsOf = view.time();
+        });
     }
 
     private long logTime() {
