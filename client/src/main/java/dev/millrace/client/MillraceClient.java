@@ -105,12 +105,14 @@ public final class MillraceClient implements AutoCloseable {
 
     /** Returns at once. An unknown stream is reported by the first records sent to it. */
     public Producer producer(String stream, ProducerOptions producerOptions) {
+        Route sending = transport.requestRoute(producerOptions.entryNodes, producerOptions.ownConnections);
+        Route describing = producerOptions.ownConnections > 0 ? sending : route;
         return new Producer(
                 stream,
                 producerOptions,
-                () -> Transport.read(route, Request.get(Request.streamPath(stream)), policy)
+                () -> Transport.read(describing, Request.get(Request.streamPath(stream)), policy)
                         .thenApply(reply -> StreamDescription.parse(reply).schema()),
-                transport.requestRoute(producerOptions.entryNodes));
+                sending);
     }
 
     /** Waits for the table's columns, so an unknown table is reported here. */

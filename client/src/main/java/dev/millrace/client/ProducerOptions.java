@@ -17,6 +17,10 @@ public final class ProducerOptions {
     List<URI> entryNodes = List.of();
     boolean spreads = true;
     boolean retriesRefusals = true;
+
+    /** 0 if it shares the client's. */
+    int ownConnections;
+
     Duration linger = Duration.ofMillis(5);
 
     /** Null leaves it to the stream, as does the next. */
@@ -58,6 +62,16 @@ public final class ProducerOptions {
         return with(copy -> copy.retriesRefusals = on);
     }
 
+    /**
+     * Gives it about this many connections of its own, half of which may go to one node. It then never waits for one that another producer
+     * holds. By default it has none, because shared connections are fewer. Use it where one process stands for many. See
+     * journal/storm-driver.md.
+     */
+    public ProducerOptions withOwnConnections(int count) {
+        require(count >= 1, "a producer needs a connection");
+        return with(copy -> copy.ownConnections = count);
+    }
+
     /** How long an appended row may wait for others. 5 ms by default. */
     public ProducerOptions withLinger(Duration duration) {
         return with(copy -> copy.linger = duration);
@@ -95,6 +109,7 @@ public final class ProducerOptions {
         copy.entryNodes = entryNodes;
         copy.spreads = spreads;
         copy.retriesRefusals = retriesRefusals;
+        copy.ownConnections = ownConnections;
         copy.linger = linger;
         copy.batchRows = batchRows;
         copy.maxInFlight = maxInFlight;

@@ -121,6 +121,40 @@ class ProducerTest {
     }
 
     @Test
+    void producersWithTheirOwnConnectionsNeitherShareOneNorWaitForEachOther() throws Exception {
+        ClientOptions options = ClientOptions.DEFAULTS.withThreads(1).withConnections(8);
+        List<CompletableFuture<Ack>> unanswered;
+        try (FakeCluster cluster = new FakeCluster(1);
+                MillraceClient client =
+                        MillraceClient.connect(List.of(cluster.nodes.get(0).url()), options)) {
+            List<Producer> producers = Stream.generate(
+                            () -> client.producer("s", ProducerOptions.DEFAULTS.withOwnConnections(4)))
+                    .limit(40)
+                    .toList();
+            Set<InetSocketAddress> connections = new HashSet<>();
+            Set<List<Object>> uses = new HashSet<>();
+            for (int round = 0; round < 2; round++) {
+                producers.forEach(producer -> {
+                    var unused = send(producer);
+                });
+                List<Received> heldAtOnce = new ArrayList<>();
+                while (heldAtOnce.size() < producers.size()) {
+                    heldAtOnce.add(cluster.next());
+                }
+                for (Received request : heldAtOnce) {
+                    connections.add(request.exchange().getRemoteAddress());
+                    uses.add(List.of(request.exchange().getRemoteAddress(), request.header("Producer-Id")));
+                    request.ack();
+                }
+                producers.forEach(Producer::flush);
+            }
+            assertThat(uses).hasSameSizeAs(connections);
+            unanswered = producers.stream().map(producer -> send(producer)).toList();
+        }
+        assertThat(unanswered).allMatch(CompletableFuture::isDone);
+    }
+
+    @Test
     void moreRequestsThanConnectionsWaitTheirTurn() throws Exception {
         try (FakeCluster cluster = new FakeCluster(1);
                 MillraceClient client = MillraceClient.connect(

@@ -23,6 +23,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** One of the client's threads, with its connections. Its connections and timers are used only on that thread. */
 public final class Dispatcher {
@@ -36,10 +37,12 @@ public final class Dispatcher {
 
     private final EventLoop loop;
     private final Map<Node, ConnectionPool> pools = new HashMap<>();
-    private final Hedging hedging = new Hedging();
-    private final Set<CompletableFuture<?>> unfinished = ConcurrentHashMap.newKeySet();
-    private int unopenedConnections;
-    private volatile boolean closed;
+    private final Hedging hedging;
+    private final Set<CompletableFuture<?>> unfinished;
+    private final AtomicBoolean closed;
+    private final int connectionBudget;
+    private int openConnections;
+    private boolean sweepIsComing;
 
     Dispatcher(String threadName, int connectionBudget) {
         loop = new SingleThreadIoEventLoop(
@@ -49,8 +52,19 @@ public final class Dispatcher {
                 Integer.MAX_VALUE,
                 RejectedExecutionHandlers.reject(),
                 TASKS_BETWEEN_READS_MS);
-        unopenedConnections = connectionBudget;
-        later(IDLE_CONNECTION_MS, this::closeIdleConnections);
+        hedging = new Hedging();
+        unfinished = ConcurrentHashMap.newKeySet();
+        closed = new AtomicBoolean();
+        this.connectionBudget = connectionBudget;
+    }
+
+    /** Another set of connections on the same thread. It is closed with its host. */
+    Dispatcher(Dispatcher host, int connectionBudget) {
+        loop = host.loop;
+        hedging = host.hedging;
+        unfinished = host.unfinished;
+        closed = host.closed;
+        this.connectionBudget = connectionBudget;
     }
 
     static long nowMs() {
@@ -67,7 +81,7 @@ public final class Dispatcher {
         try {
             loop.execute(task);
         } catch (RejectedExecutionException e) {
-            Invariants.check(closed, "only a closed client refuses work");
+            Invariants.check(closed.get(), "only a closed client refuses work");
         }
     }
 
@@ -94,7 +108,7 @@ public final class Dispatcher {
         CompletableFuture<T> future = new CompletableFuture<>();
         unfinished.add(future);
         future.whenComplete((value, error) -> unfinished.remove(future));
-        if (closed) {
+        if (closed.get()) {
             failUnfinished();
         }
         return future;
@@ -102,7 +116,7 @@ public final class Dispatcher {
 
     @SuppressWarnings("FutureReturnValueIgnored") // The thread is a daemon, so nobody need wait for it.
     void close() {
-        closed = true;
+        closed.set(true);
         failUnfinished();
         loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     }
@@ -129,24 +143,34 @@ public final class Dispatcher {
 
     /** Idle ones count, or those left over from a burst would starve the node that the producers have since moved to. */
     int spareConnections() {
-        return unopenedConnections
+        return connectionBudget - openConnections
                 + pools.values().stream().mapToInt(ConnectionPool::idleCount).sum();
     }
 
     void makeRoomForConnection() {
-        if (unopenedConnections <= 0) {
+        if (openConnections >= connectionBudget) {
             Collections.max(pools.values(), Comparator.comparingInt(ConnectionPool::idleCount))
                     .closeLongestIdle();
         }
     }
 
     void countConnections(int change) {
-        unopenedConnections -= change;
+        openConnections += change;
+        sweepLater();
+    }
+
+    /** With no connections there is no timer, so nothing keeps the dispatcher of a producer that has gone. */
+    private void sweepLater() {
+        if (openConnections > 0 && !sweepIsComing) {
+            sweepIsComing = true;
+            later(IDLE_CONNECTION_MS, this::closeIdleConnections);
+        }
     }
 
     private void closeIdleConnections() {
         pools.values().forEach(pool -> pool.closeIdle(IDLE_CONNECTION_MS));
-        later(IDLE_CONNECTION_MS, this::closeIdleConnections);
+        sweepIsComing = false;
+        sweepLater();
     }
 
     /** Tells a node that is stuck from one that only waits on others: the second answers a probe at once. */

@@ -43,11 +43,16 @@ public final class Transport implements AutoCloseable {
 
     /** A route over these nodes, or over all of them if none is given. Successive routes take turns for a home. */
     public Route requestRoute(List<URI> entryNodes) {
-        return requestThreads.newRoute(entryNodes.isEmpty() ? nodes : nodesAt(entryNodes));
+        return requestRoute(entryNodes, 0);
+    }
+
+    /** The same, with a budget of connections that no other route shares. With 0 it shares its thread's. */
+    public Route requestRoute(List<URI> entryNodes, int ownConnections) {
+        return requestThreads.newRoute(entryNodes.isEmpty() ? nodes : nodesAt(entryNodes), ownConnections);
     }
 
     public Route feedRoute() {
-        return feedThreads.newRoute(nodes);
+        return feedThreads.newRoute(nodes, 0);
     }
 
     private List<Node> nodesAt(List<URI> urls) {
@@ -111,7 +116,7 @@ public final class Transport implements AutoCloseable {
             this.count = count;
         }
 
-        synchronized Route newRoute(List<Node> nodes) {
+        synchronized Route newRoute(List<Node> nodes, int ownConnections) {
             if (closed) {
                 throw new IllegalStateException("the client is closed");
             }
@@ -120,7 +125,8 @@ public final class Transport implements AutoCloseable {
             }
             // The stand-in is among the homes too, or one stall would scatter the routes over the whole cluster.
             int standIn = ThreadLocalRandom.current().nextInt(Math.min(MOST_HOMES, nodes.size()));
-            Route route = new Route(started.get(nextThread), nodes, firstHome + turn, firstHome + standIn);
+            Dispatcher thread = started.get(nextThread);
+            Route route = new Route(ownConnections > 0 ? new Dispatcher(thread, ownConnections) : thread, nodes, firstHome + turn, firstHome + standIn);
             turn = (turn + 1) % MOST_HOMES;
             nextThread = (nextThread + 1) % count;
             return route;
