@@ -1,6 +1,7 @@
 package dev.millrace.bench.workload;
 
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -68,23 +69,59 @@ public final class ReadingGenerator {
         }
     }
 
+    /** Each step is a short loop of its own, so that the compiler can use vector instructions for the random bits and the divisions. */
     private void fill(Request request, int from, int until, int step, Readings into) {
-        long requestSeed = seedOf(request);
-        Deal deal = shuffled == null ? null : shuffled.deal();
-        int stormRegion = shuffled == null ? request.region() : shuffled.stormRegionAt(request.dueMs());
-        int firstCalmRegion = firstCalmRegion(request);
-        int count = 0;
-        for (int row = from; row < until && count < Readings.CAPACITY; row += step, count++) {
-            long bits = Seeds.at(requestSeed, row);
-            boolean inStorm = row >= request.calmRows();
-            into.region[count] = inStorm || deal == null ? stormRegion : (firstCalmRegion + row) % Grid.REGIONS;
-            into.meter[count] =
-                    deal == null ? anyMeter(inStorm, bits) : deal.meter(request.producer(), inStorm, (int) bits);
-            into.bits[count] = bits;
-            into.kw[count] = watts[draw(bits, 2)] / 1000.0;
-            into.voltage[count] = (draw(bits, 3) < SAG_DRAWS ? sagDecivolts(bits) : decivolts[draw(bits, 3)]) / 10.0;
+        int count = Math.min(Readings.CAPACITY, rowsBefore(until, from, step));
+        int calmCount = Math.min(count, rowsBefore(request.calmRows(), from, step));
+        Seeds.fill(seedOf(request), from, step, into.bits, count);
+        if (shuffled == null) {
+            Arrays.fill(into.region, 0, count, request.region());
+            fillMeters(into.bits, calmCount, count, into.meter);
+        } else {
+            Deal deal = Objects.requireNonNull(shuffled.deal());
+            int firstRegion = firstCalmRegion(request) + from;
+            int stormRegion = shuffled.stormRegionAt(request.dueMs());
+            for (int i = 0; i < count; i++) {
+                into.region[i] = i < calmCount ? (firstRegion + i * step) % Grid.REGIONS : stormRegion;
+                into.meter[i] = deal.meter(request.producer(), i >= calmCount, (int) into.bits[i]);
+            }
         }
+        fillValues(into.bits, count, into.kw, into.voltage);
         into.count = count;
+    }
+
+    private static int rowsBefore(int until, int from, int step) {
+        return Math.max(0, (until - from + step - 1) / step);
+    }
+
+    private void fillMeters(long[] bits, int calmCount, int count, int[] meters) {
+        for (int i = 0; i < calmCount; i++) {
+            meters[i] = meterOf(scale(draw(bits[i], 0), Grid.FEEDERS_PER_REGION), bits[i]);
+        }
+        byte[] feeders = stormFeeders;
+        for (int i = calmCount; i < count; i++) {
+            meters[i] = meterOf(Byte.toUnsignedInt(feeders[draw(bits[i], 0)]), bits[i]);
+        }
+    }
+
+    private void fillValues(long[] bits, int count, double[] kw, double[] voltage) {
+        int[] wattsByDraw = watts;
+        for (int i = 0; i < count; i++) {
+            kw[i] = wattsByDraw[draw(bits[i], 2)];
+        }
+        short[] decivoltsByDraw = decivolts;
+        for (int i = 0; i < count; i++) {
+            int draw = draw(bits[i], 3);
+            voltage[i] = draw < SAG_DRAWS ? sagDecivolts(bits[i]) : decivoltsByDraw[draw];
+        }
+        divide(kw, count, 1000);
+        divide(voltage, count, 10);
+    }
+
+    private static void divide(double[] values, int count, double by) {
+        for (int i = 0; i < count; i++) {
+            values[i] /= by;
+        }
     }
 
     private long seedOf(Request request) {
@@ -96,10 +133,7 @@ public final class ReadingGenerator {
         return Math.floorMod(seedOf(request), Grid.REGIONS);
     }
 
-    private int anyMeter(boolean inStorm, long bits) {
-        int feeder = inStorm
-                ? Byte.toUnsignedInt(stormFeeders[draw(bits, 0)])
-                : scale(draw(bits, 0), Grid.FEEDERS_PER_REGION);
+    private static int meterOf(int feeder, long bits) {
         return feeder * Grid.METERS_PER_FEEDER + scale(draw(bits, 1), Grid.METERS_PER_FEEDER);
     }
 

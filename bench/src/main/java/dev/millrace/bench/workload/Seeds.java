@@ -10,8 +10,23 @@ public final class Seeds {
 
     /** The random bits at a position in a seed's sequence. They also serve as the seed of a sequence of their own. */
     public static long at(long seed, long position) {
-        long bits = seed + (position + 1) * STEP;
-        bits = (bits ^ (bits >>> 30)) * 0xBF58476D1CE4E5B9L;
+        return mix(seed + (position + 1) * STEP);
+    }
+
+    /** Gives the bits at {@code count} positions, from the first on, that are {@code step} apart. */
+    static void fill(long seed, int first, int step, long[] into, int count) {
+        long state = seed + (first + 1L) * STEP;
+        long stride = step * STEP;
+        for (int i = 0; i < count; i++, state += stride) {
+            into[i] = state;
+        }
+        for (int i = 0; i < count; i++) {
+            into[i] = mix(into[i]);
+        }
+    }
+
+    private static long mix(long state) {
+        long bits = (state ^ (state >>> 30)) * 0xBF58476D1CE4E5B9L;
         bits = (bits ^ (bits >>> 27)) * 0x94D049BB133111EBL;
         return bits ^ (bits >>> 31);
     }

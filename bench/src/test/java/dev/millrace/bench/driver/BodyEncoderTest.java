@@ -17,9 +17,13 @@ import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.records.encoding.RowsReader;
 import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.stream.Stream;
+import java.util.zip.CRC32;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -48,6 +52,28 @@ class BodyEncoderTest {
                                 new BodyEncoder(WORKLOAD.generator(), mix, format).encode(request, 1_800_000_000_000L)))
                         .distinct())
                 .hasSize(1);
+    }
+
+    /** The sums were taken from release 0.3.0. Figures of two commits can be compared only while they hold. */
+    @ParameterizedTest
+    @CsvSource({"false, 1387867299", "true, 2180609589"})
+    void aSeedGivesTheSameBodiesAndQueriesAsEver(boolean shuffled, long checksum) {
+        Workload workload = Workload.of(11, new Load(2_000_000, 1000, 1000, 0, 0, 200, 20, 100, shuffled));
+        BodyEncoder encoder = new BodyEncoder(workload.generator(), new StormSubject(workload), RecordFormat.BINARY);
+        CRC32 all = new CRC32();
+        for (int producer = 0; producer < 200; producer++) {
+            for (long beat = 0; beat < workload.schedule().beats(producer); beat++) {
+                for (Request request : workload.schedule().requests(producer, beat)) {
+                    Bytes body = encoder.encode(request, 0);
+                    all.update(body.array(), body.offset(), body.length());
+                }
+            }
+        }
+        workload.queries()
+                .standing(40_000)
+                .forEach(query -> all.update(query.toString().getBytes(StandardCharsets.UTF_8)));
+
+        assertThat(all.getValue()).isEqualTo(checksum);
     }
 
     @ParameterizedTest
