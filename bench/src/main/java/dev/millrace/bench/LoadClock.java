@@ -1,5 +1,8 @@
 package dev.millrace.bench;
 
+import java.time.Duration;
+import java.time.Instant;
+
 /**
  * Time counted from the start of the load. It follows the wall clock, as the windows' ends do.
  *
@@ -13,6 +16,12 @@ public record LoadClock(long startedAt) {
 
     public long nowMs() {
         return System.currentTimeMillis() - startedAt;
+    }
+
+    /** Negative once that time has passed. */
+    public long nanosUntil(long timeMs) {
+        return Duration.between(Instant.now(), Instant.ofEpochMilli(startedAt + timeMs))
+                .toNanos();
     }
 
     public void sleepUntil(long timeMs) throws InterruptedException {

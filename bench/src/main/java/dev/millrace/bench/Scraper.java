@@ -22,7 +22,7 @@ final class Scraper {
     private static final long LEAD_MS = 500;
 
     private static final int AT_ONCE = 16;
-    private static final Duration PATIENCE = Duration.ofSeconds(2);
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     private final Cluster cluster;
     private final Map<Phase, List<Scrape>> growths = new ConcurrentHashMap<>();

@@ -1,61 +1,81 @@
 package dev.millrace.bench.driver;
 
-import dev.millrace.bench.workload.Load;
+import dev.millrace.bench.measure.Delays;
 import dev.millrace.bench.workload.Request;
+import dev.millrace.bench.workload.Schedule;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Bounds what the driver has sent and not heard back about, and so its memory and connections. Other due requests wait
- * here in order, not yet made, and keep their due times. Only a cluster that is far past the bound on delay gets there.
+ * Bounds what each producer has sent and not heard back about, and so the driver's memory and connections. A producer's other due requests
+ * wait here in order, not yet made, and keep their due times. Only a cluster that is past the bound on delay gets there.
  */
 public final class InFlight {
-    /** What 1,000 producers send in 300 ms. */
-    private static final int MOST_REQUESTS = 6000;
+    private final List<Gateway> byProducer;
 
-    private final long mostRows;
-    private final Deque<Request> waiting = new ArrayDeque<>();
-    private final Set<Request> sent = new HashSet<>();
-    private long rows;
+    public InFlight(Schedule schedule) {
+        byProducer = IntStream.range(0, schedule.load().producers())
+                .mapToObj(producer -> new Gateway(schedule.mostRequestsIn(Delays.BOUND_MS, producer)))
+                .toList();
+    }
 
-    public InFlight(Load load) {
-        mostRows = Math.max(1 << 20, load.peakRate() / 2);
+    /** Takes the requests of one producer's beat, and returns those to send now. */
+    public List<Request> onDue(List<Request> beat) {
+        return beat.isEmpty() ? beat : byProducer.get(beat.get(0).producer()).onDue(beat);
     }
 
     /** Returns the requests to send now. */
-    public synchronized List<Request> onDue(List<Request> due) {
-        waiting.addAll(due);
-        return admit();
+    public List<Request> onAnswered(Request request) {
+        return byProducer.get(request.producer()).onAnswered(request);
     }
 
-    /** Returns the requests to send now. */
-    public synchronized List<Request> onAnswered(Request request) {
-        sent.remove(request);
-        rows -= request.rows();
-        return admit();
+    public LongStream unansweredDueTimes() {
+        return byProducer.stream().flatMapToLong(gateway -> Arrays.stream(gateway.dueTimes()));
     }
 
-    public synchronized LongStream unansweredDueTimes() {
-        return Arrays.stream(Stream.concat(sent.stream(), waiting.stream())
-                .mapToLong(Request::dueMs)
-                .toArray());
+    int mostRequests(int producer) {
+        return byProducer.get(producer).mostRequests;
     }
 
-    private List<Request> admit() {
-        List<Request> admitted = new ArrayList<>();
-        while (!waiting.isEmpty() && sent.size() < MOST_REQUESTS && rows < mostRows) {
-            Request request = waiting.remove();
-            sent.add(request);
-            rows += request.rows();
-            admitted.add(request);
+    private static final class Gateway {
+        private final int mostRequests;
+        private final Deque<Request> waiting = new ArrayDeque<>();
+        private final Deque<Request> sent = new ArrayDeque<>();
+
+        Gateway(int mostRequests) {
+            this.mostRequests = mostRequests;
         }
-        return admitted;
+
+        synchronized List<Request> onDue(List<Request> due) {
+            waiting.addAll(due);
+            return admit();
+        }
+
+        synchronized List<Request> onAnswered(Request request) {
+            sent.remove(request);
+            return admit();
+        }
+
+        synchronized long[] dueTimes() {
+            return Stream.concat(sent.stream(), waiting.stream())
+                    .mapToLong(Request::dueMs)
+                    .toArray();
+        }
+
+        private List<Request> admit() {
+            List<Request> admitted = new ArrayList<>(0);
+            while (!waiting.isEmpty() && sent.size() < mostRequests) {
+                Request request = waiting.remove();
+                sent.add(request);
+                admitted.add(request);
+            }
+            return admitted;
+        }
     }
 }

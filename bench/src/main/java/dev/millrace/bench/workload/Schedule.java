@@ -73,6 +73,15 @@ public final class Schedule {
         return (load.durationMs() - rhythm.phaseMs + rhythm.periodMs - 1) / rhythm.periodMs;
     }
 
+    /** The most requests that can fall due for a producer within this time. */
+    public int mostRequestsIn(long spanMs, int producer) {
+        long mostRows = 1;
+        for (long beat = beats(producer) - 1; beat >= 0; beat--) {
+            mostRows = Math.max(mostRows, calmRows(producer, beat) + stormRows(producer, beat));
+        }
+        return Math.toIntExact(parts(mostRows) * (spanMs / rhythms.get(producer).periodMs + 1));
+    }
+
     public long dueMs(int producer, long beat) {
         Rhythm rhythm = rhythms.get(producer);
         return rhythm.phaseMs + beat * rhythm.periodMs;

@@ -69,6 +69,7 @@ class WorkloadTest {
         assertThat(parts.stream().mapToLong(Request::calmRows).sum()).isEqualTo(50_000);
         assertThat(parts.stream().mapToLong(Request::stormRows).sum()).isEqualTo(8_000_000);
         assertThat(parts.stream().map(Request::number)).doesNotHaveDuplicates();
+        assertThat(schedule.mostRequestsIn(300, schedule.stormRegions().get(0))).isEqualTo(4 * parts.size());
     }
 
     @Test

@@ -143,7 +143,8 @@ public final class Dispatcher {
 
     /** Idle ones count, or those left over from a burst would starve the node that the producers have since moved to. */
     int spareConnections() {
-        return connectionBudget - openConnections
+        return connectionBudget
+                - openConnections
                 + pools.values().stream().mapToInt(ConnectionPool::idleCount).sum();
     }
 

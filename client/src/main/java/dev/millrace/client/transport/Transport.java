@@ -126,7 +126,11 @@ public final class Transport implements AutoCloseable {
             // The stand-in is among the homes too, or one stall would scatter the routes over the whole cluster.
             int standIn = ThreadLocalRandom.current().nextInt(Math.min(MOST_HOMES, nodes.size()));
             Dispatcher thread = started.get(nextThread);
-            Route route = new Route(ownConnections > 0 ? new Dispatcher(thread, ownConnections) : thread, nodes, firstHome + turn, firstHome + standIn);
+            Route route = new Route(
+                    ownConnections > 0 ? new Dispatcher(thread, ownConnections) : thread,
+                    nodes,
+                    firstHome + turn,
+                    firstHome + standIn);
             turn = (turn + 1) % MOST_HOMES;
             nextThread = (nextThread + 1) % count;
             return route;

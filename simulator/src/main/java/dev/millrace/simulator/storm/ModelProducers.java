@@ -66,7 +66,7 @@ final class ModelProducers {
         this.startedAt = startedAt;
         world = client.world;
         schedule = subject.workload().schedule();
-        inFlight = new InFlight(schedule.load());
+        inFlight = new InFlight(schedule);
         encoders = ThreadLocal.withInitial(
                 () -> new BodyEncoder(subject.workload().generator(), subject, RecordFormat.BINARY));
         senders = new Sender[schedule.load().producers()];
