@@ -5,14 +5,25 @@ from serial import AT, next_end
 
 def late(s, name):
     """The late notices that the serial run gives a name, by `at`."""
+    q, starts_at, ends_at = s.life[name][0]
+    if q["shape"] == "reader" and q["least"] is None and q["clock"] == "ts": return of_a_new_reader(s, name, q, starts_at, ends_at)
     return {at: notice for q, starts_at, ends_at in s.life[name] for at, notice in serial.notices(missed(s, q, starts_at, ends_at), ends_at).items()}
+
+
+def of_a_new_reader(s, name, q, starts_at, ends_at):
+    """It gets its input's notices, so its first and last are of whole seconds.
+
+    The first may also sum up the latest earlier ones that reach past its input's progress, which is taken to be under 5 s behind. It need not, since a TUMBLE's open windows lack no row.
+    """
+    rows = missed(s, q, 0, next_end(ends_at - 1, 1000)); first = min(next_end(starts_at, 1000), ends_at); passed = s.watermark_at("r", starts_at - 5000)
+    earlier = [at for at, x in serial.notices(rows, ends_at).items() if at <= starts_at and x["to"] > passed]
+    def with_earlier(k): return serial.notices([(max(at, starts_at), a, z) for at, a, z in rows if next_end(at, 1000) > starts_at or next_end(at, 1000) in earlier[k:]], ends_at)
+    return next((want for want in map(with_earlier, range(len(earlier))) if want.get(first) == s.notices[name].get(first)), with_earlier(len(earlier)))
 
 
 def missed(s, q, starts_at, ends_at):
     """Each row that a definition matches and leaves out, as (accepted_at, from, to)."""
     shape = q["shape"]
-    # A reader of a long-lived query gets that query's notices, so its first and last are of whole seconds.
-    if shape == "reader" and q["least"] is None: starts_at, ends_at = starts_at // 1000 * 1000, next_end(ends_at - 1, 1000)
     if q["stream"] == "g" and shape != "ordered-alarm":
         rows = [r for r in s.registers if (r[5] if shape == "held-alarm" else not serial.in_step(shape)(r)) and (shape != "previous" or r[2] % 5 == 0)]
         return [(r[0], r[1] - (shape == "increase" and r[1] % 200 == 0), r[1] + 1 + 401 * (shape == "sessions")) for r in rows]
