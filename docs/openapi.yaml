@@ -67,6 +67,7 @@ paths:
         - $ref: "#/components/parameters/Stream"
         - $ref: "#/components/parameters/ProducerId"
         - $ref: "#/components/parameters/ProducerSeq"
+        - $ref: "#/components/parameters/ProducerAfter"
         - name: Sent-Through
           in: header
           description: >-
@@ -110,6 +111,7 @@ paths:
         - $ref: "#/components/parameters/Table"
         - $ref: "#/components/parameters/ProducerId"
         - $ref: "#/components/parameters/ProducerSeq"
+        - $ref: "#/components/parameters/ProducerAfter"
       requestBody:
         required: true
         content: {application/x-ndjson: {}, text/csv: {}, application/x-millrace-rows: {}}
@@ -451,6 +453,11 @@ components:
     ProducerId:
       {name: Producer-Id, in: header, description: With Producer-Seq it makes a retry safe, schema: {type: string}}
     ProducerSeq: {name: Producer-Seq, in: header, schema: {type: integer, format: int64, minimum: 0}}
+    ProducerAfter:
+      name: Producer-After
+      in: header
+      description: A lower Producer-Seq of this producer. The request enters the log only after that one, or else gets a retryable 409 `out_of_order`
+      schema: {type: integer, format: int64, minimum: 0}
 
   responses:
     Error:

@@ -29,7 +29,7 @@ It was on the first list of known bugs.
 
 ## Tests
 
-`ResumingTest.aPipeFollowsItsStreamsColumnsByName` and `aProducersValuesNeverLandInOtherColumns`; `ProducerTest.byDefaultNoRequestOvertakesAnotherOnAStreamWithAWatermark` and `closingReportsARefusedSend`.
+`ResumingTest.aPipeFollowsItsStreamsColumnsByName` and `aProducersValuesNeverLandInOtherColumns`; `ProducerOrderTest`, and `ProducerTest.closingReportsARefusedSend`.
 
 ## Cost
 

@@ -5,7 +5,7 @@
 **Causes.** An alarm on measured time judges a reading at once, and skips one that is older than its key's newest. And the producer kept 64 requests in flight unless the
 watermark followed the data, so it made such readings itself.
 
-**Fix.** The producer keeps one request in flight on any stream with a watermark. From the seventh edition, a skipped reading that could have mattered gives a `lost` line, or marks
+**Fix.** The producer kept one request in flight on any stream with a watermark, and now [names each request's predecessor](ordered-pipelining.md) in place of that. From the seventh edition, a skipped reading that could have mattered gives a `lost` line, or marks
 the changes of its result. `LAG`, `SESSION` and counters were never affected, since they read windows that the watermark has closed, in order of time.
 
 A first rule told only of a reading that disagrees with its key's present state. That misses a recovery that belongs inside a sag which is already over: the key is quiet, the reading

@@ -211,7 +211,8 @@ public final class MillraceClient implements AutoCloseable {
     /** Made on first use, since drawing a random id slows the start of a command that only reads. */
     private synchronized NumberedSender statements() {
         if (statements == null) {
-            statements = new NumberedSender(route, policy, UUID.randomUUID().toString(), Limits.REMEMBERED_SEQUENCES);
+            statements =
+                    new NumberedSender(route, policy, UUID.randomUUID().toString(), Limits.REMEMBERED_SEQUENCES, false);
         }
         return statements;
     }

@@ -28,7 +28,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends records to one stream, exactly once. Thread-safe.
+ * Sends records to one stream, exactly once, and {@linkplain ProducerOptions#withOrder in order} where that matters. Thread-safe.
  *
  * <p>Futures fail with a {@link MillraceException}, whose code is {@code OUTCOME_UNKNOWN} if the records may have been
  * accepted all the same. They complete on one of the client's threads, so what is chained to them must not block.
@@ -50,11 +50,11 @@ public final class Producer implements AutoCloseable {
     private final Supplier<CompletableFuture<Schema>> describe;
     private final Dispatcher dispatcher;
     private final NumberedSender sender;
+    private final boolean oneAtATime;
 
     // Guarded by this.
     private @Nullable CompletableFuture<Schema> schema;
     private @Nullable ColumnClaim claim;
-    private boolean oneAtATime;
     private boolean batchIsDue;
     private @Nullable RowBatcher batcher;
     private CompletableFuture<Ack> batchAck = new CompletableFuture<>();
@@ -70,9 +70,9 @@ public final class Producer implements AutoCloseable {
         CallPolicy policy = new CallPolicy(
                 options.timeout.toMillis(), PARSED_BYTES_PER_MS, options.retriesRefusals, options.spreads);
         String id = options.id != null ? options.id : UUID.randomUUID().toString();
-        int inFlight = Objects.requireNonNullElse(options.maxInFlight, 1);
-        oneAtATime = inFlight == 1;
-        sender = new NumberedSender(route, policy, id, inFlight);
+        oneAtATime = options.maxInFlight == 1;
+        sender = new NumberedSender(
+                route, policy, id, options.maxInFlight, Objects.requireNonNullElse(options.keepsOrder, true));
     }
 
     /**
@@ -153,7 +153,7 @@ public final class Producer implements AutoCloseable {
     private synchronized CompletableFuture<Ack> send(
             String url, Bytes body, RecordFormat format, @Nullable SentThrough through) {
         awaitRoom();
-        if (format == RecordFormat.BINARY || (options.maxInFlight == null && bufferedBytes > 0)) {
+        if (format == RecordFormat.BINARY || (options.keepsOrder == null && bufferedBytes > 0)) {
             var unused = askForSchema();
         }
         sendBatch();
@@ -195,10 +195,8 @@ public final class Producer implements AutoCloseable {
     /** Until this is known, requests keep their order. */
     private synchronized Schema onSchema(Schema described) {
         claim = ColumnClaim.ofFirstColumns(described);
-        boolean needsOrder = described.isTable() || described.watermark() != null;
-        if (options.maxInFlight == null && !needsOrder) {
-            oneAtATime = false;
-            sender.widenSpan(Limits.REMEMBERED_SEQUENCES);
+        if (options.keepsOrder == null && !described.isTable() && described.watermark() == null) {
+            sender.stopKeepingOrder();
         }
         return described;
     }

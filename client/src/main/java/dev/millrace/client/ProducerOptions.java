@@ -23,13 +23,15 @@ public final class ProducerOptions {
 
     Duration linger = Duration.ofMillis(5);
 
-    /** Null leaves it to the stream, as does the next. */
+    /** Null leaves it to how many requests may be in flight. */
     @Nullable
     Integer batchRows;
 
+    /** Null leaves it to the stream. */
     @Nullable
-    Integer maxInFlight;
+    Boolean keepsOrder;
 
+    int maxInFlight = Limits.REMEMBERED_SEQUENCES;
     long maxBufferedBytes = 32 << 20;
     Duration timeout = Duration.ofMinutes(2);
 
@@ -83,13 +85,18 @@ public final class ProducerOptions {
         return with(copy -> copy.batchRows = rows);
     }
 
-    /**
-     * How many requests may be out at once, up to 64. Only 1 keeps requests in order in the log. By default it is 1 for a table, and
-     * for a stream with a watermark, and otherwise 64.
-     */
+    /** How many requests may be out at once, by default the most, which is 64. */
     public ProducerOptions withMaxInFlight(int requests) {
         require(requests >= 1 && requests <= Limits.REMEMBERED_SEQUENCES, "1 to 64 requests may be in flight");
         return with(copy -> copy.maxInFlight = requests);
+    }
+
+    /**
+     * Whether requests that are out together enter the log in the order in which they were sent. By default they do for a table, and for a
+     * stream with a watermark.
+     */
+    public ProducerOptions withOrder(boolean on) {
+        return with(copy -> copy.keepsOrder = on);
     }
 
     /** How much may be unacknowledged before sending waits. 32 MiB by default. */
@@ -113,6 +120,7 @@ public final class ProducerOptions {
         copy.linger = linger;
         copy.batchRows = batchRows;
         copy.maxInFlight = maxInFlight;
+        copy.keepsOrder = keepsOrder;
         copy.maxBufferedBytes = maxBufferedBytes;
         copy.timeout = timeout;
         change.accept(copy);

@@ -346,12 +346,13 @@ class ProducerTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void byDefaultNoRequestOvertakesAnotherOnAStreamWithAWatermark(boolean followsData) throws Exception {
+    void withOneInFlightARequestWaitsForTheReplyBeforeIt(boolean followsData) throws Exception {
         try (FakeCluster cluster = new FakeCluster(1)) {
             cluster.nodes.get(0).describeStreamAs("""
                     {'name':'s','columns':[{'name':'ts','type':'TIMESTAMP'}],
                      'watermark':{'column':'ts','follows_data':%s,'delay_ms':0,'max_ahead_ms':1,'max_jump_ms':1}}""".formatted(followsData));
-            Producer producer = cluster.client.producer("s", ProducerOptions.DEFAULTS.withBatchRows(1));
+            Producer producer = cluster.client.producer(
+                    "s", ProducerOptions.DEFAULTS.withBatchRows(1).withMaxInFlight(1));
             List<CompletableFuture<Ack>> acks = Stream.generate(
                             () -> producer.append(Instant.parse("2020-01-01T00:00:00Z")))
                     .limit(10)

@@ -7,7 +7,6 @@ import dev.millrace.records.Ack;
 import dev.millrace.records.Condition;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.ErrorCode;
-import dev.millrace.records.Limits;
 import dev.millrace.records.SentThrough;
 import dev.millrace.records.wire.Bytes;
 import java.util.concurrent.CompletableFuture;
@@ -19,10 +18,7 @@ final class Source {
     record Destination(MillraceClient client, String stream, Producer producer) {
         /** Only moves of different positions are ever under way together, so their order does not matter. */
         Destination(MillraceClient client, String stream) {
-            this(
-                    client,
-                    stream,
-                    client.producer(stream, ProducerOptions.DEFAULTS.withMaxInFlight(Limits.REMEMBERED_SEQUENCES)));
+            this(client, stream, client.producer(stream, ProducerOptions.DEFAULTS.withOrder(false)));
         }
     }
 

@@ -17,7 +17,8 @@ public sealed interface Condition
                 Condition.RespeltPoints,
                 Condition.AskNext,
                 Condition.Stated,
-                Condition.SeriesPoints {
+                Condition.SeriesPoints,
+                Condition.After {
     /**
      * The rows are left out if the stream has lately taken a request with this 128-bit fingerprint. The sequence number
      * is ignored. The logs of release 0.1.0 hold these, and it is what remains of {@link Points} once they are old.
@@ -37,6 +38,20 @@ public sealed interface Condition
      * @param isNumbered false if it has no rows and its sender gave no sequence number, which is then ignored
      */
     record Stated(SentThrough through, @Nullable Move move, boolean isNumbered) implements Condition {}
+
+    /**
+     * The rows are taken only if the producer's request with this lower number is in the log, or is too old ever to enter it. Otherwise the
+     * request fails with {@link ErrorCode#OUT_OF_ORDER}. It may also move a position and state progress.
+     */
+    record After(
+            long sequence, @Nullable Move move, @Nullable SentThrough through) implements Condition {
+        public static final String HEADER = "Producer-After";
+
+        /** What is left to judge of a request that is in order. */
+        public @Nullable Condition rest() {
+            return through == null ? move : new Stated(through, move, true);
+        }
+    }
 
     /** Takes no rows. The acknowledgment gives the source's position. */
     record Ask(String source) implements Condition {}

@@ -35,7 +35,9 @@ public enum ErrorCode {
     /** A bug. Nothing was applied. */
     INTERNAL(500, false),
     /** A node was told to found a cluster, and already belongs to one. */
-    CLUSTER_EXISTS(409, false);
+    CLUSTER_EXISTS(409, false),
+    /** See {@link Condition.After}. Nothing was applied. */
+    OUT_OF_ORDER(409, true);
 
     private final int httpStatus;
     private final boolean retryable;

@@ -1,6 +1,7 @@
 package dev.millrace.records;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** What makes a request safe to send again. Only records may have a condition. */
@@ -22,7 +23,21 @@ public record ProducerNumber(
     public boolean goesByNumber() {
         return condition == null
                 || condition instanceof Condition.Move
+                || condition instanceof Condition.After
                 || (condition instanceof Condition.Stated stated && stated.isNumbered());
+    }
+
+    /** The number that its request must follow into the log. */
+    public OptionalLong after() {
+        return condition instanceof Condition.After after ? OptionalLong.of(after.sequence()) : OptionalLong.empty();
+    }
+
+    /** Only for a number that has an {@link #after}. */
+    public MillraceException outOfOrder() {
+        return new MillraceException(
+                ErrorCode.OUT_OF_ORDER,
+                "Producer-Seq " + sequence + " of producer " + givenId() + " follows " + after().orElseThrow()
+                        + ", which is not known to be in the log; nothing was applied");
     }
 
     /** Whether its request only asks or states something. */

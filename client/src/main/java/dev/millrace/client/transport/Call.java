@@ -6,12 +6,18 @@ import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
-/** Pursues one request until some node answers it for good. Runs on its route's thread. */
+/**
+ * Pursues one request until some node answers it for good. Runs on its route's thread.
+ *
+ * <p>In a {@link Chain}, it names its predecessor, and goes only to a node at which that one has an attempt open. So a node can put them in
+ * order, and when one is sent again, those behind it follow at once.
+ */
 final class Call {
     /** Not counting those at silent nodes, or a lost rack could hold all of them until they timed out. */
     private static final int MOST_AT_ONCE = 3;
@@ -33,6 +39,12 @@ final class Call {
     private final List<Attempt> open = new ArrayList<>(2);
     private final Set<Node> tried = new HashSet<>(4);
     private @Nullable Future<?> timer;
+    private Chain.@Nullable Link link;
+
+    /** The predecessor's attempt that this call followed in vain. */
+    private @Nullable Attempt falseLead;
+
+    private boolean awaitsPredecessor;
     private int failures;
     private boolean hasTurn;
     private boolean mayBeApplied;
@@ -51,12 +63,23 @@ final class Call {
         allowanceMs = request.body().length() / policy.bytesPerMs();
     }
 
-    void start() {
-
+    /** Only a numbered request may join a chain. */
+    void start(@Nullable Chain chain) {
+        link = chain == null
+                ? null
+                : chain.add(Objects.requireNonNull(request.number()).sequence(), this);
         onTimer();
     }
 
+    /** It has a new attempt, or has ended. */
+    void onPredecessorChanged() {
+        if (awaitsPredecessor) {
+            onTimer();
+        }
+    }
+
     private void onTimer() {
+        awaitsPredecessor = false;
         if (reply.isDone()) {
             endTurn();
             return;
@@ -67,15 +90,38 @@ final class Call {
             giveUp("gave up after " + policy.timeoutMs() + " ms: " + lastProblem);
         } else if (mayBeApplied && !request.isRepeatable()) {
             giveUp("it may have been applied, and has no number to be sent again under: " + lastProblem);
-        } else if (open.isEmpty() && !hasTurn) {
-            awaitTurn();
         } else if (open.isEmpty()) {
-            sendTo(route.next(tried));
+            sendOrWait();
         } else if (request.isRepeatable() && finalRefusal == null) {
             considerHedge();
         } else {
             wakeIn(remainingMs());
         }
+    }
+
+    /** A follower that went round the nodes by itself would only part from its predecessor. */
+    private void sendOrWait() {
+        Node best = predecessor() == null ? null : route.best(node -> false);
+        if (best != null && !mayGoTo(best)) {
+            awaitsPredecessor = true;
+            wakeIn(remainingMs());
+            // The predecessor may need it.
+            endTurn();
+        } else if (!hasTurn) {
+            awaitTurn();
+        } else {
+            sendTo(best != null ? best : route.next(tried));
+        }
+    }
+
+    private @Nullable Call predecessor() {
+        return link == null ? null : link.before();
+    }
+
+    private boolean mayGoTo(Node node) {
+        Call before = predecessor();
+        Attempt lead = before == null ? null : before.attemptAt(node);
+        return before == null || (lead != null && lead != falseLead);
     }
 
     private void awaitTurn() {
@@ -100,10 +146,16 @@ final class Call {
     }
 
     private void sendTo(Node node) {
-        Attempt attempt = new Attempt(node);
+        Call before = predecessor();
+        Attempt attempt = before == null
+                ? new Attempt(node, request, null)
+                : new Attempt(node, request.after(before.request), before.attemptAt(node));
         open.add(attempt);
         attempt.start(dispatcher, ATTEMPT_TIMEOUT_MS + 10 * allowanceMs);
         wakeIn(dispatcher.hedging().delayMs() + allowanceMs);
+        if (link != null) {
+            link.wakeNext();
+        }
     }
 
     /**
@@ -122,8 +174,10 @@ final class Call {
         boolean allSilent = atLiveNodes == 0;
         // A request that still waits for a connection is held up by this client, and a copy would only add to that.
         boolean mayHelp = allSilent || open.get(open.size() - 1).isSent();
-        Node other = mayHelp && atLiveNodes < MOST_AT_ONCE ? route.best(this::isOpenAt) : null;
+        Node other = mayHelp && atLiveNodes < MOST_AT_ONCE ? route.best(node -> attemptAt(node) != null) : null;
+        awaitsPredecessor = other != null && allSilent && !mayGoTo(other);
         if (other != null
+                && mayGoTo(other)
                 && other.health() != Node.Health.SILENT
                 && (allSilent || (!other.waitsOnOthers() && dispatcher.hedging().trySpend()))) {
             sendTo(other);
@@ -133,17 +187,21 @@ final class Call {
         }
     }
 
-    private boolean isOpenAt(Node node) {
-        return open.stream().anyMatch(attempt -> attempt.node == node);
+    private @Nullable Attempt attemptAt(Node node) {
+        return open.stream().filter(attempt -> attempt.node == node).findAny().orElse(null);
     }
 
-    private void onRefused(Node node, Refusal refusal) {
+    /** @param lead the predecessor's attempt that the refused one followed */
+    private void onRefused(Node node, Refusal refusal, @Nullable Attempt lead) {
         lastProblem = node.url() + ": " + refusal.error().getMessage();
         if (!refusal.retryable() && request.number() == null) {
             fail(refusal.error());
         } else if (!refusal.retryable() || finalRefusal != null) {
             finalRefusal = refusal.retryable() ? finalRefusal : refusal.error();
             mayBeApplied |= refusal.error().leavesDoubt();
+            onTimer();
+        } else if (lead != null && refusal.error().code() == ErrorCode.OUT_OF_ORDER) {
+            falseLead = lead;
             onTimer();
         } else if (refusal.isBackpressure()) {
             onBackpressure(refusal.error());
@@ -203,15 +261,27 @@ final class Call {
     private void fail(MillraceException error) {
         cancelTimer();
         reply.completeExceptionally(error);
+        leave();
+    }
+
+    private void leave() {
+        falseLead = null;
         endTurn();
+        if (link != null) {
+            link.leave();
+        }
     }
 
     /** One that loses the race is left a moment to finish, which saves its connection and shows when its node is back. */
     private final class Attempt extends Exchange {
         private final long sentAtMs = Dispatcher.nowMs();
 
-        Attempt(Node node) {
-            super(node, policy.spreads() && route.canFollow() ? request.following() : request);
+        /** The predecessor's attempt at the same node. It is let go at the end, or each attempt would keep all the earlier bodies. */
+        private @Nullable Attempt lead;
+
+        Attempt(Node node, Request sent, @Nullable Attempt lead) {
+            super(node, policy.spreads() && route.canFollow() ? sent.following() : sent);
+            this.lead = lead;
         }
 
         @Override
@@ -221,12 +291,18 @@ final class Call {
 
         @Override
         void onReply(int httpStatus, Bytes replyBody) {
-            open.remove(this);
+            Attempt followed = lead;
+            close();
             if (httpStatus == 200) {
                 onServed(replyBody);
             } else if (!reply.isDone()) {
-                onRefused(node, Refusal.of(node, httpStatus, replyBody));
+                onRefused(node, Refusal.of(node, httpStatus, replyBody), followed);
             }
+        }
+
+        private void close() {
+            open.remove(this);
+            lead = null;
         }
 
         private void onServed(Bytes replyBody) {
@@ -248,12 +324,12 @@ final class Call {
             cancelTimer();
             reply.complete(replyBody);
             route.turns().onServed();
-            endTurn();
+            leave();
         }
 
         @Override
         void onNoReply(String reason, boolean mayHaveArrived) {
-            open.remove(this);
+            close();
             if (reply.isDone()) {
                 return;
             }

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives requests their producer numbers, and holds back any that is too far ahead of the lowest unanswered one for the
@@ -20,6 +21,7 @@ public final class NumberedSender {
     private final Route route;
     private final CallPolicy policy;
     private final String producerId;
+    private final int span;
 
     // These belong to the route's thread.
     private final Deque<Numbered> waiting = new ArrayDeque<>();
@@ -27,11 +29,15 @@ public final class NumberedSender {
     /** The replies to the numbers from the lowest unanswered one up to the highest sent. */
     private final Deque<CompletableFuture<Bytes>> sent = new ArrayDeque<>();
 
-    private int span;
+    private @Nullable Chain chain;
     private long nextSequence;
 
-    /** @param span how many consecutive numbers may be out at once */
-    public NumberedSender(Route route, CallPolicy policy, String producerId, int span) {
+    /**
+     * @param span how many consecutive numbers may be out at once
+     * @param keepsOrder whether they must enter the log in order, which only records can
+     */
+    public NumberedSender(Route route, CallPolicy policy, String producerId, int span, boolean keepsOrder) {
+        chain = keepsOrder ? new Chain() : null;
         this.route = route;
         this.policy = policy;
         this.producerId = producerId;
@@ -50,11 +56,9 @@ public final class NumberedSender {
         return reply;
     }
 
-    public void widenSpan(int wider) {
-        route.dispatcher().execute(() -> {
-            span = wider;
-            advance();
-        });
+    /** For the requests that have yet to leave. */
+    public void stopKeepingOrder() {
+        route.dispatcher().execute(() -> chain = null);
     }
 
     /** Whether the cluster refused a request only because it has no room to remember this producer. */
@@ -82,7 +86,7 @@ public final class NumberedSender {
         while (!waiting.isEmpty() && sent.size() < (waiting.getFirst().request().through() == null ? span : 1)) {
             Numbered next = waiting.removeFirst();
             sent.add(next.reply());
-            new Call(route, next.request(), policy, next.reply()).start();
+            new Call(route, next.request(), policy, next.reply()).start(chain);
         }
     }
 }

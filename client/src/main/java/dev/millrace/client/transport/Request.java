@@ -1,5 +1,6 @@
 package dev.millrace.client.transport;
 
+import dev.millrace.records.Condition;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.SentThrough;
 import dev.millrace.records.WindowFrames;
@@ -14,6 +15,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +62,14 @@ public record Request(
         return new Request(path, contentType, body, producerNumber, through, follows);
     }
 
+    /** Only for a numbered request. */
+    Request after(Request earlier) {
+        ProducerNumber own = Objects.requireNonNull(number);
+        Condition after =
+                new Condition.After(Objects.requireNonNull(earlier.number).sequence(), null, null);
+        return numbered(new ProducerNumber(own.producerId(), own.sequence(), after));
+    }
+
     public Request stating(@Nullable SentThrough progress) {
         return new Request(path, contentType, body, number, progress, follows);
     }
@@ -86,6 +96,7 @@ public record Request(
         }
         if (number != null) {
             headers.add("Producer-Id", number.producerId()).add("Producer-Seq", Long.toString(number.sequence()));
+            number.after().ifPresent(after -> headers.add(Condition.After.HEADER, Long.toString(after)));
         }
         if (through != null) {
             headers.add(SentThrough.HEADER, through.text());

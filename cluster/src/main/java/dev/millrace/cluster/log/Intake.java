@@ -115,6 +115,7 @@ final class Intake {
             Bytes body,
             @Nullable ProducerNumber number,
             long sender,
+            Turn turn,
             Consumer<Bytes> onParsed,
             CompletableFuture<Ack> reply) {
         MillraceException refusal = refusal();
@@ -122,7 +123,7 @@ final class Intake {
             refuse(reply, refusal);
             return;
         }
-        Ticket ticket = new Ticket(sender, onParsed, reply);
+        Ticket ticket = new Ticket(sender, turn, onParsed, reply);
         ticks.findStream(name, stream -> parse(stream, format, body, number, ticket), ticket::fail);
     }
 
@@ -191,7 +192,7 @@ final class Intake {
                 ticket.memory.resize(
                         Math.max(0, parcel.bytes() - body.length()) + (stamps == null ? 0 : stamps.bytes()));
                 ticket.onParsed.accept(rows.bytes());
-                packer.add(stream, parcel);
+                ticket.turn.await(() -> packer.add(stream, parcel), ticket::fail);
             };
             DayNumbers.EarlyTime early =
                     format == RecordFormat.BINARY ? null : DayNumbers.earlyTimeIn(stream.schema(), rows);
@@ -224,6 +225,7 @@ final class Intake {
     /** A request that was let in. Its body has been paid for, and it pays here for whatever more its rows take. */
     private final class Ticket implements ParsedRequest.Answer {
         private final long sender;
+        private final Turn turn;
         private final Consumer<Bytes> onParsed;
         private final CompletableFuture<Ack> reply;
         private final MemoryAccount.Share.Holding memory = Intake.this.memory.newHolding();
@@ -232,8 +234,9 @@ final class Intake {
         private @Nullable Name rejectedStream;
         private @Nullable Stamps stamps;
 
-        Ticket(long sender, Consumer<Bytes> onParsed, CompletableFuture<Ack> reply) {
+        Ticket(long sender, Turn turn, Consumer<Bytes> onParsed, CompletableFuture<Ack> reply) {
             this.sender = sender;
+            this.turn = turn;
             this.onParsed = onParsed;
             this.reply = reply;
         }

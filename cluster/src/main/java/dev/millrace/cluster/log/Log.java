@@ -73,9 +73,10 @@ public final class Log {
             Bytes body,
             @Nullable ProducerNumber number,
             long sender,
+            Turn turn,
             Consumer<Bytes> onParsed,
             CompletableFuture<Ack> reply) {
-        intake.ingest(stream, format, body, number, sender, onParsed, reply);
+        intake.ingest(stream, format, body, number, sender, turn, onParsed, reply);
     }
 
     /** The page is empty only at the end of the stream. The reply fails only with a {@link MillraceException}. */

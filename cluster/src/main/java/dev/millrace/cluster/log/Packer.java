@@ -82,6 +82,7 @@ final class Packer {
     private final Ticks ticks;
     private final Copier copier;
     private final Int2ObjectMap<OpenBatch> openByStream = new Int2ObjectLinkedOpenHashMap<>();
+    private final SubmissionOrder order = new SubmissionOrder();
     private long fullBytes = BATCH_BYTES;
     private boolean roundComing;
     private long nextRoundMs;
@@ -169,16 +170,24 @@ final class Packer {
         int schemaVersion = batch.stream.schema().version();
         long deadline = ticks.view().time() + DEADLINE_MS;
         Function<Submission.SyncedBatch, Submission> withStamps = stampsOf(batch);
+        SubmissionOrder.Slot slot = order.add(streamId, requests.stream().anyMatch(Packer::followsAnother));
         copier.copy(
                 ticks.view().member(self.id()),
                 new Copy(id, batch.stream.id(), batch.stream.retentionMs(), deadline, batch.joinRows()),
-                durable -> ticks.submit(
+                durable -> slot.submit(() -> ticks.submit(
                         withStamps.apply(new Submission.SyncedBatch(
                                 new Submission.DurableBatch(
                                         id, streamId, schemaVersion, durable.holders(), requests, deadline),
                                 durable.syncedBy())),
-                        outcome -> answer(requests, answers, outcome)),
-                failAll);
+                        outcome -> answer(requests, answers, outcome))),
+                error -> {
+                    slot.giveUp();
+                    failAll.accept(error);
+                });
+    }
+
+    private static boolean followsAnother(Submission.Request request) {
+        return request.number() != null && request.number().after().isPresent();
     }
 
     private static Function<Submission.SyncedBatch, Submission> stampsOf(OpenBatch batch) {

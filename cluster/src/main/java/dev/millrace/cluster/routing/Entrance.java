@@ -3,10 +3,12 @@ package dev.millrace.cluster.routing;
 import dev.millrace.cluster.admission.Admission;
 import dev.millrace.cluster.admission.RequestMemory;
 import dev.millrace.cluster.log.HoldUps;
+import dev.millrace.cluster.log.Turn;
 import dev.millrace.cluster.routing.Forwarding.Advice;
 import dev.millrace.cluster.routing.Forwarding.Leg;
 import dev.millrace.cluster.routing.Forwarding.Reason;
 import dev.millrace.cluster.routing.Producers.Producer;
+import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
@@ -38,9 +40,13 @@ public final class Entrance {
     /** What a request that got no answer says of the delay at the node that it was passed to. */
     private static final double SILENT_DELAY_MS = 1000;
 
+    /** Requests that follow each other keep to one way for this long, since a change of way waits for a reply. */
+    private static final long LEAST_STAY_MS = 100;
+
     private static final Leg FROM_CLIENT = new Leg(Reason.HOME, Homes.NO_TAG, 0, "", 0);
 
     private final String address;
+    private final Clock clock;
     private final Loop loop;
     private final TickLink ticks;
     private final HoldUps holdUps;
@@ -68,6 +74,7 @@ public final class Entrance {
         this.local = local;
         this.memory = memory;
         address = environment.address();
+        clock = environment.clock();
         loop = environment.loop();
         homes = new Homes(ticks.view(), address);
         peers = new PeerDelays(environment.clock(), messenger.health(), local::copyDelayMs);
@@ -91,21 +98,11 @@ public final class Entrance {
     }
 
     private Supplier<Advice> route(Ingest request, Leg leg, CompletableFuture<Ack> reply) {
-        if (leg.hops() == 0) {
-            holdUps.watch(request.stream(), request.body().length(), reply);
-        }
         if (leg.reason() == Reason.SPILL) {
             peers.onSpillFrom(leg.sender(), leg.senderDelayMs());
         }
-        Arrival arrival = new Arrival(leg, producers.of(request.number()), reply);
-        if (ticks.silenceMs() >= Ticks.CUT_OFF_MS) {
-            // Before admission, whose 429 would come from an old view, and tell the client to try here again.
-            reply.completeExceptionally(new MillraceException(
-                    ErrorCode.UNAVAILABLE,
-                    "this node has had no tick for 2 s; nothing was applied, so send it to another node"));
-        } else {
-            arrival.route(request);
-        }
+        Arrival arrival = new Arrival(leg, request.number(), reply);
+        arrival.begin(request);
         return arrival;
     }
 
@@ -121,14 +118,18 @@ public final class Entrance {
     private final class Arrival implements Supplier<Advice> {
         private final Leg leg;
         private final @Nullable Producer producer;
+        private final Pipeline.@Nullable Place place;
         private final CompletableFuture<Ack> reply;
         private final Router.Job job;
         private @Nullable Advice heard;
 
-        Arrival(Leg leg, @Nullable Producer producer, CompletableFuture<Ack> reply) {
+        Arrival(Leg leg, @Nullable ProducerNumber number, CompletableFuture<Ack> reply) {
             this.leg = leg;
-            this.producer = producer;
             this.reply = reply;
+            producer = producers.of(number);
+            place = producer != null && number != null && number.goesByNumber()
+                    ? producer.pipeline().enter(number, reply)
+                    : null;
             if (producer != null) {
                 producer.hearTag(leg.tag());
             }
@@ -148,18 +149,102 @@ public final class Entrance {
                     router.advertised(job.ownDelayMs()));
         }
 
-        void route(Ingest request) {
-            Member self = ticks.self();
-            if (self != null && leg.hops() < MOST_HOPS && request.body().length() <= LARGEST_PASSED_BYTES) {
-                Member taker = leg.hops() == 0 && local.isDiskFull() ? nodeWithRoom() : usualTaker();
-                Member to = taker != null ? taker : router.choose(job);
-                // At the lowest priority, so that what is passed on leaves room for what must be taken here.
-                if (to != null && memory.tryTake(memoryFor(request), Priority.LOW)) {
-                    pass(request, self, to, taker != null ? Reason.HOME : Reason.SPILL);
-                    return;
-                }
+        /** Only a client's requests pass each other. While one waits for a request that its client has yet to send, it is not held up here. */
+        void begin(Ingest request) {
+            if (place != null && place.isEarly() && leg.hops() == 0) {
+                hold(request, place::afterArrival, () -> joinLine(request));
+            } else {
+                joinLine(request);
             }
-            take(request);
+        }
+
+        private void joinLine(Ingest request) {
+            if (leg.hops() == 0) {
+                holdUps.watch(request.stream(), request.body().length(), reply);
+            }
+            if (place != null && place.followsUnrouted()) {
+                hold(request, place::afterRouting, () -> route(request));
+            } else {
+                route(request);
+            }
+        }
+
+        /** It takes no credit, which the request that it waits for may need. Without memory it does not wait. */
+        private void hold(Ingest request, Consumer<Runnable> until, Runnable then) {
+            long bytes = memoryFor(request);
+            if (memory.tryTake(bytes, Priority.LOW)) {
+                until.accept(() -> {
+                    memory.giveBack(bytes);
+                    then.run();
+                });
+            } else {
+                then.run();
+            }
+        }
+
+        private void route(Ingest request) {
+            if (ticks.silenceMs() >= Ticks.CUT_OFF_MS) {
+                // Before admission, whose 429 would come from an old view, and tell the client to try here again.
+                reply.completeExceptionally(new MillraceException(
+                        ErrorCode.UNAVAILABLE,
+                        "this node has had no tick for 2 s; nothing was applied, so send it to another node"));
+                return;
+            }
+            Way best = bestWay(request);
+            Way before = place == null ? null : place.wayBefore();
+            if (place == null || before == null) {
+                go(request, best);
+            } else if (best.leadsWhere(before) || mayKeepTo(before, request)) {
+                go(request, before);
+            } else {
+                hold(request, place::afterAnswer, () -> go(request, best.from(clock.steadyMs())));
+            }
+        }
+
+        private Way bestWay(Ingest request) {
+            if (!mayPass(request)) {
+                return Way.here(clock.steadyMs());
+            }
+            Member taker = leg.hops() == 0 && local.isDiskFull() ? nodeWithRoom() : usualTaker();
+            return taker != null
+                    ? new Way(taker, Reason.HOME, clock.steadyMs())
+                    : new Way(router.choose(job), Reason.SPILL, clock.steadyMs());
+        }
+
+        private boolean mayPass(Ingest request) {
+            return ticks.self() != null
+                    && leg.hops() < MOST_HOPS
+                    && request.body().length() <= LARGEST_PASSED_BYTES;
+        }
+
+        private boolean mayKeepTo(Way way, Ingest request) {
+            Member to = way.to();
+            return clock.steadyMs() - way.sinceMs() < LEAST_STAY_MS
+                    && (to == null ? !local.isDiskFull() : mayPass(request) && !peers.isLate(to.address()));
+        }
+
+        private void go(Ingest request, Way way) {
+            MillraceException refusal = place == null ? null : place.refusal();
+            if (refusal != null) {
+                reply.completeExceptionally(refusal);
+                return;
+            }
+            Member self = ticks.self();
+            Member to = way.to();
+            // At the lowest priority, so that what is passed on leaves room for what must be taken here.
+            if (self != null && to != null && memory.tryTake(memoryFor(request), Priority.LOW)) {
+                noteWay(way);
+                pass(request, self, to, way.reason());
+            } else {
+                noteWay(to == null ? way : Way.here(clock.steadyMs()));
+                take(request);
+            }
+        }
+
+        private void noteWay(Way way) {
+            if (place != null) {
+                place.onRouted(way);
+            }
         }
 
         /** Where this node sends a producer that does not go there by itself. */
@@ -249,7 +334,12 @@ public final class Entrance {
                 }
             });
             Priority priority = StreamInfo.priorityOf(ticks.view().catalog().findStream(request.stream()));
-            local.take(request, priority, producer == null ? rows -> {} : settleIn(producer), reply);
+            local.take(
+                    request,
+                    priority,
+                    place == null ? Turn.NOW : place,
+                    producer == null ? rows -> {} : settleIn(producer),
+                    reply);
         }
 
         /** Gives what to do with the request's rows. */

@@ -2,6 +2,7 @@ package dev.millrace.cluster.routing;
 
 import dev.millrace.cluster.admission.Admission;
 import dev.millrace.cluster.log.Log;
+import dev.millrace.cluster.log.Turn;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.tables.TableHost;
 import dev.millrace.records.Ack;
@@ -57,7 +58,7 @@ public final class LocalEntry {
     }
 
     /** {@code onParsed} gets its encoded rows. */
-    void take(Ingest request, Priority priority, Consumer<Bytes> onParsed, CompletableFuture<Ack> reply) {
+    void take(Ingest request, Priority priority, Turn turn, Consumer<Bytes> onParsed, CompletableFuture<Ack> reply) {
         MillraceException tooManyChanges = tables.refusal(request.stream());
         if (tooManyChanges != null) {
             reply.completeExceptionally(tooManyChanges);
@@ -91,6 +92,7 @@ public final class LocalEntry {
                             request.body(),
                             number,
                             request.sender(),
+                            turn,
                             onParsed,
                             reply);
                 },

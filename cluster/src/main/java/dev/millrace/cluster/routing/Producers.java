@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The tag of each producer that this node has lately seen, and where its next request should go. These are only hints. */
+/** The tag of each producer that this node has lately seen, where its next request should go, and its requests here. These are only hints. */
 final class Producers {
     /** A producer tries for a better home after one to two of these. */
     private static final long REVIEW_GAP_MS = 500;
@@ -19,10 +19,10 @@ final class Producers {
     private static final long MOVE_TAKES_MS = 250;
 
     private static final long SWEEP_GAP_MS = 30_000;
-    private static final int ENTRY_BYTES = 256;
+    private static final int ENTRY_BYTES = 512;
 
     /** It has at most this part of the requests' memory. Further producers are taken where they enter. */
-    private static final int MEMORY_SHARE = 16;
+    private static final int MEMORY_SHARE = 8;
 
     private static final int UNSEEN = -1;
 
@@ -82,6 +82,7 @@ final class Producers {
         private volatile boolean follows;
 
         private volatile @Nullable String elsewhere;
+        private final Pipeline pipeline = new Pipeline(environment.clock(), environment.loop());
         private int tag = Homes.NO_TAG;
         private int lastTagRead = UNSEEN;
         private long seenAtMs;
@@ -90,6 +91,10 @@ final class Producers {
 
         private Producer() {
             postponeReview();
+        }
+
+        Pipeline pipeline() {
+            return pipeline;
         }
 
         int tag() {

@@ -8,6 +8,7 @@ import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.records.Condition;
 import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
 import dev.millrace.records.ProducerNumber;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -159,6 +160,14 @@ final class BatchJudge {
         Condition condition = number.condition();
         boolean numbered = number.goesByNumber();
         ProducerTable.Lookup lookup = numbered ? producers.lookUp(number, digest, time) : ProducerTable.NEW;
+        if (condition instanceof Condition.After after) {
+            if (lookup instanceof ProducerTable.Lookup.New
+                    && !producers.isPast(number.producerId(), after.sequence())) {
+                MillraceException early = number.outOfOrder();
+                return new Outcome.LeftOut(index, null, 0, new Outcome.Refused(early.code(), early.getMessage()));
+            }
+            condition = after.rest();
+        }
         if (condition instanceof Condition.Stated stated) {
             lookup = judgeStated(number.producerId(), stated, lookup, streamId, time, offset);
         } else if (condition != null && lookup instanceof ProducerTable.Lookup.New) {

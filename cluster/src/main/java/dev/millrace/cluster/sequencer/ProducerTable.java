@@ -136,6 +136,18 @@ final class ProducerTable {
         return new Lookup.Repeat(ack, entries[at + WATERMARK], definitions);
     }
 
+    /** Whether that request is in the log, or is too old ever to enter it. */
+    boolean isPast(String producerId, long sequence) {
+        Producer producer = producers.get(producerId);
+        if (producer == null) {
+            return false;
+        }
+        long[] entries = producer.entries;
+        int at = placeOf(sequence, entries);
+        return sequence <= producer.forgottenThrough
+                || (at < entries.length && entries[at + SEQUENCE] == sequence && entries[at + ACCEPTED] > REFUSED);
+    }
+
     void rememberRecords(
             ProducerNumber number, long digest, int accepted, long time, long firstOffset, long watermark) {
         insert(producer(number, time), new long[] {number.sequence(), digest, accepted, time - 1, firstOffset, watermark

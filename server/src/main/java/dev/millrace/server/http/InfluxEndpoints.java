@@ -31,6 +31,7 @@ final class InfluxEndpoints {
 
     static Call write(Request request) {
         Precision precision = Precision.named(Requests.value(request.url(), "precision"));
+        IngestHead.refuseOrder(request.headers());
         ProducerNumber number = Requests.producerNumber(request.headers());
         Unstamped asked = unstampedIn(request);
         Unstamped unstamped = number == null ? asked : Unstamped.NUMBERED;

@@ -18,8 +18,35 @@ import org.jspecify.annotations.Nullable;
  */
 record IngestHead(@Nullable ProducerNumber number, Supplier<RecordFormat> formatOfRows) {
     private static final AsciiString SENT_THROUGH = AsciiString.cached(SentThrough.HEADER);
+    private static final AsciiString PRODUCER_AFTER = AsciiString.cached(Condition.After.HEADER);
 
     static IngestHead of(HttpHeaders headers, QueryStringDecoder url) {
+        IngestHead head = unordered(headers, url);
+        return headers.contains(PRODUCER_AFTER) ? head.after(headers.getAll(PRODUCER_AFTER)) : head;
+    }
+
+    /** For the requests that take a producer's number, but keep no order. */
+    static void refuseOrder(HttpHeaders headers) {
+        if (headers.contains(PRODUCER_AFTER)) {
+            throw Requests.bad("Producer-After is only for the records of a stream and the rows of a table");
+        }
+    }
+
+    private IngestHead after(List<String> given) {
+        if (number == null || !number.goesByNumber() || given.size() > 1) {
+            throw Requests.bad("Producer-After must be sent once, together with Producer-Id and Producer-Seq");
+        }
+        long sequence = Requests.count(Condition.After.HEADER, given.get(0));
+        if (sequence >= number.sequence()) {
+            throw Requests.bad("Producer-After must be less than Producer-Seq");
+        }
+        Condition after = number.condition() instanceof Condition.Stated stated
+                ? new Condition.After(sequence, stated.move(), stated.through())
+                : new Condition.After(sequence, (Condition.Move) number.condition(), null);
+        return new IngestHead(new ProducerNumber(number.producerId(), number.sequence(), after), formatOfRows);
+    }
+
+    private static IngestHead unordered(HttpHeaders headers, QueryStringDecoder url) {
         if (!headers.contains(SENT_THROUGH)) {
             RecordFormat format = Requests.recordFormat(headers);
             return new IngestHead(SourceEndpoints.withMove(Requests.producerNumber(headers), url), () -> format);
@@ -44,8 +71,8 @@ record IngestHead(@Nullable ProducerNumber number, Supplier<RecordFormat> format
     }
 
     RecordFormat formatOf(Bytes body) {
-        return body.length() == 0 && number != null && number.condition() instanceof Condition.Stated
-                ? RecordFormat.BINARY
-                : formatOfRows.get();
+        Condition condition = number == null ? null : number.condition();
+        Condition rest = condition instanceof Condition.After after ? after.rest() : condition;
+        return body.length() == 0 && rest instanceof Condition.Stated ? RecordFormat.BINARY : formatOfRows.get();
     }
 }

@@ -22,6 +22,7 @@ final class QueryEndpoints {
     private QueryEndpoints() {}
 
     static Call sql(Request request) {
+        IngestHead.refuseOrder(request.headers());
         ProducerNumber number = Requests.producerNumber(request.headers());
         return new Call(
                 Limits.SQL_REQUEST_BYTES,

@@ -120,7 +120,7 @@ final class Requests {
         return text.toString();
     }
 
-    private static long count(String name, String text) {
+    static long count(String name, String text) {
         try {
             long count = Long.parseLong(text);
             if (count >= 0) {

@@ -44,6 +44,32 @@ class EndpointsTest extends HttpFixture {
         assertIngests(RecordFormat.BINARY, 0, new Condition.Stated(SentThrough.END, null, false));
     }
 
+    @Test
+    void aRequestMayNameTheNumberThatItFollows() throws Exception {
+        client.request(INGEST, "k\n1\n", CSV, "Producer-Id: p", "Producer-Seq: 7", "Producer-After: 5");
+        assertIngests(RecordFormat.CSV, 7, new Condition.After(5, null, null));
+        String move = INGEST + "?source=a&to=b";
+        client.request(move, "", "Producer-Id: p", "Producer-Seq: 8", "Producer-After: 7", "Sent-Through: 6");
+        assertIngests(
+                RecordFormat.BINARY, 8, new Condition.After(7, new Condition.Move("a", "", "b"), SentThrough.of(6)));
+    }
+
+    @Test
+    void aBadNumberToFollowIsRefused() throws IOException {
+        String name = "Producer-After";
+        for (String bad : List.of("", "last", "-1", "7", "8")) {
+            assertError(
+                    client.request(INGEST, "", CSV, "Producer-Id: p", "Producer-Seq: 7", name + ": " + bad), 400, name);
+        }
+        String after = name + ": 0";
+        assertError(client.request(INGEST, "", CSV, after), 400, name);
+        assertError(client.request(INGEST, "", "Producer-Id: p", "Sent-Through: 5", after), 400, name);
+        assertError(client.request(INGEST, "", CSV, "Producer-Id: p", "Producer-Seq: 7", after, after), 400, name);
+        assertError(
+                client.request("POST /v1/sql", "SHOW STREAMS", "Producer-Id: p", "Producer-Seq: 7", after), 400, name);
+        assertThat(node.ingests).isEmpty();
+    }
+
     private void assertIngests(RecordFormat format, long sequence, Condition condition) throws Exception {
         FakeNode.Ingest ingest = node.ingests.take();
         assertThat(ingest.format()).isEqualTo(format);

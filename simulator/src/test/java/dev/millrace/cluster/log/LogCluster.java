@@ -137,7 +137,7 @@ final class LogCluster {
     CompletableFuture<Ack> sendBody(
             int node, String streamName, RecordFormat format, Bytes body, ProducerNumber number) {
         CompletableFuture<Ack> reply = new CompletableFuture<>();
-        machine(node).execute(() -> log(node).ingest(streamName, format, body, number, 0, rows -> {}, reply));
+        machine(node).execute(() -> log(node).ingest(streamName, format, body, number, 0, Turn.NOW, rows -> {}, reply));
         return reply;
     }
 

@@ -1,0 +1,187 @@
+package dev.millrace.cluster.routing;
+
+import dev.millrace.cluster.log.Turn;
+import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.records.Ack;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.ProducerNumber;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One producer's unanswered requests at this node. Each that names a number to follow is routed, and later packed, only after that one.
+ * The sequencer has the last word on order, so this only spares it refusals, and the disks their rows. A request waits only for a lower
+ * number, so no waits form a circle.
+ */
+final class Pipeline {
+    /** Requests come on separate connections, and pass each other by less than this. */
+    private static final long ARRIVAL_PATIENCE_MS = 100;
+
+    private static final long NONE = -1;
+
+    private enum Stage {
+        ARRIVED,
+        ROUTED,
+        PACKED,
+        ANSWERED
+    }
+
+    private record Watcher(Stage stage, Runnable task) {}
+
+    private final Clock clock;
+    private final Loop loop;
+
+    /** The newest copy of each number. Never iterated. */
+    private final Map<Long, Place> places = new HashMap<>();
+
+    /** By the number that has yet to come. Never iterated. */
+    private final Map<Long, Consumer<Place>> expected = new HashMap<>();
+
+    private long highestAcknowledged = NONE;
+
+    /** The request that follows it may still be on its way here. It counts only briefly, since it may get in by another node. */
+    private long lastRefused = NONE;
+
+    private long refusedAtMs;
+
+    Pipeline(Clock clock, Loop loop) {
+        this.clock = clock;
+        this.loop = loop;
+    }
+
+    Place enter(ProducerNumber number, CompletableFuture<Ack> reply) {
+        Place place = new Place(number);
+        places.put(number.sequence(), place);
+        lastRefused = lastRefused == number.sequence() ? NONE : lastRefused;
+        Consumer<Place> follower = expected.remove(number.sequence());
+        if (follower != null) {
+            follower.accept(place);
+        }
+        loop.whenDone(reply, (ack, failure) -> place.onAnswered(failure == null));
+        return place;
+    }
+
+    /** One copy of a request. */
+    final class Place implements Turn {
+        private final ProducerNumber number;
+        private final List<Watcher> watchers = new ArrayList<>(0);
+        private Stage stage = Stage.ARRIVED;
+        private @Nullable Place before;
+        private @Nullable Way way;
+        private boolean isRefused;
+        private boolean followsRefusal;
+
+        private Place(ProducerNumber number) {
+            this.number = number;
+            long after = number.after().orElse(NONE);
+            if (after > highestAcknowledged) {
+                before = places.get(after);
+                followsRefusal =
+                        before == null && after == lastRefused && clock.steadyMs() - refusedAtMs < ARRIVAL_PATIENCE_MS;
+            }
+        }
+
+        /** Whether this node has yet to see the request that it follows. */
+        boolean isEarly() {
+            return before == null && !followsRefusal && number.after().orElse(NONE) > highestAcknowledged;
+        }
+
+        boolean followsUnrouted() {
+            return before != null && before.stage == Stage.ARRIVED;
+        }
+
+        /** Runs the task once the request that it follows has come, or seems to have gone to another node. */
+        void afterArrival(Runnable task) {
+            long after = number.after().orElseThrow();
+            Loop.Timer patience = loop.schedule(ARRIVAL_PATIENCE_MS, () -> {
+                expected.remove(after);
+                task.run();
+            });
+            Consumer<Place> onArrival = arrived -> {
+                patience.cancel();
+                before = arrived;
+                loop.execute(task);
+            };
+            expected.merge(after, onArrival, Consumer::andThen);
+        }
+
+        void afterRouting(Runnable task) {
+            after(Stage.ROUTED, task);
+        }
+
+        void afterAnswer(Runnable task) {
+            after(Stage.ANSWERED, task);
+        }
+
+        /** Null unless the request that it follows is under way. */
+        @Nullable
+        Way wayBefore() {
+            return before == null || before.stage == Stage.ANSWERED ? null : before.way;
+        }
+
+        /** Null unless the request that it follows has been refused. */
+        @Nullable
+        MillraceException refusal() {
+            return followsRefusal || (before != null && before.isRefused) ? number.outOfOrder() : null;
+        }
+
+        void onRouted(Way chosen) {
+            way = chosen;
+            reach(Stage.ROUTED);
+        }
+
+        @Override
+        public void await(Runnable pack, Consumer<MillraceException> refuse) {
+            after(Stage.PACKED, () -> {
+                MillraceException refusal = refusal();
+                if (refusal != null) {
+                    refuse.accept(refusal);
+                } else {
+                    pack.run();
+                    reach(Stage.PACKED);
+                }
+            });
+        }
+
+        private void after(Stage awaited, Runnable task) {
+            if (before == null || before.stage.compareTo(awaited) >= 0) {
+                task.run();
+            } else {
+                before.watchers.add(new Watcher(awaited, task));
+            }
+        }
+
+        private void onAnswered(boolean isAcknowledged) {
+            boolean wasNewest = places.remove(number.sequence(), this);
+            if (isAcknowledged) {
+                highestAcknowledged = Math.max(highestAcknowledged, number.sequence());
+            } else if (wasNewest) {
+                lastRefused = number.sequence();
+                refusedAtMs = clock.steadyMs();
+            }
+            isRefused = !isAcknowledged;
+            before = null;
+            reach(Stage.ANSWERED);
+        }
+
+        /** Followers go on in tasks of their own, so that a long chain needs no deep stack. */
+        private void reach(Stage reached) {
+            if (reached.compareTo(stage) > 0) {
+                stage = reached;
+                watchers.removeIf(watcher -> {
+                    boolean isDue = watcher.stage().compareTo(reached) <= 0;
+                    if (isDue) {
+                        loop.execute(watcher.task());
+                    }
+                    return isDue;
+                });
+            }
+        }
+    }
+}
