@@ -196,6 +196,7 @@ final class ModelSubscriber {
                     take(window, rows);
                 }
             } else if (line instanceof ResultLine.Progress progress) {
+                // A node that has just been moved to may begin behind the last.
                 check.onProgress(Math.max(progress.time(), failures > 0 ? progress() : 0));
                 failures = 0;
                 tried.clear();

@@ -44,16 +44,13 @@ final class SimulatedStorm {
 
     private static final int STATEMENTS_PER_REQUEST = 10_000;
 
-    /** Nodes are sent requests only once they have settled in. */
-    private static final long SETTLE_IN_MS = 2500;
-
     /** How long after the load's end the last answers may come. */
     private static final long DRAIN_MS = 30_000;
 
     private static final long POLL_MS = 50;
 
-    record Plan(
-            long seed,
+    /** @param settleMs how long the cluster stands idle once it is ready */
+    record Plan(long seed, long settleMs,
             Load load,
             int queries,
             int subscribers,
@@ -62,6 +59,9 @@ final class SimulatedStorm {
             List<Strike> strikes) {
         Plan {
             Routers.named(router);
+            if (settleMs < 0) {
+                throw new MillraceException(ErrorCode.BAD_REQUEST, "the time to settle cannot be negative");
+            }
             if (strikes.stream().anyMatch(strike -> strike.atMs() >= load.stormMs())) {
                 throw new MillraceException(ErrorCode.BAD_REQUEST, "a fault must begin before the storm ends");
             }
@@ -121,6 +121,7 @@ final class SimulatedStorm {
 
     /** Gives how long the queries took to register. */
     private long prepare(UnaryOperator<ResultLine> onTheWay) {
+        world.runFor(plan.settleMs());
         cluster.sql(List.of(
                 "CREATE STREAM %s (%s) WITH (retention = '10 seconds')".formatted(STREAM, subject.streamDefinition())));
         List<Query> queries = subject.standing(plan.queries());
@@ -129,7 +130,6 @@ final class SimulatedStorm {
             register(queries.subList(from, Math.min(queries.size(), from + STATEMENTS_PER_REQUEST)));
         }
         long registerMs = world.nowMs() - beganMs;
-        world.runFor(SETTLE_IN_MS);
         int count = Math.min(plan.subscribers(), queries.size());
         for (int first = 0; first < count; first++) {
             List<Query> share = IntStream.iterate(first, index -> index < queries.size(), index -> index + count)

@@ -19,12 +19,11 @@ record Strike(long atMs, Action action, Target target, long lastsMs) {
         POWER
     }
 
-    /** Only the first is ever the leader. */
     enum Target {
         LEADER,
-        /** The node that has lately folded most. */
+        /** The node other than the leader that has lately folded most. */
         FOLDER,
-        /** The primary of a shard of whole seconds. */
+        /** The primary of a shard of whole seconds, other than the leader. */
         REPLICA,
         /** All the nodes in that folder's rack, which may include the leader. */
         RACK

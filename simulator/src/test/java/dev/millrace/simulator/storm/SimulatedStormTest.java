@@ -142,7 +142,7 @@ class SimulatedStormTest {
             throws IOException {
         Load load = new Load(200_000, 1000, 3000, 0, 0, 40, 20, 100, shuffled);
         return SimulatedStorm.run(
-                new SimulatedStorm.Plan(1, load, 100, 4, Routers.DEFAULT, hardware, strikes),
+                new SimulatedStorm.Plan(1, 2500, load, 100, 4, Routers.DEFAULT, hardware, strikes),
                 new CostTable(hardware.cpuSlowdown()),
                 Files.createTempDirectory(scratch, "run"),
                 pulse -> {},
