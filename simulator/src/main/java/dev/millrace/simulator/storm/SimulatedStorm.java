@@ -50,7 +50,9 @@ final class SimulatedStorm {
     private static final long POLL_MS = 50;
 
     /** @param settleMs how long the cluster stands idle once it is ready */
-    record Plan(long seed, long settleMs,
+    record Plan(
+            long seed,
+            long settleMs,
             Load load,
             int queries,
             int subscribers,

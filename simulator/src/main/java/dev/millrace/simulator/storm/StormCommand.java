@@ -48,7 +48,9 @@ public final class StormCommand implements Callable<Integer> {
     @Option(names = "--warmup", description = "Seconds of calm before it, at a fifth of the rate.")
     private int warmup = 3;
 
-    @Option(names = "--settle", description = "Seconds for which the new cluster stands idle, before the stream is created.")
+    @Option(
+            names = "--settle",
+            description = "Seconds for which the new cluster stands idle, before the stream is created.")
     private int settle = 5;
 
     @Option(names = "--queries", description = "Every node holds them all, and the real storm has 40,000.")
@@ -139,7 +141,9 @@ public final class StormCommand implements Callable<Integer> {
         long peakRate = rate == null ? USUAL_RATE_PER_NODE * nodes : rate.longValue();
         Load load = new Load(peakRate, 1000L * warmup, 1000L * seconds, 0, 0, producers, 20, 100, shuffle);
         return new SimulatedStorm.Plan(
-                seed, 1000L * settle, load,
+                seed,
+                1000L * settle,
+                load,
                 queries,
                 subscribers,
                 router,
