@@ -91,6 +91,18 @@ class NoticesTest {
     }
 
     @Test
+    void tailKnowsTheTimesOfQueriesHoweverTheyAreSpelt() {
+        client.sql("""
+                CREATE STREAM stamps (ts TIMESTAMP);
+                CREATE QUERY "Sags" AS SELECT ts FROM stamps; CREATE QUERY Swells AS SELECT ts FROM stamps""");
+        try (Producer producer = client.producer("stamps")) {
+            var unused = producer.append(T);
+        }
+        assertThat(succeed("tail", url, "Sags", "Swells", "--from-start", "-n2"))
+                .contains("Sags  ts=2020-", "Swells  ts=2020-");
+    }
+
+    @Test
     void soDoesOneOverPostgresProtocol() throws SQLException {
         try (Connection connection = cluster.connect(0, "", "");
                 Statement statement = connection.createStatement()) {
