@@ -1,0 +1,76 @@
+# A promise check of 0.4.0
+
+A model that wrote none of the product checked it against [the list of promises](../promises/PROMISES.md), from 46d08ea1 to 355ba376.
+**No acknowledged record was lost or doubled, and no window differed from the serial run. A dropped query's last `late` notice was usually lost, which 7ea8227e fixed. Two small faults of notices are open.**
+
+Each node was a process. The runs shared six cores of a busy 32-core machine, often two or three at once, so they say little about delay.
+
+## The runs
+
+Each was made once. Where a judge was mended afterwards, the result is that of judging the same history again.
+
+| Commit | Run | Nodes | Seed | Faults | Result |
+|---|---|---|---|---|---|
+| 46d08ea1 | `promises local` | 3 | 8101 | 3 | A |
+| 46d08ea1 | `outside`, `all` | 3 | 8102 | 6 | A |
+| 56639c7d | `promises local` | 5 | 8103 | 7 | A |
+| 56639c7d | `outside`, `all-empty,leader-kill,pause-all,two` | 5 | 8104 | 6 | A, B |
+| 82aba4c6 | `outside`, `pause-all` | 3 | 8105 | 3 | Passed. The errors were planted in this history |
+| 82aba4c6, 7ea8227e | All 25 drills | | 8106, 8111 | | Passed |
+| 7ea8227e | `promises local --secure` | 3 | 8107 | 6 | Passed |
+| 7ea8227e | `outside`, `all` | 5 | 8108 | 4 | Passed |
+| 7ea8227e | `promises local --faults corrupt drain declare-lost` | 5 | 8109 | 2 | Passed |
+| 7ea8227e | `outside`, `all` | 3 | 8110 | 7 | B, C |
+| 7ea8227e | `promises local --kafka` | 3 | 8112 | 2 | Passed |
+| 7ea8227e | `promises upgrade`, from a killed 0.3.0 | 3 | | 1 | Every record and window was right. The old Java example was not compiled, since the release was a source tree with no jar |
+| 6ff7c3d8 | `promises local` | 5 | 8113 | 2 | Passed |
+| 6ff7c3d8 | `outside`, `all-old,kill-all,leader-kill,cut-off` | 3 | 8114 | 4 | Passed |
+| 6ff7c3d8 | `outside`, `none,no-heavy,no-long` | 3 | 8115 | 0 | Passed, with no hold, no `lost` line, no notice but `late` ones, and no mark but a counter's |
+| 7ee865ca | `outside`, `pause`; the second with mostly readers among the new queries | 3 | 8116, 8117 | 10 | Passed |
+| 355ba376 | `promises local` | 3 | 8118 | 4 | Passed |
+| 355ba376 | `promises limits` | 3 | | | 18 of 19 passed. A subscription to 100,000 queries got the retryable "this node is slow", and the check does not resume |
+
+The outside check judged 7.8 million records in all, and `promises local` 125,000 different results. Neither cuts networks or power. The soak and the storm were not run.
+
+## What was violated
+
+| | Promise | What clients saw | State |
+|---|---|---|---|
+| A | P85 | A query was dropped within a second of leaving a row out. Its `ends_at` then came without the last notice, in 24 of 30 tries with no fault | Fixed by 7ea8227e: 0 of 30, and in no later run |
+| B | P25 | After a loss that cannot be ruled out, on a watermark that follows the data, the `lost` notice began long before the loss. On a later read it began at the stream's first watermark, 84 s of stamps too early. So it covered sound, unmarked windows | Open. It warns needlessly, and hides nothing |
+| C | P85 | A dropped reader's last notice had an `at` that was 401 ms after its `ends_at`, where the manual says that they are equal. It had the right rows, and came once, before the `ends_at` line | Open. Seen once, under overlapping faults |
+
+The outside check still fails on B and C. It also reports B under P45, and C under P26, though no loss was silent and no line was skipped.
+
+## Verdicts
+
+| Verdict | Promises |
+|---|---|
+| Kept | P1 to P24, P26 to P39, P42 to P46, P51, P52, P54 to P79, P81 to P84, P86, P87, P90, P94 |
+| Violated | P25 (B), P85 (A, C) |
+| Not exercised | P40, P41, P47 to P50, P53, P80, P88, P89, P91 to P93, P95 |
+
+P53 counts as not exercised because one edge was not reached. Of P91 only `tail` was checked, and of P89 only what P22 covers. The healthy run's p99 was 61 ms, but with 2,000 queries and no storm, which is too little for P47.
+Some promises were kept only in the parts that [the checkers reach](../docs/promises.md#what-the-checker-does-not-reach).
+
+## How the judges changed
+
+| Rule | Why the check is as strict |
+|---|---|
+| A late row counts while none of its windows has closed | The serial run works this out from the watermark that each row met, so results are still compared bit for bit. This explained the 200 or so violations that the old judge reported |
+| `late` notices | Each must equal the serial run's in `count`, `from` and `to`, and come once. Before, only its `from` had to be some late row's stamp |
+| `delayed` notices | Each second needs a stall, where any overlap used to do. An empty marked window must be in one |
+| The outside check's `lost` lines | An alarm's or a reader's needs a stall in each second. Others need a late row, a hold of 20 s, or a disk lost in a restart |
+| The outside check's marks | The new causes are a counter's doubtful step, a backlog, an awaited producer and a doubtful restart. Each is worked out from the history, and a doubtful step must have its mark |
+
+`promises.test_checks` has 21 new forgeries. The outside check catches all 49 of its planted errors, of which 14 are new. Its first draft missed the one for P22, by excusing a late row that was above the watermark.
+Another model reviewed the diff, and found five places that were too loose. All were narrowed, except that `SELECT` and `kafka out` are still owed no notice.
+
+## Where the manual was incomplete
+
+The judges followed the manual, and these cases then failed. The product's answer loses no row's notice from a subscriber with a whole cursor, so the manual now says it, and the judges require it.
+
+- A reader's `to` is the end of its input's window, not its own. A session's is later by its gap.
+- A reader's first and last notices count whole seconds, and the first may also count earlier rows. That first notice is the only one that the judges know only within bounds.
+- For `INCREASE`, a late reading on a multiple of 200 ms goes with the step that ends there.
+- A cursor with only `after` gets no earlier notice for a stamp that was NULL or far ahead.
