@@ -65,5 +65,14 @@ With heaps of 768 MiB, 6,720,000 points of 480,000 series and then 4,000,000 of 
 
 ## E81: rows that were changed in other ways
 
-A statement has no stamp, so a delayed point overwrites its row, as any later writer does. Giving the statement the cluster's time would reject every point of a replay after one `UPDATE`,
-and would make each key of a loaded table a series to remember. Barring older points for the whole table would reject a lagging collector's points for other keys.
+A delayed point overwrote a row that SQL had changed since. Such a change now has the cluster's time as its stamp, and bars what is older.
+
+It was first left open for three costs, and each is now paid in the open or avoided:
+
+| Cost | Choice |
+|---|---|
+| One `UPDATE` rejects the rest of that key's replay | Paid. A replay and a delayed point look alike, and a rejection shows |
+| Each key of a loaded table becomes a series to remember | Avoided. Until a table has had a point, a statement bars all keys with one stretch |
+| Barring the whole table rejects a lagging collector's other keys | Avoided for statements and unstamped points, whose keys the sequencer sees. Paid for other formats, where a hash for each row would go through consensus for every table, with points or not |
+
+`InfluxClientTest` and `SeriesRuleTest` have the cases.

@@ -16,7 +16,6 @@ import dev.millrace.cli.local.LocalNode;
 import dev.millrace.client.ClientOptions;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.server.runtime.FreePorts;
-import dev.millrace.testkit.KnownBug;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -163,15 +162,39 @@ class InfluxClientTest {
         assertThat(Logs.column(client, "wiring_rejected", "content")).containsExactly("wiring,meter=1 feeder=17i 10");
     }
 
-    /** A statement has no stamp to compare with. */
     @Test
-    @KnownBug("E81")
     void norDoesADelayedPointOverwriteARowThatSqlHasChanged() throws Exception {
         client.sql("CREATE TABLE feeders (meter INT PRIMARY KEY, feeder INT)");
         write(0, token, "feeders,meter=1 feeder=16i 10");
         client.sql("UPSERT INTO feeders VALUES (1, 18)");
         write(0, token, "feeders,meter=1 feeder=17i 20");
-        assertThat(Logs.column(client, "feeders", "feeder")).containsExactly(16L, 18L);
+        List<Object> feeders = new ArrayList<>();
+        client.readTable("feeders", row -> feeders.add(Logs.parse(row).get("feeder")));
+        assertThat(feeders).containsExactly(18L);
+        assertThat(Logs.column(client, "feeders_rejected", "content")).containsExactly("feeders,meter=1 feeder=17i 20");
+    }
+
+    @Test
+    void aStatementBarsOnlyItsOwnKeys() throws Exception {
+        client.sql("CREATE TABLE phases (site VARCHAR, meter INT, phase INT, PRIMARY KEY (site, meter))");
+        write(0, token, "phases,site=a,meter=1 phase=1i 10");
+        client.sql("UPDATE phases SET phase = 2 WHERE site = 'a' AND meter = 1; DELETE FROM phases WHERE site = 'b' AND meter = 1");
+        write(1, token, "phases,site=a,meter=1 phase=3i 20\nphases,site=b,meter=1 phase=3i 20\nphases,site=a,meter=2 phase=3i 20");
+        assertThat(Logs.column(client, "phases_rejected", "content"))
+                .containsExactly("phases,site=a,meter=1 phase=3i 20", "phases,site=b,meter=1 phase=3i 20");
+    }
+
+    @Test
+    void rowsInAnotherFormatBarOlderPoints() throws Exception {
+        client.sql("CREATE TABLE ratios (meter INT PRIMARY KEY, ratio INT)");
+        write(0, token, "ratios,meter=1 ratio=16i 10");
+        Request.Builder rows = post("", "{\"meter\": 1, \"ratio\": 18}");
+        rows.url(cluster.nodes().get(1).url() + "/v1/streams/ratios/records").header("Content-Type", "application/x-ndjson").header("Authorization", "Bearer " + token);
+        try (Response response = send(rows)) {
+            assertThat(response.code()).isEqualTo(200);
+        }
+        write(1, token, "ratios,meter=1 ratio=17i 20");
+        assertThat(Logs.column(client, "ratios", "ratio")).containsExactly(16L, 18L);
     }
 
     @Test

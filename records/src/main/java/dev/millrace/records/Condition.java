@@ -97,7 +97,7 @@ public sealed interface Condition
      *
      * @param asWritten the lines as release 0.2.0 knew them, if that differs
      * @param places for each line a long, and then a signed number: its stamp in nanoseconds less that of the line before. The long is
-     *     a hash of its series, or of the whole line if the stamp is {@link #UNSTAMPED}
+     *     a hash of its series. If the stamp is {@link #UNSTAMPED}, it is a hash of the whole line, and that of the series comes third
      * @param joined the lines that continue the row of the line before, in order
      * @param checksUnstamped whether a line with no stamp may be a retry of the same line in another request
      */

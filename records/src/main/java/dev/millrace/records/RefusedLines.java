@@ -8,7 +8,8 @@ public record RefusedLines(int from, int to, Cause cause) {
                 + " Send all of a point's fields in one body, and tell different points apart by a tag"),
         FORGOTTEN("it may be a repeat: its timestamp lies among older points of its series that are no longer"
                 + " remembered one by one. If it is new, send it as NDJSON or CSV"),
-        SUPERSEDED("the table has taken a point for this key with a later timestamp, or may have"),
+        SUPERSEDED("the table's row for this key has been changed since the point's timestamp, or may have been."
+ + " To overwrite it anyway, use SQL, NDJSON or CSV"),
         MAY_BE_RETRY("it has no timestamp, and the same line came in the last " + Limits.UNSTAMPED_POINTS_MS / 60_000
                 + " minutes, so it may be a retry. Give it a timestamp, or add unstamped=new to the URL"),
         TOO_MANY_UNSTAMPED(

@@ -89,6 +89,8 @@ final class BatchJudge {
                     if (request.rowCount() > 0) {
                         skipped.addAll(IntList.of(row, row + request.rowCount()));
                     }
+                } else if (taken > 0 && target.isTable() && view.follows(Edition.SEVENTH)) {
+                    conditions.series().noteUnseenRows(batch.streamId(), now);
                 }
             }
             if (taken > 0 && request.stamps() != null) {

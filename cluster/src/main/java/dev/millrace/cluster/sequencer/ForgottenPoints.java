@@ -72,6 +72,18 @@ final class ForgottenPoints {
         stream.all = Stretches.plus(stream.all, from, to, MOST_OF_A_STREAM, present);
     }
 
+    /** For every series of the stream, which must be open. */
+    void addToAll(int streamId, long from, long to, long present) {
+        OfStream stream = streams.get(streamId);
+        stream.shared = Stretches.plus(stream.shared, from, to, MOST_OF_A_STREAM, present);
+        stream.all = Stretches.plus(stream.all, from, to, MOST_OF_A_STREAM, present);
+    }
+
+    boolean hasSeries(int streamId) {
+        OfStream stream = streams.get(streamId);
+        return stream != null && !stream.bySeries.isEmpty();
+    }
+
     List<Saved> snapshot() {
         return streams.int2ObjectEntrySet().stream()
                 .map(entry -> saved(entry.getIntKey(), entry.getValue()))

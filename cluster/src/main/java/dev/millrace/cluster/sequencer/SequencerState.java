@@ -522,6 +522,7 @@ public final class SequencerState {
         }
         view.apply(change);
         changes.add(change);
+        conditions.series().onChange(change, view);
         if (change instanceof Change.NewRules) {
             derived.restore();
         } else if (change instanceof Change.StreamsForgotten forgotten) {

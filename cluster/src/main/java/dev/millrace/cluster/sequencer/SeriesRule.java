@@ -1,12 +1,16 @@
 package dev.millrace.cluster.sequencer;
 
+import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.records.Condition;
 import dev.millrace.records.Condition.SeriesPoints;
 import dev.millrace.records.RefusedLines.Cause;
+import dev.millrace.records.Schema;
+import dev.millrace.records.text.KeyHashes;
 import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
@@ -50,6 +54,11 @@ final class SeriesRule {
         long nanos() {
             return TimeUnit.MILLISECONDS.toNanos(time);
         }
+
+        /** Of a change in this tick. As with a record's accepted_at, it is just before the tick's time. */
+        long changedAtNanos() {
+            return TimeUnit.MILLISECONDS.toNanos(time - 1);
+        }
     }
 
     /** By their fingerprints: unstamped lines, the later lines of a split point, and all that earlier releases took. */
@@ -71,6 +80,34 @@ final class SeriesRule {
         now = moment;
         forgotten.open(target.streamId());
         return new Lines(request, target).sift();
+    }
+
+    /** Call it once the view has the change. */
+    void onChange(Change change, ClusterView view) {
+        if (change instanceof Change.RowsWritten written && view.follows(Edition.SEVENTH)) {
+            Schema table = view.catalog().stream(written.tableId()).schema();
+            noteStatement(written.tableId(), table, written.rows(), Moment.at(view.time(), view));
+        } else if (change instanceof Change.EditionBegun begun && begun.edition() == Edition.SEVENTH) {
+            // Earlier releases did not note when a row was changed.
+            view.catalog().tables().stream()
+                    .filter(table -> table.droppedAt() == Long.MAX_VALUE)
+                    .forEach(table -> noteUnseenRows(table.id(), Moment.at(view.time(), view)));
+        }
+    }
+
+    /** Bars the points that are older than a statement's rows. A table that has had no points is not worth a series for each key. */
+    void noteStatement(int tableId, Schema table, Bytes rows, Moment moment) {
+        if (forgotten.hasSeries(tableId)) {
+            new KeyHashes(table).forEachIn(rows, key -> barOlder(tableId, key, moment));
+        } else {
+            noteUnseenRows(tableId, moment);
+        }
+    }
+
+    /** Any of the table's rows may have changed, so this bars older points for every key. */
+    void noteUnseenRows(int tableId, Moment moment) {
+        forgotten.open(tableId);
+        forgotten.addToAll(tableId, Long.MIN_VALUE, moment.changedAtNanos() - 1, moment.nanos());
     }
 
     void forgetOld(Moment moment) {
@@ -95,6 +132,10 @@ final class SeriesRule {
         unstamped.restore(state.unstamped());
     }
 
+    private void barOlder(int tableId, long key, Moment moment) {
+        forgotten.add(tableId, key, Long.MIN_VALUE, moment.changedAtNanos() - 1, moment.nanos());
+    }
+
     private void onForgotten(ByteBuffer points) {
         while (points.hasRemaining()) {
             long stamp = points.getLong();
@@ -112,7 +153,11 @@ final class SeriesRule {
         private final int[] joined;
         private final ByteBuffer fingerprints;
         private final @Nullable ByteBuffer asWritten;
-        private final long[] hashes;
+        private final long[] series;
+
+        /** Of the whole of each unstamped line. Empty if there is none. */
+        private long[] contents = {};
+
         private final long[] stamps;
         private final Sifting sifting = new Sifting();
 
@@ -126,18 +171,23 @@ final class SeriesRule {
             joined = request.joined();
             fingerprints = request.lines().asBuffer();
             asWritten = request.asWritten() == null ? null : request.asWritten().asBuffer();
-            hashes = new long[request.lines().count()];
-            stamps = new long[hashes.length];
+            series = new long[request.lines().count()];
+            stamps = new long[series.length];
             ByteReader places = new ByteReader(request.places());
-            for (int line = 0; line < hashes.length; line++) {
-                hashes[line] = places.getLong();
+            for (int line = 0; line < series.length; line++) {
+                series[line] = places.getLong();
                 stamps[line] = (line == 0 ? 0 : stamps[line - 1]) + places.getSigned();
+                if (stamps[line] == SeriesPoints.UNSTAMPED) {
+                    contents = contents.length == 0 ? new long[series.length] : contents;
+                    contents[line] = series[line];
+                    series[line] = places.getLong();
+                }
             }
         }
 
         Sifting sift() {
             int nextJoined = 0;
-            for (int first = 0, row = 0; first < hashes.length; row++) {
+            for (int first = 0, row = 0; first < series.length; row++) {
                 int end = first + 1;
                 for (; nextJoined < joined.length && joined[nextJoined] == end; nextJoined++) {
                     end++;
@@ -169,18 +219,20 @@ final class SeriesRule {
             }
             if (isStamped) {
                 noteStamped(first);
+            } else if (isTable) {
+                barOlder(streamId, series[first], now);
             }
             for (int line = isStamped ? first + 1 : first; line < end; line++) {
                 otherLines.add(highOf(fingerprints, line), lowOf(fingerprints, line), now.tickIndex());
                 if (!isStamped && checksUnstamped) {
-                    newUnstamped.add(hashes[line] + streamId);
+                    newUnstamped.add(contents[line] + streamId);
                 }
             }
             return true;
         }
 
         private @Nullable Cause doubtOfStamped(int line) {
-            if (!forgotten.mayInclude(streamId, hashes[line], stamps[line])) {
+            if (!forgotten.mayInclude(streamId, series[line], stamps[line])) {
                 return null;
             }
             return isTable ? Cause.SUPERSEDED : Cause.FORGOTTEN;
@@ -191,7 +243,7 @@ final class SeriesRule {
                 return null;
             }
             for (int line = first; line < end; line++) {
-                if (unstamped.has(hashes[line] + streamId)) {
+                if (unstamped.has(contents[line] + streamId)) {
                     return Cause.MAY_BE_RETRY;
                 }
             }
@@ -204,7 +256,7 @@ final class SeriesRule {
             recent.add(stamp, pointOf(line), note.array(), now.tickIndex());
             if (isTable) {
                 long from = stamp > now.nanos() + FAR_AHEAD_NANOS ? stamp - FAR_AHEAD_NANOS : Long.MIN_VALUE;
-                forgotten.add(streamId, hashes[line], from, stamp - 1, now.nanos());
+                forgotten.add(streamId, series[line], from, stamp - 1, now.nanos());
             }
         }
 
@@ -214,7 +266,7 @@ final class SeriesRule {
         }
 
         private long pointOf(int line) {
-            return SeriesPoints.pointOf(hashes[line] + streamId, stamps[line]);
+            return SeriesPoints.pointOf(series[line] + streamId, stamps[line]);
         }
 
         private long highOf(ByteBuffer lines, int line) {

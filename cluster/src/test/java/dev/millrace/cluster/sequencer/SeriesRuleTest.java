@@ -3,6 +3,11 @@ package dev.millrace.cluster.sequencer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.TableInfo;
+import dev.millrace.cluster.view.Tick;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.records.Column;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Condition;
@@ -135,6 +140,36 @@ class SeriesRuleTest {
         assertThat(send("m k=1,a=16 10\nm k=1,a=18 12")).isEqualTo(taken(2));
         restart();
         assertThat(send("m k=1,a=16 10\nm k=1,a=17 11\nm k=2,a=17 11")).isEqualTo(refused(1, 1, 2, Cause.SUPERSEDED));
+    }
+
+    @Test
+    void anUnstampedPointBarsOlderOnesForItsKey() {
+        target = new SeriesRule.Target(3, true, true);
+        send("m k=1,a=18");
+        restart();
+        assertThat(send("m k=1,a=17 %d\nm k=2,a=17 10\nm k=1,a=19 %d".formatted(NOW_S - 1, NOW_S)))
+                .isEqualTo(refused(2, 0, 1, Cause.SUPERSEDED));
+    }
+
+    @Test
+    void rowsThatWereNotSeenBarOlderPointsButNoRetryOrLaterPoint() {
+        target = new SeriesRule.Target(3, true, true);
+        send("m k=1,a=16 10");
+        conditions.series().noteUnseenRows(3, now);
+        restart();
+        assertThat(send("m k=1,a=16 10\nm k=2,a=17 %d\nm k=1,a=19 %d".formatted(NOW_S - 1, NOW_S)))
+                .isEqualTo(refused(1, 1, 2, Cause.SUPERSEDED));
+    }
+
+    @Test
+    void theUpgradeBarsOlderPointsOfATableThatExists() {
+        target = new SeriesRule.Target(3, true, false);
+        ClusterView view = new ClusterView();
+        view.apply(new Tick(1, now.time(), List.of(), List.of(), List.of()));
+        view.apply(new Change.TableChanged(TableInfo.created(3, 0)));
+        conditions.series().onChange(new Change.EditionBegun(Edition.SEVENTH, now.time()), view);
+        assertThat(send("m k=1,a=17 %d\nm k=1,a=19 %d".formatted(NOW_S - 1, NOW_S)))
+                .isEqualTo(refused(1, 0, 1, Cause.SUPERSEDED));
     }
 
     @Test

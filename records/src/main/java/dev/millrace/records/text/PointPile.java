@@ -57,6 +57,9 @@ final class PointPile {
             }
         }
         places.putLong(identity).putSigned(stamp - before);
+        if (stamp == SeriesPoints.UNSTAMPED) {
+            places.putLong(series);
+        }
     }
 
     /** Of the line that was last noted. */

@@ -1,7 +1,5 @@
 package dev.millrace.records.text;
 
-import com.dynatrace.hash4j.hashing.HashStream64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.EpochMillis;
@@ -42,7 +40,7 @@ final class PointWriter {
     private final String[] texts;
 
     private final long[] numbers;
-    private final HashStream64 key = Hashing.xxh3_64().hashStream();
+    private final KeyHashes keys;
     private long stamp;
     private char[] digits = new char[32];
 
@@ -55,6 +53,7 @@ final class PointWriter {
         timeColumn = timeColumnOf(schema);
         texts = new String[types.length];
         numbers = new long[types.length];
+        keys = new KeyHashes(schema);
     }
 
     /** The watermark's column, or else a TIMESTAMP named {@code time}, or else the first TIMESTAMP, if any. */
@@ -119,17 +118,9 @@ final class PointWriter {
         return stamp;
     }
 
-    /** Of the unfinished row of a table. Voters store it. */
+    /** Of the unfinished row of a table. */
     long keyHash() {
-        key.reset();
-        for (int column : schema.key()) {
-            if (types[column] == ColumnType.VARCHAR) {
-                key.putString(texts[column]);
-            } else {
-                key.putLong(numbers[column]);
-            }
-        }
-        return key.getAsLong();
+        return keys.of(texts, numbers);
     }
 
     /** The columns for which the line has fields, apart from a table's key. */
