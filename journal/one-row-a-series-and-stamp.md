@@ -39,7 +39,8 @@ A table needs its key's newest stamp at once. That is the stretch from the begin
 ## Points with no stamp
 
 The first plan was to refuse them all with a 400 unless the stream opted in. That breaks the first `curl` that most people try, and collectors that send a coil with no time. Only a line that has come before is in doubt, so only that is rejected.
-Ten minutes is over three times the 180 s for which InfluxDB's Java client retries. A sensor that sends one value for hours is hit, and sees it in `status`. Its remedies are a stamp, producer headers or `unstamped=new`.
+Lines were at first remembered for 10 minutes, over three times the 180 s for which InfluxDB's Java client retries. But a gateway that keeps its batches on disk retries after any outage, and then counted twice.
+So they now last as long as their stream. A sensor that repeats a value is hit, and sees it in `status`. Its remedies are a stamp, producer headers or `unstamped=new`.
 That is in the URL and not on the stream, since it is the writer that knows whether it retries. Older streams keep the old rule, so that an upgrade drops no running sensor's readings.
 
 When 250,000 such lines are remembered, the next is rejected. Forgetting the oldest early would let a retry count twice in silence.
@@ -47,6 +48,8 @@ When 250,000 such lines are remembered, the next is rejected. Forgetting the old
 ## The upgrade
 
 Old points have no series in the voters' state. Each line still carries its old fingerprint, so a retry across the upgrade counts once within the old limits. A correction of such a point is not noticed.
+The old fingerprint is of the whole line, so it cannot tell a correction from a new point. Rejecting every unknown stamp from before the upgrade would catch it, but also the backlog that collectors
+kept during the upgrade, and all history that is ever loaded into that stream. So this half of E8 stays open. A table does reject such stamps, since there an old point replaces the present row.
 
 ## What it costs
 

@@ -86,9 +86,7 @@ public final class Limits {
     /** Of older points, each series keeps the stretches of time that they lay in. Past this many series, those of a stream share theirs. */
     public static final int REMEMBERED_SERIES = 500_000;
 
-    /** A line with no timestamp is known for this long. While so many are, any other is rejected. */
-    public static final long UNSTAMPED_POINTS_MS = 600_000;
-
+    /** A line with no timestamp is known for as long as its stream lasts. While so many are, any other is rejected. */
     public static final int UNSTAMPED_POINTS = 250_000;
 
     public static final int LINE_MEASUREMENTS = 1000;

@@ -35,7 +35,7 @@ final class SeriesRule {
     record Saved(
             List<RecentPoints.SavedBlock> recent,
             List<ForgottenPoints.Saved> forgotten,
-            UnstampedPoints.Saved unstamped) {}
+            List<UnstampedPoints.Saved> unstamped) {}
 
     /** @param checksUnstamped false for a stream from before this rule, whose writers count on every unstamped line going in */
     record Target(int streamId, boolean isTable, boolean checksUnstamped) {
@@ -46,9 +46,9 @@ final class SeriesRule {
     }
 
     /** The tick that is being made, or was made last. */
-    record Moment(long tickIndex, long time, long runningMs) {
+    record Moment(long tickIndex, long time) {
         static Moment at(long time, ClusterView view) {
-            return new Moment(view.tickIndex(), time, view.running().at(time));
+            return new Moment(view.tickIndex(), time);
         }
 
         long nanos() {
@@ -70,7 +70,7 @@ final class SeriesRule {
     private final ForgottenPoints forgotten = new ForgottenPoints();
     private final UnstampedPoints unstamped = new UnstampedPoints();
     private final ByteBuffer note = ByteBuffer.allocate(NOTE_BYTES);
-    private Moment now = new Moment(0, 0, 0);
+    private Moment now = new Moment(0, 0);
 
     SeriesRule(RecentPoints otherLines) {
         this.otherLines = otherLines;
@@ -113,11 +113,11 @@ final class SeriesRule {
     void forgetOld(Moment moment) {
         now = moment;
         recent.forgetOld(now.tickIndex());
-        unstamped.forgetOld(now.runningMs());
     }
 
     void forget(int streamId) {
         forgotten.close(streamId);
+        unstamped.forget(streamId);
     }
 
     Saved snapshot() {
@@ -197,7 +197,7 @@ final class SeriesRule {
                 }
                 first = end;
             }
-            newUnstamped.forEach(line -> unstamped.add(line, now.runningMs()));
+            newUnstamped.forEach(line -> unstamped.add(streamId, line));
             return sifting;
         }
 
@@ -225,7 +225,7 @@ final class SeriesRule {
             for (int line = isStamped ? first + 1 : first; line < end; line++) {
                 otherLines.add(highOf(fingerprints, line), lowOf(fingerprints, line), now.tickIndex());
                 if (!isStamped && checksUnstamped) {
-                    newUnstamped.add(contents[line] + streamId);
+                    newUnstamped.add(contents[line]);
                 }
             }
             return true;
@@ -243,7 +243,7 @@ final class SeriesRule {
                 return null;
             }
             for (int line = first; line < end; line++) {
-                if (unstamped.has(contents[line] + streamId)) {
+                if (unstamped.has(streamId, contents[line])) {
                     return Cause.MAY_BE_RETRY;
                 }
             }

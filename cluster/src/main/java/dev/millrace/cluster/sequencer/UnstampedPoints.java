@@ -1,42 +1,49 @@
 package dev.millrace.cluster.sequencer;
 
 import dev.millrace.records.Limits;
-import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
 
-/** The hashes of the lines without a timestamp that were taken so lately that their writers may still be retrying them. */
+/** The hashes of the lines without a timestamp that each stream has taken. A retry can come at any time, so they last as long as the stream. */
 final class UnstampedPoints {
-    /** Oldest first. */
-    record Saved(long[] lines, long[] takenAt) {}
+    /** In rising order. */
+    record Saved(int streamId, long[] lines) {}
 
-    /** In running time. */
-    private final Long2LongLinkedOpenHashMap takenAt = new Long2LongLinkedOpenHashMap();
+    private final Int2ObjectMap<LongSet> byStream = new Int2ObjectRBTreeMap<>();
+    private int count;
 
-    boolean has(long line) {
-        return takenAt.containsKey(line);
+    boolean has(int streamId, long line) {
+        return byStream.getOrDefault(streamId, LongSet.of()).contains(line);
     }
 
     int room() {
-        return Limits.UNSTAMPED_POINTS - takenAt.size();
+        return Limits.UNSTAMPED_POINTS - count;
     }
 
-    void add(long line, long runningMs) {
-        takenAt.putAndMoveToLast(line, runningMs);
+    void add(int streamId, long line) {
+        count += byStream.computeIfAbsent(streamId, id -> new LongOpenHashSet()).add(line) ? 1 : 0;
     }
 
-    void forgetOld(long runningMs) {
-        while (!takenAt.isEmpty() && runningMs - takenAt.get(takenAt.firstLongKey()) > Limits.UNSTAMPED_POINTS_MS) {
-            takenAt.removeFirstLong();
-        }
+    void forget(int streamId) {
+        LongSet lines = byStream.remove(streamId);
+        count -= lines == null ? 0 : lines.size();
     }
 
-    Saved snapshot() {
-        return new Saved(takenAt.keySet().toLongArray(), takenAt.values().toLongArray());
+    List<Saved> snapshot() {
+        return byStream.int2ObjectEntrySet().stream()
+                .map(each -> new Saved(each.getIntKey(), each.getValue().longStream().sorted().toArray()))
+                .toList();
     }
 
-    void restore(Saved saved) {
-        takenAt.clear();
-        for (int index = 0; index < saved.lines().length; index++) {
-            takenAt.put(saved.lines()[index], saved.takenAt()[index]);
+    void restore(List<Saved> saved) {
+        byStream.clear();
+        count = 0;
+        for (Saved each : saved) {
+            byStream.put(each.streamId(), new LongOpenHashSet(each.lines()));
+            count += each.lines().length;
         }
     }
 }

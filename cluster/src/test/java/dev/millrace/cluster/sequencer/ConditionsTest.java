@@ -73,7 +73,7 @@ class ConditionsTest {
 
     private List<Integer> repeats(int stream, long... numbers) {
         return conditions
-                .sift(pointsOf(numbers), new SeriesRule.Target(stream, false, true), new SeriesRule.Moment(0, 0, 0))
+                .sift(pointsOf(numbers), new SeriesRule.Target(stream, false, true), new SeriesRule.Moment(0, 0))
                 .rows();
     }
 

@@ -49,7 +49,7 @@ class SeriesRuleTest {
     private RecentPoints others = new RecentPoints();
     private Conditions conditions = new Conditions(others);
     private SeriesRule.Target target = new SeriesRule.Target(3, false, true);
-    private SeriesRule.Moment now = new SeriesRule.Moment(0, 1000 * NOW_S, 0);
+    private SeriesRule.Moment now = new SeriesRule.Moment(0, 1000 * NOW_S);
     private long deliveries;
 
     @Test
@@ -185,18 +185,25 @@ class SeriesRuleTest {
         assertThat(send("m a=1\nm a=1\nm a=2")).isEqualTo(taken(3));
         restart();
         assertThat(send("m a=2\nm a=3")).isEqualTo(refused(1, 0, 1, Cause.MAY_BE_RETRY));
-        now = new SeriesRule.Moment(1, now.time(), Limits.UNSTAMPED_POINTS_MS + 1);
-        conditions.forgetOld(now);
-        assertThat(send("m a=2")).isEqualTo(taken(1));
+        target = new SeriesRule.Target(4, false, true);
+        assertThat(send("m a=2")).as("in another stream").isEqualTo(taken(1));
     }
 
-    /** A new reading with the same values is the same bytes, and must count. */
     @Test
-    @KnownBug("E8")
     void anUnstampedLineThatIsRetriedMuchLaterDoesNotCountAgain() {
         send("m a=1");
-        now = new SeriesRule.Moment(1, now.time(), Limits.UNSTAMPED_POINTS_MS + 1);
-        conditions.forgetOld(now);
+        now = new SeriesRule.Moment(now.tickIndex(), now.time() + 365 * 86_400_000L);
+        forgetAll();
+        restart();
+        assertThat(send("m a=1")).isEqualTo(refused(0, 0, 1, Cause.MAY_BE_RETRY));
+    }
+
+    /** Its writers count on a new reading with the same values going in, and that is the same bytes. */
+    @Test
+    @KnownBug("E8")
+    void norDoesOneInAStreamFromAnEarlierRelease() {
+        target = new SeriesRule.Target(3, false, false);
+        send("m a=1");
         assertThat(send("m a=1").taken()).isZero();
     }
 
@@ -227,6 +234,11 @@ class SeriesRuleTest {
     void anUnstampedLineThatCannotBeRememberedIsRefused() {
         sendAll(Limits.UNSTAMPED_POINTS - 1, point -> "m a=" + point);
         assertThat(send("m b=1\nm b=2")).isEqualTo(refused(1, 1, 2, Cause.TOO_MANY_UNSTAMPED));
+        restart();
+        target = new SeriesRule.Target(4, false, true);
+        assertThat(send("m b=2")).isEqualTo(refused(0, 0, 1, Cause.TOO_MANY_UNSTAMPED));
+        conditions.forget(3);
+        assertThat(send("m b=2")).as("once the full stream is dropped").isEqualTo(taken(1));
     }
 
     @Test
@@ -275,7 +287,7 @@ class SeriesRuleTest {
     }
 
     private void forgetAll() {
-        now = new SeriesRule.Moment(now.tickIndex() + RecentPoints.KEPT_TICKS + 1, now.time(), now.runningMs());
+        now = new SeriesRule.Moment(now.tickIndex() + RecentPoints.KEPT_TICKS + 1, now.time());
         conditions.forgetOld(now);
     }
 
