@@ -10,7 +10,6 @@
 But such a program has other times in 1970, and an exporter has none. So since 0.4.0 `DayNumbers` refuses one of the 26 unless its body has another, or the stream does.
 
 That a stream has any rows is not enough, since an exporter may have sent dates before. A flag in the sequencer would be one more stored state for a rare case. So a node that has seen no such time reads the stream's last batch, once.
-`kafka in` sends binary rows, and still takes the 26.
 
 **Test.** `DayNumbersTest` and `EpochUnitsTest`.
 
@@ -18,5 +17,10 @@ That a stream has any rows is not enough, since an exporter may have sent dates 
 
 ## E35: through Kafka
 
-`kafka in` still takes the 26 multiples of 1,000. It must judge a message alike when it reads it again after a crash, or the message could end in neither stream. So the verdict cannot rest on
-the other messages in its request, and rejecting them all would take 26 rows from each program that counts seconds from 0.
+`kafka in` sends binary rows, so it judges the 26 itself. It rejects them until the topic has had another time in 1970, and stores that fact as a position in the stream.
+Rejecting them always would take 26 rows from each program that counts seconds from 0.
+
+It must judge a message alike when it reads it again after a crash, or the message could end in both streams or in neither. The stored fact is not enough for that, since partitions can be
+merged in another order the second time. So the position in the stream of rejected rows, which already said how many columns had judged its messages, now also says whether they were judged strictly.
+
+Unlike over HTTP, two of the 26 do not vouch for each other: where a slice ends is chance, so the verdict cannot rest on later messages. `KafkaInTest` has the cases, on a real broker.

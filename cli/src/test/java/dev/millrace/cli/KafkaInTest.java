@@ -54,6 +54,48 @@ class KafkaInTest extends KafkaFixture {
     }
 
     @Test
+    void aDayNumberIsRejectedUntilTheTopicShowsThatItCountsFromZero() throws Exception {
+        client.sql("CREATE STREAM days (ts TIMESTAMP)");
+        createTopics(1, "days");
+        sendTimes("days", YEAR_2020, 47_000, 48_000, 32_000, 33_000);
+        connector("in", "days", "--topic=days");
+        await(() -> Logs.sizeOf(client, "days") >= 3);
+        stopConnectors();
+        sendTimes("days", 34_000, 59_000);
+        connector("in", "days", "--topic=days");
+        await(() -> Logs.column(client, "days", "ts").contains(59_000L));
+        assertThat(Logs.column(client, "days", "ts")).containsExactly(YEAR_2020, 32_000L, 33_000L, 34_000L, 59_000L);
+        assertThat(Logs.column(client, "days_rejected", "content")).containsExactly("{\"ts\": 47000}", "{\"ts\": 48000}");
+    }
+
+    /** The connector died after a slice's first write. One of release 0.3.0 had taken the day, and a later one had rejected it. */
+    @ParameterizedTest
+    @CsvSource({"taken, 1, '', 2", "refused, 1000001, yes, 1"})
+    void aDayNumberInAHalfWrittenSliceIsJudgedAsBefore(String name, int reading, String fromZero, int rows) throws Exception {
+        client.sql("CREATE STREAM " + name + " (ts TIMESTAMP)");
+        createTopics(1, name);
+        sendTimes(name, 47_000, YEAR_2020);
+        String source = sourceOf(name) + ":" + client.describe(name).createdAt();
+        client.producer(client.rejectedOf(name).name())
+                .send(new RejectedRows().finish(), new Condition.Move(source, "", "1 " + reading))
+                .join();
+        client.producer(client.describe(name).name())
+                .send(new RejectedRows().finish(), new Condition.Move(sourceOf(name).replaceFirst(":0$", ":from-zero"), "", fromZero))
+                .join();
+
+        connector("in", name, "--topic=" + name);
+        await(() -> Logs.column(client, name, "ts").contains(YEAR_2020));
+        assertThat(Logs.column(client, name, "ts")).hasSize(rows);
+        assertThat(Logs.column(client, name + "_rejected", "content")).isEmpty();
+    }
+
+    private void sendTimes(String topic, long... times) {
+        try (KafkaProducer<String, String> producer = broker.producer(Map.of())) {
+            LongStream.of(times).forEach(ts -> producer.send(new ProducerRecord<>(topic, "{\"ts\": " + ts + "}")));
+        }
+    }
+
+    @Test
     void aCompactedTopicFillsATable() throws Exception {
         client.sql("CREATE TABLE sites (id INT, name VARCHAR, PRIMARY KEY (id))");
         NewTopic topic = new NewTopic("sites", 1, (short) 1)

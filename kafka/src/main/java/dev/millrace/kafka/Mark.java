@@ -8,7 +8,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  *
  * @param offset the first that has not been dealt with
  * @param detail in the stream, the leader epoch before that offset, by which Kafka tells if its log has since been cut
- *     back. In the stream of rejected rows, how many columns the last messages were judged by
+ *     back. In the stream of rejected rows, the {@link Reading} that the last messages were judged by
  */
 record Mark(long offset, int detail) {
     static final int NO_DETAIL = -1;

@@ -77,7 +77,7 @@ final class MessageStamps {
     }
 
     private static void read(List<ConsumerRecord<byte[], byte[]>> messages, Schema stampAlone, long[] stamps) {
-        JsonMessages rows = new JsonMessages(stampAlone);
+        JsonMessages rows = new JsonMessages(stampAlone, false);
         int[] messageOfRow = new int[stamps.length];
         int rowCount = 0;
         for (int at = 0; at < stamps.length; at++) {

@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  * Messages of any partitions, few enough for one request, sorted into good rows and rejected ones.
  *
  * <p>The rejected rows are written first, under positions of their own. If the process dies in between, such a position
- * is ahead of the stream's. The messages up to it are then judged by the columns that judged them before, and their bad
- * ones are passed over, so each lands in one of the two streams even if a column has been added since.
+ * is ahead of the stream's. The messages up to it are then judged by the {@link Reading} that judged them before, and their bad
+ * ones are passed over, so each lands in one of the two streams even if a column has been added since,
+ * or the topic has shown that it counts its time from 0.
  */
 final class Slice {
     private static final int BYTES = 4 << 20;
@@ -36,8 +37,10 @@ final class Slice {
 
     private @Nullable String newStrayKeys;
 
-    /** The first message decides how many columns judge them all. */
-    private int width;
+    /** The first message decides how they are all judged. */
+    private Reading reading;
+
+    private boolean countsFromZero;
 
     private @Nullable JsonMessages rows;
     private long bytes;
@@ -45,10 +48,12 @@ final class Slice {
     private @Nullable ConnectorFailure failure;
 
     /** @param judged by partition, the positions in the stream of rejected rows */
-    Slice(Schema stream, List<Mark> judged, String storedStrayKeys, boolean skipsLost) {
+    Slice(Schema stream, List<Mark> judged, String storedStrayKeys, boolean countsFromZero, boolean skipsLost) {
         strayKeys = stream.isTable() ? new StrayKeys(stream, storedStrayKeys) : null;
         this.stream = stream;
         this.judged = judged;
+        this.countsFromZero = countsFromZero;
+        reading = present();
         this.skipsLost = skipsLost;
     }
 
@@ -56,21 +61,20 @@ final class Slice {
     boolean offer(ConsumerRecord<byte[], byte[]> message) {
         Mark before = judged.get(message.partition());
         boolean again = message.offset() < before.offset();
-        int columns = again && before.detail() != Mark.NO_DETAIL
-                ? before.detail()
-                : stream.columns().size();
+        Reading due = again && before.detail() != Mark.NO_DETAIL ? Reading.ofDetail(before.detail()) : present();
         if (rows == null) {
-            width = columns;
-            rows = new JsonMessages(firstColumns());
+            reading = due;
+            rows = new JsonMessages(firstColumns(), reading.refusesDays());
         }
-        isFull = bytes >= BYTES || columns != width || showsStrayKey(message);
+        isFull = bytes >= BYTES || !due.equals(reading) || showsStrayKey(message);
         if (isFull) {
             return false;
         }
         byte[] content = message.value() != null ? message.value() : message.key();
         String fault = add(message, rows);
         if (fault == null) {
-            bytes += content.length + width;
+            bytes += content.length + reading.columns();
+            countsFromZero |= rows.showsCountFromZero();
         } else if (!again) {
             if (isDeletion(message) && !skipsLost) {
                 failure = new ConnectorFailure("the tombstone at " + placeOf(message) + " names no row of the table: "
@@ -92,8 +96,13 @@ final class Slice {
         return Optional.ofNullable(newStrayKeys);
     }
 
-    int width() {
-        return width;
+    Reading reading() {
+        return reading;
+    }
+
+    /** Whether this slice or an earlier one has had a time in 1970 that is no day number. */
+    boolean countsFromZero() {
+        return countsFromZero;
     }
 
     /** Call it once. */
@@ -147,7 +156,12 @@ final class Slice {
         return message.value() == null && message.key() != null && stream.isTable();
     }
 
+    private Reading present() {
+        return new Reading(stream.columns().size(), !countsFromZero);
+    }
+
     private Schema firstColumns() {
+        int width = reading.columns();
         if (width > stream.columns().size()) {
             throw new MillraceException(ErrorCode.UNAVAILABLE, "a node has yet to hear of the stream's newest column");
         }

@@ -28,6 +28,9 @@ final class StreamWriter {
     /** Holds a table's {@link StrayKeys}. */
     private final Source strayKeys;
 
+    /** Has a position once the topic has shown that it counts its time from 0. */
+    private final Source fromZero;
+
     /** By partition. */
     private final List<Source> rejected = new ArrayList<>();
 
@@ -42,6 +45,7 @@ final class StreamWriter {
         streamCreatedAt = rows.client().describe(rows.stream()).createdAt();
         positions = new TopicPositions(rows, topicId);
         strayKeys = new Source(rows, source + ":stray-keys");
+        fromZero = new Source(rows, source + ":from-zero");
         lineage = new Source(rows, "kafka-name:" + topic.lineage());
     }
 
@@ -53,7 +57,7 @@ final class StreamWriter {
             rejected.add(new Source(rejectedRows, source + ":" + rejected.size() + ":" + streamCreatedAt));
         }
         Brokers.awaitAll(rejected.stream().map(Source::load).toList());
-        Brokers.awaitAll(List.of(lineage.load(), strayKeys.load()));
+        Brokers.awaitAll(List.of(lineage.load(), strayKeys.load(), fromZero.load()));
     }
 
     /** Whether the stream was last fed by another topic of this name. */
@@ -101,9 +105,13 @@ final class StreamWriter {
         do {
             List<Mark> judged =
                     rejected.stream().map(at -> Mark.parse(at.position())).toList();
-            Slice filling = new Slice(schema, judged, strayKeys.position(), skipsLost);
+            boolean countedFromZero = !fromZero.position().isEmpty();
+            Slice filling = new Slice(schema, judged, strayKeys.position(), countedFromZero, skipsLost);
             merge.drain(feed -> filling.offer(feed.head()));
             slice = filling;
+            if (slice.countsFromZero() && !countedFromZero) {
+                Brokers.await(fromZero.move(Source.NO_ROWS, "yes"));
+            }
             moved |= write(slice, feeds, progress);
             slice.newStrayKeys().ifPresent(text -> Brokers.await(strayKeys.move(Source.NO_ROWS, text)));
             slice.checkWayIsClear();
@@ -162,7 +170,7 @@ final class StreamWriter {
         }
         Brokers.awaitAll(slice.rejected().entrySet().stream()
                 .map(bad -> {
-                    Mark judged = new Mark(feeds.get(bad.getKey()).reached().offset(), slice.width());
+                    Mark judged = new Mark(feeds.get(bad.getKey()).reached().offset(), slice.reading().detail());
                     return rejected.get(bad.getKey()).move(bad.getValue().finish(), judged.text());
                 })
                 .toList());

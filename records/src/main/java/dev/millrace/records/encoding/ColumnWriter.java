@@ -84,6 +84,10 @@ final class ColumnWriter {
         return true;
     }
 
+    long lastValue() {
+        return values[valueCount - 1];
+    }
+
     private static long bitsOf(double value) {
         return Double.doubleToRawLongBits(value + 0.0); // The addition turns -0.0 into 0.0.
     }

@@ -140,4 +140,9 @@ public final class RowsWriter {
     public boolean has(int column) {
         return columns[column].has(chunkRows);
     }
+
+    /** What {@link #putLong} gave the unfinished row, which must {@linkplain #has have} it. */
+    public long longAt(int column) {
+        return columns[column].lastValue();
+    }
 }

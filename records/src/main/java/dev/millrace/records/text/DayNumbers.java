@@ -41,6 +41,10 @@ public final class DayNumbers {
 
     private DayNumbers() {}
 
+    static boolean isIn1970(long ms) {
+        return ms >= 0 && ms < END_OF_1970;
+    }
+
     public static @Nullable EarlyTime earlyTimeIn(Schema schema, EncodedRows rows) {
         return earlyTimeIn(schema, rows.bytes(), rows.rowCount());
     }
@@ -68,7 +72,7 @@ public final class DayNumbers {
                 ColumnVector times = batch.column(column);
                 for (int row = 0; isTime[column] && row < batch.rowCount(); row++) {
                     long value = times.longs[row];
-                    boolean isEarly = value >= 0 && value < END_OF_1970 && !times.isNull(row);
+                    boolean isEarly = isIn1970(value) && !times.isNull(row);
                     if (isEarly && found == null) {
                         found = new EarlyTime(
                                 schema.columns().get(column).name().written(), value, true);

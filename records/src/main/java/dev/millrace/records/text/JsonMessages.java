@@ -1,25 +1,45 @@
 package dev.millrace.records.text;
 
+import dev.millrace.records.ColumnType;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
 import dev.millrace.records.encoding.RowsWriter;
 import dev.millrace.records.wire.Bytes;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.IntStream;
 
 /** Turns messages of JSON, as a broker holds them, into rows. A bad message harms no other. For one thread. */
 public final class JsonMessages {
     private final NdjsonParser parser;
     private final RowsWriter rows;
 
+    private final Schema schema;
+
+    /** None if any time is taken. */
+    private final int[] doubtedColumns;
+
+    private boolean showsCountFromZero;
+
+    /** It refuses the {@link DayNumbers} that are in doubt. */
     public JsonMessages(Schema schema) {
+        this(schema, true);
+    }
+
+    public JsonMessages(Schema schema, boolean refusesDays) {
+        this.schema = schema;
         rows = new RowsWriter(schema.types());
         parser = new NdjsonParser(schema, Dialect.PLAIN, rows);
+        doubtedColumns = IntStream.range(0, schema.columns().size())
+                .filter(column -> refusesDays && schema.columns().get(column).type() == ColumnType.TIMESTAMP)
+                .toArray();
     }
 
     /** Adds the message's one object as a row, or throws {@link MillraceException} and adds nothing. */
     public void add(Bytes message) {
         try {
             parser.readOne(message);
+            checkEarlyTimes(message);
         } catch (MillraceException fault) {
             rows.discardRow();
             throw fault;
@@ -30,5 +50,28 @@ public final class JsonMessages {
     /** Hands over the rows, and starts afresh. */
     public EncodedRows finish() {
         return rows.finish();
+    }
+
+    /** Whether, while refusing day numbers, it has taken a time in 1970 that is plainly meant. */
+    public boolean showsCountFromZero() {
+        return showsCountFromZero;
+    }
+
+    private void checkEarlyTimes(Bytes message) {
+        MillraceException doubt = null;
+        for (int column : doubtedColumns) {
+            if (rows.has(column) && DayNumbers.isIn1970(rows.longAt(column))) {
+                String name = schema.columns().get(column).name().written();
+                doubt = new DayNumbers.EarlyTime(name, rows.longAt(column), true)
+                        .doubt(() -> new String(message.toArray(), StandardCharsets.UTF_8));
+                if (doubt == null) {
+                    showsCountFromZero = true;
+                    return;
+                }
+            }
+        }
+        if (doubt != null) {
+            throw doubt;
+        }
     }
 }

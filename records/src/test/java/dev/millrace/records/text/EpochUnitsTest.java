@@ -12,7 +12,6 @@ import dev.millrace.records.Schema;
 import dev.millrace.records.encoding.RowsReader;
 import dev.millrace.records.encoding.RowsWriter;
 import dev.millrace.records.wire.Bytes;
-import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -42,9 +41,7 @@ class EpochUnitsTest {
                 .hasMessageContaining("wrong unit");
     }
 
-    /** A broker's message is judged alone, and a program that counts whole seconds from 0 sends the same. */
     @Test
-    @KnownBug("E35")
     void aDayThatIsAMultipleOfAThousandIsRefusedInAMessage() {
         assertThatThrownBy(() -> new JsonMessages(SCHEMA).add(text("{\"ts\": 47000}")))
                 .hasMessageContaining("2028-09-04");
