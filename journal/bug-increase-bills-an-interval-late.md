@@ -35,3 +35,15 @@ There a reading's time is its `window_end`, since the stamp is gone.
 |---|---|---|
 | `SELECT DISTINCT` or `LAG` with no window | Refused | Its user wrote no window, and so does not expect one. A mark would come a window too late for the first short one |
 | An aggregate of a window, such as `MAX` | Left open | Nothing tells a reading on the boundary from a later one, and a refusal would break each query that is right today |
+
+The second is what its SQL says. `MAX` for 10:15 to 10:30 is a row of 10:30, and `INCREASE` gives that row's value less the one before, as `v - LAG(v)` would in any database.
+The reading's time was dropped by the query below, in a window that its user wrote. Each way to close it was weighed again:
+
+| Way | Why not |
+|---|---|
+| Refuse `INCREASE` over every windowed result | The rise of a value that exists only per window, such as each minute's `AVG` of a noisy register, cannot be taken from the stream. It would have no rewrite |
+| Refuse it only over `MAX`, `MIN` and the like | `MAX` is also how a user drops a register's dips, or picks one of two gateways' readings. And `AVG` or `SUM` of one reading a window is just as late, so the kind would stay open |
+| Mark every such window | Ordinary data would be marked all the time, and real marks would be lost among them |
+| Mark only where a reading lay on a boundary | The query below would have to carry that for each key and window, though it may be older than its reader and serve others. Interval meters would still mark every window |
+
+So it stays in the known issues, with the query to write in its place.

@@ -178,8 +178,12 @@ class InfluxClientTest {
     void aStatementBarsOnlyItsOwnKeys() throws Exception {
         client.sql("CREATE TABLE phases (site VARCHAR, meter INT, phase INT, PRIMARY KEY (site, meter))");
         write(0, token, "phases,site=a,meter=1 phase=1i 10");
-        client.sql("UPDATE phases SET phase = 2 WHERE site = 'a' AND meter = 1; DELETE FROM phases WHERE site = 'b' AND meter = 1");
-        write(1, token, "phases,site=a,meter=1 phase=3i 20\nphases,site=b,meter=1 phase=3i 20\nphases,site=a,meter=2 phase=3i 20");
+        client.sql(
+                "UPDATE phases SET phase = 2 WHERE site = 'a' AND meter = 1; DELETE FROM phases WHERE site = 'b' AND meter = 1");
+        write(
+                1,
+                token,
+                "phases,site=a,meter=1 phase=3i 20\nphases,site=b,meter=1 phase=3i 20\nphases,site=a,meter=2 phase=3i 20");
         assertThat(Logs.column(client, "phases_rejected", "content"))
                 .containsExactly("phases,site=a,meter=1 phase=3i 20", "phases,site=b,meter=1 phase=3i 20");
     }
@@ -189,7 +193,9 @@ class InfluxClientTest {
         client.sql("CREATE TABLE ratios (meter INT PRIMARY KEY, ratio INT)");
         write(0, token, "ratios,meter=1 ratio=16i 10");
         Request.Builder rows = post("", "{\"meter\": 1, \"ratio\": 18}");
-        rows.url(cluster.nodes().get(1).url() + "/v1/streams/ratios/records").header("Content-Type", "application/x-ndjson").header("Authorization", "Bearer " + token);
+        rows.url(cluster.nodes().get(1).url() + "/v1/streams/ratios/records")
+                .header("Content-Type", "application/x-ndjson")
+                .header("Authorization", "Bearer " + token);
         try (Response response = send(rows)) {
             assertThat(response.code()).isEqualTo(200);
         }

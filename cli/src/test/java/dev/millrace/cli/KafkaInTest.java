@@ -65,13 +65,15 @@ class KafkaInTest extends KafkaFixture {
         connector("in", "days", "--topic=days");
         await(() -> Logs.column(client, "days", "ts").contains(59_000L));
         assertThat(Logs.column(client, "days", "ts")).containsExactly(YEAR_2020, 32_000L, 33_000L, 34_000L, 59_000L);
-        assertThat(Logs.column(client, "days_rejected", "content")).containsExactly("{\"ts\": 47000}", "{\"ts\": 48000}");
+        assertThat(Logs.column(client, "days_rejected", "content"))
+                .containsExactly("{\"ts\": 47000}", "{\"ts\": 48000}");
     }
 
     /** The connector died after a slice's first write. One of release 0.3.0 had taken the day, and a later one had rejected it. */
     @ParameterizedTest
     @CsvSource({"taken, 1, '', 2", "refused, 1000001, yes, 1"})
-    void aDayNumberInAHalfWrittenSliceIsJudgedAsBefore(String name, int reading, String fromZero, int rows) throws Exception {
+    void aDayNumberInAHalfWrittenSliceIsJudgedAsBefore(String name, int reading, String fromZero, int rows)
+            throws Exception {
         client.sql("CREATE STREAM " + name + " (ts TIMESTAMP)");
         createTopics(1, name);
         sendTimes(name, 47_000, YEAR_2020);
@@ -80,7 +82,9 @@ class KafkaInTest extends KafkaFixture {
                 .send(new RejectedRows().finish(), new Condition.Move(source, "", "1 " + reading))
                 .join();
         client.producer(client.describe(name).name())
-                .send(new RejectedRows().finish(), new Condition.Move(sourceOf(name).replaceFirst(":0$", ":from-zero"), "", fromZero))
+                .send(
+                        new RejectedRows().finish(),
+                        new Condition.Move(sourceOf(name).replaceFirst(":0$", ":from-zero"), "", fromZero))
                 .join();
 
         connector("in", name, "--topic=" + name);

@@ -37,8 +37,14 @@ final class StrayKeys {
         }
         this.table = table;
         List<Column> columns = table.key().stream().map(table.columns()::get).toList();
-        keys = new JsonMessages(new Schema(
-                columns, true, 0, IntStream.range(0, columns.size()).boxed().toList(), null), false);
+        keys = new JsonMessages(
+                new Schema(
+                        columns,
+                        true,
+                        0,
+                        IntStream.range(0, columns.size()).boxed().toList(),
+                        null),
+                false);
         Iterator<String> parts = List.of(stored.split("/", -1)).iterator();
         for (Tombstones.Form form : Tombstones.Form.values()) {
             byForm.put(form, stored.isEmpty() ? "" : parts.next());

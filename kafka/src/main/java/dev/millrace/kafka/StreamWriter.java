@@ -170,7 +170,9 @@ final class StreamWriter {
         }
         Brokers.awaitAll(slice.rejected().entrySet().stream()
                 .map(bad -> {
-                    Mark judged = new Mark(feeds.get(bad.getKey()).reached().offset(), slice.reading().detail());
+                    Mark judged = new Mark(
+                            feeds.get(bad.getKey()).reached().offset(),
+                            slice.reading().detail());
                     return rejected.get(bad.getKey()).move(bad.getValue().finish(), judged.text());
                 })
                 .toList());

@@ -9,7 +9,7 @@ public record RefusedLines(int from, int to, Cause cause) {
         FORGOTTEN("it may be a repeat: its timestamp lies among older points of its series that are no longer"
                 + " remembered one by one. If it is new, send it as NDJSON or CSV"),
         SUPERSEDED("the table's row for this key has been changed since the point's timestamp, or may have been."
- + " To overwrite it anyway, use SQL, NDJSON or CSV"),
+                + " To overwrite it anyway, use SQL, NDJSON or CSV"),
         MAY_BE_RETRY("it has no timestamp, and the same line came before, so it may be a retry."
                 + " Give it a timestamp, or add unstamped=new to the URL"),
         TOO_MANY_UNSTAMPED(

@@ -34,7 +34,8 @@ final class UnstampedPoints {
 
     List<Saved> snapshot() {
         return byStream.int2ObjectEntrySet().stream()
-                .map(each -> new Saved(each.getIntKey(), each.getValue().longStream().sorted().toArray()))
+                .map(each -> new Saved(
+                        each.getIntKey(), each.getValue().longStream().sorted().toArray()))
                 .toList();
     }
 

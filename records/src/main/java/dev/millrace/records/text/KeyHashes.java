@@ -30,7 +30,8 @@ public final class KeyHashes {
         long[] numbers = new long[isKey.length];
         RowsReader reader = new RowsReader(types);
         reader.reset(rows);
-        ColumnBatch batch = new ColumnBatch(types, Math.max(1, Math.min(RowsReader.countRows(rows), ColumnBatch.MAX_ROWS)));
+        ColumnBatch batch =
+                new ColumnBatch(types, Math.max(1, Math.min(RowsReader.countRows(rows), ColumnBatch.MAX_ROWS)));
         while (reader.next(batch, isKey)) {
             for (int row = 0; row < batch.rowCount(); row++) {
                 for (int column : key) {
