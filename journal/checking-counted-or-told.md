@@ -23,7 +23,7 @@ Not covered: `INCREASE` and `TIME_WEIGHTED_AVG`, whose results do not name their
 
 - Five of the first 18 seeds seemed to lose their last rows. The test had read a hold's end once, and the hold was then lengthened, so those windows were still open.
 - Two of 12 healthy runs had `WindowsMarked` in their ticks. Those were on derived streams. In one, `INCREASE` ran over counts that fall. In the other, a `LAG` stepped from a partial window.
-  Both marks are documented and are not of the cluster's making, so `QuietWhenHealthy` leaves those two kinds of query to `Stacked`.
+  Both marks are documented and are not of the cluster's making, so `QuietWhenHealthy` leaves those two kinds of query to `Stacked`. It also allows the documented mark of a session that may have begun before its query.
 - Seed 40010 failed `DoubtsOnlyWithCause` at fc2d964d, but the doubt was right: one of three voters was declared lost. Every running node had just restarted, and
   the simulator counted the voters in their old views. It now remembers the newest view.
 

@@ -7,11 +7,14 @@ import dev.millrace.simulator.history.StreamSpec;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A run with no fault has no stall, mark, {@code lost} line or notice. Only an {@code INCREASE} or a {@code LAG} may have a mark,
- * for a step that is doubtful or starts in a partial window. {@link Stacked} allows them no other.
+ * for a step that is doubtful or starts in a partial window. {@link Stacked} allows them no other. A session may have one if it
+ * could have begun before its query.
  */
 final class QuietWhenHealthy implements Promise {
     private static final Set<Layer.Kind> WITH_STEPS = Set.of(Layer.Kind.INCREASE, Layer.Kind.LAG);
@@ -34,12 +37,21 @@ final class QuietWhenHealthy implements Promise {
                         history.layered.stream()
                                 .flatMap(query -> query.heard()
                                         .lines()
-                                        .filter(line -> isNotice(line)
-                                                || (isMark(line)
-                                                        && !WITH_STEPS.contains(
-                                                                query.layer().kind())))))
+                                        .filter(line ->
+                                                isNotice(line) || (isMark(line) && !mayBeMarked(query.layer(), line)))))
                 .toList();
         require(alarming.isEmpty(), () -> "subscribers got " + alarming);
+    }
+
+    private static boolean mayBeMarked(Layer layer, ResultLine line) {
+        if (layer.kind() == Layer.Kind.SESSION && line instanceof ResultLine.Window window) {
+            List<@Nullable Object> values = Reference.valuesOf(window.rows());
+            return IntStream.range(0, window.rowCount())
+                    .mapToLong(row -> (Long) Objects.requireNonNull(values.get(3 * row + 2)))
+                    .anyMatch(lengthMs -> window.start() - lengthMs - layer.sizeMs()
+                            < window.query().completeFrom());
+        }
+        return WITH_STEPS.contains(layer.kind());
     }
 
     private static boolean isNotice(ResultLine line) {
