@@ -5,6 +5,8 @@ and an independent tester [deep layers](bug-l3-stop-takes-back-windows.md), whic
 
 **Still open.** `DeepLayersTest` shows the last, and `CrowdTest` the bystanders. `OverloadDelayTest` shows that what full links let in is late, with a p99 of 0.7 s. Only the benchmark shows the others, since they need real time.
 
+Seed 63 of the simulator fails `Prompt`, with a window that took 301 ms, and is marked in `SimulationTest`. The cause was not traced. Seed 40010 once failed it with 435 ms, but passes at 703aa6f7, so it has no mark.
+
 ## Tried for deep layers, and left out
 
 A layer takes two ticks: one for its rows, and one for its results' reach. The test's nodes have one core, so they tick every 25 ms, and 16 layers take 775 ms. One tick a layer would miss 300 ms there too.

@@ -7,6 +7,7 @@ import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.testkit.KnownBug;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -56,6 +57,35 @@ class ProducerOrderTest {
     void onAnotherStreamTheyNameNone() throws Exception {
         try (FakeCluster cluster = new FakeCluster(1)) {
             assertThat(namesInFourAppends(cluster, 1, "a")).containsOnlyNulls();
+        }
+    }
+
+    /** The test is the sequencer, and has no room for the first request at first. */
+    @Test
+    @KnownBug("E82")
+    void byDefaultARecoveryDoesNotOvertakeItsSagOnAStreamWithNoWatermark() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(1)) {
+            Producer producer = cluster.client.producer("s", ProducerOptions.DEFAULTS.withBatchRows(1));
+            List<CompletableFuture<Ack>> acks = List.of(producer.append(1, "sag"), producer.append(1, "recovery"));
+            List<Received> first = take(cluster, acks.size());
+            first.get(0).refuse(ErrorCode.OVERLOADED);
+
+            List<Long> log = new ArrayList<>();
+            for (Received request = first.get(1); ; request = cluster.next()) {
+                String after = request.header(AFTER);
+                if (after != null && !log.contains(Long.valueOf(after))) {
+                    request.refuse(ErrorCode.OUT_OF_ORDER);
+                    continue;
+                }
+                if (!log.contains(request.sequence())) {
+                    log.add(request.sequence());
+                }
+                request.ack();
+                if (log.size() == acks.size()) {
+                    break;
+                }
+            }
+            assertThat(log).containsExactly(0L, 1L);
         }
     }
 

@@ -38,6 +38,13 @@ class SimulationTest {
         assertThat(Simulation.runHealthy(seed, line -> {}).windows()).isPositive();
     }
 
+    /** This seed draws 40 nodes. */
+    @Test
+    @KnownBug(value = "W62", heapMib = 2048)
+    void aLargeHealthyClusterHasNoMarkOrNotice() {
+        assertThat(Simulation.runHealthy(20, line -> {}).windows()).isPositive();
+    }
+
     @Test
     void theQuickSetReachesNoticesOfStallsThroughLayersAndForks() {
         assertThat(quickSet()
@@ -94,6 +101,13 @@ class SimulationTest {
     @KnownBug("K29")
     void aQueryThatKeepsItsValuesIsNotStoppedOnATinyHeap() {
         Simulation.runWithout(Set.of(Allowance.NO_KEPT_VALUES), 1523, line -> {});
+    }
+
+    /** When it was chosen, this seed had a window of short panes that took 301 ms. */
+    @Test
+    @KnownBug(value = "D3", seconds = 180)
+    void windowsOfShortPanesArePrompt() {
+        assertThat(Simulation.run(63, line -> {}).acknowledged()).isPositive();
     }
 
     @Execution(ExecutionMode.CONCURRENT)
