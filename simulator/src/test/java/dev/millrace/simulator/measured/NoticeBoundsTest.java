@@ -1,0 +1,78 @@
+package dev.millrace.simulator.measured;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.records.Notice;
+import dev.millrace.simulator.fleet.Host;
+import dev.millrace.testkit.KnownBug;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A notice's times go no further than what it tells of. */
+final class NoticeBoundsTest {
+    private static final long T = 1_600_000_020_000L;
+    private static final String STREAM = "CREATE STREAM s (ts TIMESTAMP, kw BIGINT, WATERMARK FOR ts AS ts);";
+    private static final String SECONDS =
+            "CREATE QUERY q AS SELECT COUNT(*) AS n FROM TUMBLE(s, ts, INTERVAL '1 s') GROUP BY window_end;";
+
+    @Test
+    @KnownBug("W60")
+    void aLossOnAWatermarkThatFollowsTheDataIsToldFromTheSameStampLater() {
+        Desk desk = new Desk(STREAM + SECONDS);
+        sendEachSecond(desk, 0, 20);
+        desk.world.runFor(2_000);
+        for (Host host : desk.fleet.hosts()) {
+            host.hold();
+            host.machine().cutPower();
+        }
+        desk.fleet.hosts().get(0).machine().disk().wipe();
+        desk.world.runFor(1_000);
+        desk.fleet.hosts().forEach(Host::release);
+        desk.world.runFor(15_000);
+        assertThat(lossesFrom(desk)).as("at first").containsExactly(T + 19_000);
+
+        sendEachSecond(desk, 20, 200);
+
+        assertThat(lossesFrom(desk)).as("three minutes later").containsExactly(T + 19_000);
+    }
+
+    /** Each request has a late row and closes a window. So the reader is never level with its input, and ends where it had come. */
+    @Test
+    @KnownBug("W61")
+    void aDroppedReadersLastNoticeIsAtItsEnd() {
+        Desk desk = new Desk(STREAM + SECONDS + "CREATE QUERY r AS SELECT n FROM q");
+        desk.send(T + 10_000);
+        List<ResultLine> lines = desk.follow(new Cursor("r", 0L));
+        desk.world.runFor(2_050 - desk.now() % 1_000);
+        desk.send(T, T + 11_000);
+        CompletableFuture<?> drop = desk.nextNode().sql("DROP QUERY r", null);
+        for (long stamp = T + 12_000; !drop.isDone(); stamp += 1_000) {
+            desk.send(T, stamp);
+        }
+        desk.world.runFor(3_000);
+
+        List<ResultLine.Ended> ends = Desk.only(ResultLine.Ended.class, lines);
+        assertThat(ends).hasSize(1);
+        assertThat(Desk.noticesIn(lines, "r"))
+                .map(Notice::at)
+                .last()
+                .isEqualTo(ends.get(0).query().endsAt());
+    }
+
+    private static void sendEachSecond(Desk desk, int from, int to) {
+        for (int second = from; second < to; second++) {
+            desk.send(T + 1_000L * second);
+            desk.world.runFor(1_000);
+        }
+    }
+
+    private static List<Long> lossesFrom(Desk desk) {
+        return desk.notices("q").stream()
+                .filter(notice -> notice.cause() == Notice.Cause.LOST)
+                .map(Notice::from)
+                .toList();
+    }
+}
