@@ -55,6 +55,12 @@ The ordered driver logged each refusal, and a build shared the cores during its 
 of `out_of_order`: where requests are refused or slow, those behind them wait too. So order is the default only for tables and for streams with a watermark, and `withOrder` sets it.
 It was not measured with cores to spare, where it may cost nothing.
 
+## Memory for each producer
+
+At first a `Pipeline` kept two hash maps, which doubled every producer's charge to the requests' memory. Seed 3186, on nodes that plan on 232 kB, then gave a window 627 ms late. With only the charge
+put back it passed, and with only the pipelines switched off it did not. Making a pipeline only at a producer's first `Producer-After` failed two cases of `OrderedRequestsTest`, since that request
+did not find its predecessor. So the maps now exist only while requests are here, and an idle pipeline's 56 bytes fit in the old charge. That seed has little to spare, as K29 says of such nodes.
+
 ## Tests
 
 `OrderedRequestsTest` checks order and once through kills, power cuts, pauses, lost messages and bad bodies, and that a healthy or spilling pipeline is never refused. It fails without the

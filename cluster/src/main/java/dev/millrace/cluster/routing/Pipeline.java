@@ -38,10 +38,10 @@ final class Pipeline {
     private final Loop loop;
 
     /** The newest copy of each number. Never iterated. */
-    private final Map<Long, Place> places = new HashMap<>();
+    private Map<Long, Place> places = Map.of();
 
     /** By the number that has yet to come. Never iterated. */
-    private final Map<Long, Consumer<Place>> expected = new HashMap<>();
+    private Map<Long, Consumer<Place>> expected = Map.of();
 
     private long highestAcknowledged = NONE;
 
@@ -57,14 +57,28 @@ final class Pipeline {
 
     Place enter(ProducerNumber number, CompletableFuture<Ack> reply) {
         Place place = new Place(number);
-        places.put(number.sequence(), place);
+        places = writable(places);
+ places.put(number.sequence(), place);
         lastRefused = lastRefused == number.sequence() ? NONE : lastRefused;
-        Consumer<Place> follower = expected.remove(number.sequence());
+        Consumer<Place> follower = expected.get(number.sequence());
+ expected = without(expected, number.sequence());
         if (follower != null) {
             follower.accept(place);
         }
         loop.whenDone(reply, (ack, failure) -> place.onAnswered(failure == null));
         return place;
+    }
+
+    /** Empty maps are shared, so that a producer with no request here takes next to no memory. */
+    private static <V> Map<Long, V> writable(Map<Long, V> map) {
+        return map.isEmpty() ? new HashMap<>(4) : map;
+    }
+
+    private static <V> Map<Long, V> without(Map<Long, V> map, long sequence) {
+        if (!map.isEmpty()) {
+            map.remove(sequence);
+        }
+        return map.isEmpty() ? Map.of() : map;
     }
 
     /** One copy of a request. */
@@ -100,7 +114,7 @@ final class Pipeline {
         void afterArrival(Runnable task) {
             long after = number.after().orElseThrow();
             Loop.Timer patience = loop.schedule(ARRIVAL_PATIENCE_MS, () -> {
-                expected.remove(after);
+                expected = without(expected, after);
                 task.run();
             });
             Consumer<Place> onArrival = arrived -> {
@@ -108,7 +122,8 @@ final class Pipeline {
                 before = arrived;
                 loop.execute(task);
             };
-            expected.merge(after, onArrival, Consumer::andThen);
+            expected = writable(expected);
+ expected.merge(after, onArrival, Consumer::andThen);
         }
 
         void afterRouting(Runnable task) {
@@ -158,7 +173,8 @@ final class Pipeline {
         }
 
         private void onAnswered(boolean isAcknowledged) {
-            boolean wasNewest = places.remove(number.sequence(), this);
+            boolean wasNewest = equals(places.get(number.sequence()));
+ places = wasNewest ? without(places, number.sequence()) : places;
             if (isAcknowledged) {
                 highestAcknowledged = Math.max(highestAcknowledged, number.sequence());
             } else if (wasNewest) {

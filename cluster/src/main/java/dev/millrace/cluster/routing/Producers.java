@@ -19,10 +19,10 @@ final class Producers {
     private static final long MOVE_TAKES_MS = 250;
 
     private static final long SWEEP_GAP_MS = 30_000;
-    private static final int ENTRY_BYTES = 512;
+    private static final int ENTRY_BYTES = 256;
 
     /** It has at most this part of the requests' memory. Further producers are taken where they enter. */
-    private static final int MEMORY_SHARE = 8;
+    private static final int MEMORY_SHARE = 16;
 
     private static final int UNSEEN = -1;
 
