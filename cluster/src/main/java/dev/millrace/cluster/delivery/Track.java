@@ -55,6 +55,9 @@ final class Track implements Reading, CatalogFollower {
     private boolean stopped;
     private boolean awaitsNotices;
 
+    /** The same for its stop. Progress would else pass the windows that the stop left out, before it is told. */
+    private boolean stopAwaitsNotices;
+
     /** Whether the subscriber was last told that the name has no later query. */
     private boolean seemsOver;
 
@@ -115,8 +118,11 @@ final class Track implements Reading, CatalogFollower {
         return awaitsNotices && lives.size() > 1 ? life.endsAt() : Long.MAX_VALUE;
     }
 
-    /** Nor may it pass this end, which is the {@code ends_at} that is yet to be told. */
+    /** Nor may it pass this end, which is the {@code ends_at} that is yet to be told. It stands still while a stop is. */
     long holdsEndAt() {
+        if (stopAwaitsNotices) {
+            return Long.MIN_VALUE;
+        }
         return awaitsNotices ? subscription.view().catalog().toldEnd(life) : Long.MAX_VALUE;
     }
 
@@ -267,11 +273,9 @@ final class Track implements Reading, CatalogFollower {
         if (through >= staysThrough()) {
             leaveLegs();
         }
-        if (stop != null
-                && !stopped
-                && stop.at() <= life.endsAt()
-                && through >= stop.at() - 1
-                && subscription.hasToldNotices(this, stop.at() - 1)) {
+        boolean hasReachedStop = stop != null && !stopped && stop.at() <= life.endsAt() && through >= stop.at() - 1;
+        stopAwaitsNotices = stop != null && hasReachedStop && !subscription.hasToldNotices(this, stop.at() - 1);
+        if (stop != null && hasReachedStop && !stopAwaitsNotices) {
             stopped = true;
             leaveLegs();
             seemsOver = !hasLaterQuery();

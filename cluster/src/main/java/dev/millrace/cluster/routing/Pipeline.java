@@ -58,10 +58,10 @@ final class Pipeline {
     Place enter(ProducerNumber number, CompletableFuture<Ack> reply) {
         Place place = new Place(number);
         places = writable(places);
- places.put(number.sequence(), place);
+        places.put(number.sequence(), place);
         lastRefused = lastRefused == number.sequence() ? NONE : lastRefused;
         Consumer<Place> follower = expected.get(number.sequence());
- expected = without(expected, number.sequence());
+        expected = without(expected, number.sequence());
         if (follower != null) {
             follower.accept(place);
         }
@@ -123,7 +123,7 @@ final class Pipeline {
                 loop.execute(task);
             };
             expected = writable(expected);
- expected.merge(after, onArrival, Consumer::andThen);
+            expected.merge(after, onArrival, Consumer::andThen);
         }
 
         void afterRouting(Runnable task) {
@@ -174,7 +174,7 @@ final class Pipeline {
 
         private void onAnswered(boolean isAcknowledged) {
             boolean wasNewest = equals(places.get(number.sequence()));
- places = wasNewest ? without(places, number.sequence()) : places;
+            places = wasNewest ? without(places, number.sequence()) : places;
             if (isAcknowledged) {
                 highestAcknowledged = Math.max(highestAcknowledged, number.sequence());
             } else if (wasNewest) {

@@ -170,6 +170,27 @@ final class LateNoticesTest {
         assertThat(countOf(heard)).isEqualTo(40);
     }
 
+    /** The join would make over ten million rows of the window that ends at 2 s. */
+    @Test
+    void noProgressPassesTheWindowAtWhichAReaderStopsBeforeThatIsTold() {
+        long start = 1_577_836_800_000L;
+        desk.sql("""
+                CREATE STREAM seen (ts TIMESTAMP, id INT, WATERMARK FOR ts AS ts);
+                CREATE QUERY ids AS SELECT id FROM TUMBLE(seen, ts, INTERVAL '1 s') GROUP BY window_end, id;
+                CREATE QUERY pairs AS SELECT COUNT(*) AS n FROM ids a JOIN ids b ON a.window_end = b.window_end GROUP BY a.window_end""");
+        List<ResultLine> lines = desk.follow(new Cursor("pairs", 0L));
+        String row = "{\"ts\":%d,\"id\":%d}\n";
+        String crowd = IntStream.rangeClosed(0, 3200)
+                .mapToObj(id -> row.formatted(start + 1000, id))
+                .collect(Collectors.joining());
+        desk.send("seen", null, row.formatted(start, 0) + crowd + row.formatted(start + 3000, 0));
+        desk.world.runFor(10_000);
+
+        ResultLine.Stopped stop = Desk.only(ResultLine.Stopped.class, lines).get(0);
+        assertThat(Desk.only(ResultLine.Progress.class, lines.subList(0, lines.indexOf(stop))))
+                .allMatch(beat -> beat.time() < start + 2000);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"ts", "accepted_at"})
     void noProgressPassesAReadersEndBeforeItIsTold(String time) {
