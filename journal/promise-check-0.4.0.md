@@ -77,3 +77,16 @@ The judges followed the manual, and these cases then failed. The product's answe
 - A reader's first and last notices count whole seconds, and the first may also count earlier rows. That first notice is the only one that the judges know only within bounds.
 - For `INCREASE`, a late reading on a multiple of 200 ms goes with the step that ends there.
 - A cursor with only `after` gets no earlier notice for a stamp that was NULL or far ahead.
+
+## Repeated on 85289de5, after the last fix
+
+| Checker, nodes, seed | Faults | Records | Checks kept, violated, not exercised |
+|---|---|---|---|
+| `promises local`, 5, 91501 | kill, cut-off, pause, kill-all, old-disk | 27,556 | 79, 0, 5 |
+| `promises local`, 3, 91502 | cut-off, kill-all, pause, stall, corrupt, kill | 23,982 | 79, 0, 5 |
+| `outside/check.py`, 3, 91503 | kill-all, cut-off, pause-all, old, leader-kill | 895,434 | 42, 1, 26 |
+
+The violation is of P25: a `lost` line of `increase` had no late row. A hold of 23.4 s began exactly at that window's end plus the delay. Windows of `INCREASE` stay open 1 ms longer, which
+`outside/serial.py` knows and `outside/judge.py` does not. So by reading it is the judge's mistake. The run was not repeated, and the judge is unchanged.
+
+The sentence in `http.md` about cursors with only `after` was added after a check failed, and is a weakening of P85. It is now among the known issues.
