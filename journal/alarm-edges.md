@@ -22,7 +22,7 @@ None of the options below was benchmarked. They were weighed on what they get wr
 
 `WindowReading` tries the verdict with counts and sums 2^24 times as large, and with the extremes far apart. If the window begins inside a stall it
 also tries counts and sums of 0, since rows that were sent earlier land in it. A verdict that survives stands. Scaling, unlike adding, keeps a sum's
-sign and a ratio's value. It also [searches between the ends](bug-w31-bands-raised-by-gaps.md). Means are not bent: any mean
+sign and a ratio's value. It also [searches between the ends](bugs/w31-bands-raised-by-gaps.md). Means are not bent: any mean
 *could* be explained by some missing row, and that reading would blind most real rules again.
 
 A doubtful window first seemed fit to break a hold, as before. But then a stall restarts a hold of ten minutes, which is the same blindness. Counting it

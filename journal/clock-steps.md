@@ -61,7 +61,7 @@ A segment of results stores only its latest expiry, so it is kept for all the sk
 ## What is left
 
 - Nodes that all start with a clock far ahead stamp ahead for twice the error after it is corrected. Offsets promise that `accepted_at` never falls.
-- Clocks that are a little fast on all nodes pass for slow producers. See [W13](bug-w13-clock-faults.md).
+- Clocks that are a little fast on all nodes pass for slow producers. See [W13](bugs/w13-clock-faults.md).
 
 ## A step during a short power cut
 

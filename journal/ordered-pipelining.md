@@ -1,6 +1,6 @@
 # Order with 64 requests in flight
 
-An alarm skips a reading that is older than its key's newest, and 24 to 40% of a pipelining producer's requests passed the one before. [One request in flight](bug-n1-reordered-readings.md)
+An alarm skips a reading that is older than its key's newest, and 24 to 40% of a pipelining producer's requests passed the one before. [One request in flight](bugs/n1-reordered-readings.md)
 cured that, but cut `append` from 12.3 to 1.5 million rows a second, and `send` of 100 rows from 253,000 to 4,000.
 
 ## The rule

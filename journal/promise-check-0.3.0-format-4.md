@@ -11,7 +11,7 @@ The others had 6 to 12 cores, at a load of 14 to 50. The tools are [those of the
 
 | Commit | Command | Seeds | Outcome |
 |---|---|---|---|
-| c7b443d7 | `check.py` with [the two diffs](bug-w2-own-delay-unmarked.md), `120 all`: 3 nodes, and light on 5 (with `snapshots`) and 9 | 821404 to 821406 | No violation in 5.9 million records |
+| c7b443d7 | `check.py` with [the two diffs](bugs/w2-own-delay-unmarked.md), `120 all`: 3 nodes, and light on 5 (with `snapshots`) and 9 | 821404 to 821406 | No violation in 5.9 million records |
 | 0374ae93 | `check.py` unchanged, 3 nodes, `120 all` | 821430 | Complained of P25 |
 | c7b443d7 | `python3 -m promises local --seconds 90`: plain, `--secure`, `--kafka` twice | 821407 to 821409, 8213 | Each failed `only_gaps_mark_windows`, and nothing else |
 | 0374ae93 | The same with `--kafka`, and the drill `changing_topic` | 821432, 821431 | The same. The drill passed |
@@ -193,7 +193,7 @@ The two runs that gave up had waited two minutes for a heavy query, on nodes wit
 | `partitions.py` | It took any `lost` line for a fault, and failed its first run on five nodes for that alone | That one follows a hold of 20 s, covers no rows and reaches every subscriber. A late row in an empty window must have one |
 | `twin.py` | It allowed for the fault of P61 after that was fixed, and misjudged two changes in one millisecond. Seed 65117 failed for both | Equality with no allowance |
 
-`check.py` was judged with [the earlier two diffs](bug-w2-own-delay-unmarked.md) too.
+`check.py` was judged with [the earlier two diffs](bugs/w2-own-delay-unmarked.md) too.
 
 ## Verdicts
 

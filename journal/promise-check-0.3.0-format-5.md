@@ -33,8 +33,8 @@ No simulator seeds were run, nor the scripts of the first list of known bugs. Of
 |---|---|---|
 | P22, P23 | After a stall of 8 s, `kafka in` caught up slowly on starved cores, and 36 windows counted 80 rows of 40,000 with no mark. A gateway that gained nothing for 10 s left 24 short windows and a false raise, with no mark | **Open**, as W21. The gateway left 19. The Kafka case could not be set up, since rows were late before the fault. It passed later on 18 cores |
 | P22, P23 | Two producers that send at five times the clock's pace, and a pause of one's node, left two short windows and a false raise, with no mark | **Open**, as W22. Tried only there |
-| P10, P26 | All five nodes were killed and one was emptied, 20 s after another loss that could not be ruled out. In 9 queries on measured time, a subscriber who resumed never got a `lost` line that a later reading has. In the four that were read, it was for an empty window just past the cursor, and a marked window came next. No row differed | New, with seed 8842206. [One cause was then fixed](bug-l33-empty-windows-left-untold.md), but that seed **still misses one line** |
-| P25 | An empty disk beside a restart loses nothing, yet every query gets `lost` lines. On measured time they last a minute longer, and on a stream of history to the end of the run | **Open.** It is the [cost of L9's fix](bug-l9-old-disk-beside-a-lost-one.md), and the manual describes it. The list allows a mark for a loss, and none happened |
+| P10, P26 | All five nodes were killed and one was emptied, 20 s after another loss that could not be ruled out. In 9 queries on measured time, a subscriber who resumed never got a `lost` line that a later reading has. In the four that were read, it was for an empty window just past the cursor, and a marked window came next. No row differed | New, with seed 8842206. [One cause was then fixed](bugs/l33-empty-windows-left-untold.md), but that seed **still misses one line** |
+| P25 | An empty disk beside a restart loses nothing, yet every query gets `lost` lines. On measured time they last a minute longer, and on a stream of history to the end of the run | **Open.** It is the [cost of L9's fix](bugs/l9-old-disk-beside-a-lost-one.md), and the manual describes it. The list allows a mark for a loss, and none happened |
 | P25, P15 | Marks never ended after a pause beside steady stragglers, or after a crash that followed a restart. After a possible loss, a new query on history was marked and its alarm gave no change | Fixed: all three scripts pass |
 | P36 | With two of five nodes cut off link by link, the majority stood still in 6 of 10 partitions. In racks of 3, 1 and 1, one node down and one restarting stopped the cluster | **Open**, as C30 and L24 |
 | P61 | `run` over a cluster's log made rows of one large request late | Fixed |

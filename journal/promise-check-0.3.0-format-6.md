@@ -164,4 +164,4 @@ The testers' scripts for W22, L33, a stuck gateway and the console's search pass
 
 ## After this check
 
-Two changes of the product followed, and have not been checked in this way: [progress no longer falls below a cursor](bug-w57-progress-below-the-cursor.md), and [no `lost` line begins in 1970](bug-w58-lost-line-from-1970.md).
+Two changes of the product followed, and have not been checked in this way: [progress no longer falls below a cursor](bugs/w57-progress-below-the-cursor.md), and [no `lost` line begins in 1970](bugs/w58-lost-line-from-1970.md).

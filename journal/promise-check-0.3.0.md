@@ -109,7 +109,7 @@ the clients. Bug D2 is that a cluster says it is ready before it can hold 300 ms
 ## The check midway: commits 070dbdb3 and ae6ddecf
 
 All runs shared six cores with each other and with builds, on a machine whose load was often twice its cores. So short delays prove little. From here
-on, `check.py` is the copy whose diff is in [the entry on W2](bug-w2-own-delay-unmarked.md). `local` ran for 90 s on three nodes with heaps of 1,500 MiB.
+on, `check.py` is the copy whose diff is in [the entry on W2](bugs/w2-own-delay-unmarked.md). `local` ran for 90 s on three nodes with heaps of 1,500 MiB.
 
 | Commit | Run | Seed | Outcome |
 |---|---|---|---|

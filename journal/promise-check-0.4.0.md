@@ -37,10 +37,10 @@ The outside check judged 7.8 million records in all, and `promises local` 125,00
 | | Promise | What clients saw | State |
 |---|---|---|---|
 | A | P85 | A query was dropped within a second of leaving a row out. Its `ends_at` then came without the last notice, in 24 of 30 tries with no fault | Fixed by 7ea8227e: 0 of 30, and in no later run |
-| B | P25 | After a loss that cannot be ruled out, on a watermark that follows the data, the `lost` notice began long before the loss. On a later read it began at the stream's first watermark, 84 s of stamps too early. So it covered sound, unmarked windows | Open, as [W60](bug-w60-lost-notice-begins-early.md). It warns needlessly, and hides nothing |
-| C | P85 | A dropped reader's last notice had an `at` that was 401 ms after its `ends_at`, where the manual says that they are equal. It had the right rows, and came once, before the `ends_at` line | Open, as [W61](bug-w61-last-notice-after-the-end.md). Seen once, under overlapping faults |
+| B | P25 | After a loss that cannot be ruled out, on a watermark that follows the data, the `lost` notice began long before the loss. On a later read it began at the stream's first watermark, 84 s of stamps too early. So it covered sound, unmarked windows | Open, as [W60](bugs/w60-lost-notice-begins-early.md). It warns needlessly, and hides nothing |
+| C | P85 | A dropped reader's last notice had an `at` that was 401 ms after its `ends_at`, where the manual says that they are equal. It had the right rows, and came once, before the `ends_at` line | Open, as [W61](bugs/w61-last-notice-after-the-end.md). Seen once, under overlapping faults |
 
-This check missed a fourth, which a review found: a new reader [was not told of the earlier rows](bug-earlier-rows-untold.md) that its windows lacked. be5fedd9 fixed that, and made `promises local` demand it.
+This check missed a fourth, which a review found: a new reader [was not told of the earlier rows](bugs/earlier-rows-untold.md) that its windows lacked. be5fedd9 fixed that, and made `promises local` demand it.
 The histories of seeds 8101, 8103, 8107 and 8109 fail that judge, though the table does not show it. Seed 8118 is the only run of `promises local` since the fix.
 
 The outside check still fails on B and C. It also reports B under P45, and C under P26, though no loss was silent and no line was skipped.

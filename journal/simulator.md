@@ -182,9 +182,9 @@ After the change to `Budget`, 8,750 of those seeds were run again, and again onl
 
 | Seed | Check | Cause |
 |---|---|---|
-| 770164 at ff47c21c | `Converges` | [C40](bug-c40-reader-sent-away.md), mended |
-| 351 at ff47c21c | `Final` | [C41](bug-c41-stops-by-stale-sizes.md), mended |
-| 770091 at ff47c21c | `NeverSilentlyStale` | [C43](bug-c43-window-stands-in-a-partition.md), open |
+| 770164 at ff47c21c | `Converges` | [C40](bugs/c40-reader-sent-away.md), mended |
+| 351 at ff47c21c | `Final` | [C41](bugs/c41-stops-by-stale-sizes.md), mended |
+| 770091 at ff47c21c | `NeverSilentlyStale` | [C43](bugs/c43-window-stands-in-a-partition.md), open |
 | 315 at ff47c21c, 482 at 4049e60b | `Prompt` | A fork was still working off its backlog when the calm began |
 | 880445, just after C40's fix | `Stacked` | On a heap of 1 MB, a subquery's window of 38 KiB passed the 2.5% that another query may read. The query stopped and said so, which the check does not allow |
 

@@ -114,5 +114,5 @@ The main simulation draws few queries on measured time, and the build runs six s
 Each came about once in 700 seeds, and only on a simulated heap of a few MB.
 
 - A subscriber of queries with dozens of slices never caught up. With 300 kB of memory to plan on, the nodes kept cutting it off as not reading, though it read at once.
-  That was [C40](bug-c40-reader-sent-away.md).
+  That was [C40](bugs/c40-reader-sent-away.md).
 - A query that cannot be sliced, such as an alarm, passed the limit on one step and was stopped, as documented. The check allows no such stop.

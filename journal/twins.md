@@ -41,4 +41,4 @@ Only the last difference is beyond the noise between runs. A block with no late 
 
 ## Rows from before a definition began
 
-[A new reader and a sliding replacement](bug-earlier-rows-untold.md) are told of those in their first notice.
+[A new reader and a sliding replacement](bugs/earlier-rows-untold.md) are told of those in their first notice.

@@ -12,7 +12,7 @@ out snapshots, changes of voters, founding and the library.
 - **A vote names the starts that its caster knows.** A candidate discards a vote from a start that anybody knows to be superseded.
   This came from reasoning about a vote that outlives its caster's disk, and not from a failed run.
 - **Seats.** A node is a new Raft member each time it is added. It learns its seat, and that it has lost it, from greetings.
-- **Founding.** Every node stores the cluster's random id. The first founder draws one only when [all that it was told of](bug-k35-second-founding.md) have listened for
+- **Founding.** Every node stores the cluster's random id. The first founder draws one only when [all that it was told of](bugs/k35-second-founding.md) have listened for
   0.5 s and heard of no cluster, and the founders have given the same list. A leader keeps greeting founders that have left.
 
 Rejoining as a new learner after every restart was the other option. It was not built: after a kill of all nodes there is no leader

@@ -55,7 +55,7 @@ public final class IngestCommand extends ClientCommand {
 
     /**
      * Gains a way to send a file from its start. It is off because whatever was sent before then counts twice. Turn it
-     * on when that is meant, or the earlier rows are gone. No gain was measured; see journal/bug-e1-resumed-file-
+     * on when that is meant, or the earlier rows are gone. No gain was measured; see journal/bugs/e1-resumed-file-
      * counts-twice.md.
      */
     @Option(names = "--restart", description = "Send the whole file, even what has been sent before.")
@@ -64,7 +64,7 @@ public final class IngestCommand extends ClientCommand {
     /**
      * Lets new files into a stream where an old release left one unfinished. It is off because that file could then be
      * sent again whole. Turn it on once, if it will never be finished. No gain was measured; see
-     * journal/bug-e1-resumed-file-counts-twice.md.
+     * journal/bugs/e1-resumed-file-counts-twice.md.
      */
     @Option(
             names = "--forget-old-files",

@@ -78,7 +78,7 @@ public final class RunCommand implements Callable<Integer> {
     /**
      * Gains the lines that a cluster would give, with their marks. It is off because people read a table more easily,
      * and it can slow alerts down. Turn it on to compare with a cluster, or in scripts. No gain was measured; see
-     * journal/bug-e10-run-differs-and-export-fails.md.
+     * journal/bugs/e10-run-differs-and-export-fails.md.
      */
     @Option(names = "--json", description = "The same as --as ndjson: a line for each window, as the HTTP API gives.")
     private boolean json;

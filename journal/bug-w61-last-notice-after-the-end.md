@@ -1,11 +1,0 @@
-# W61: a dropped reader's last notice is after its `ends_at`
-
-**Open.** It is C of [the promise check](promise-check-0.4.0.md). There the notice had the right rows, and came once, before the `ends_at` line.
-
-**Test.** `NoticeBoundsTest` drops a reader while each request closes another window of its input. Its last notice is 100 ms after its `ends_at`. It takes no fault.
-One closed window, or a slow disk, did not show it, since the `DROP` waits for the reader to be level.
-
-**Cause.** A reader that is never level is told the time that it had come to, `Catalog.toldEnd`, as its end. `NameNotices.atOf` uses the later time of the drop's own tick.
-
-**Why `atOf` does not simply use the told end.** By reading, a live subscriber may already have had a notice or a `notice_progress` past that end before the drop is logged. Its cursor would then skip the last notice
-when it resumes, and a later subscriber would get another `at` for the same rows. That would turn a wrong time into a silent loss.
