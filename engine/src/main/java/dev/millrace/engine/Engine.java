@@ -1,6 +1,7 @@
 package dev.millrace.engine;
 
 import dev.millrace.engine.fold.Combiner;
+import dev.millrace.engine.fold.Dealer;
 import dev.millrace.engine.fold.MergedPlans;
 import dev.millrace.engine.measured.TwoClockShard;
 import dev.millrace.engine.sharing.FoldShape;
@@ -21,6 +22,11 @@ public final class Engine {
     /** Merges partials of one shard and epoch into one that means the same. It needs to know none of their queries. */
     public static Bytes combine(Lane lane, List<Bytes> partials) {
         return Combiner.combine(lane, partials);
+    }
+
+    /** Cuts a partial into so many hands that together mean the same. Any node deals a given group into the same hand. */
+    public static List<Bytes> deal(Lane lane, Bytes partial, int hands) {
+        return Dealer.deal(lane, partial, hands, Dealer.LEAST_BYTES_DEALT_BY_KEY);
     }
 
     public static WindowShard newShard(Lane lane) {

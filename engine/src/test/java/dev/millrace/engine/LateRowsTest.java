@@ -387,7 +387,7 @@ final class LateRowsTest {
             }
             List<Bytes> partials =
                     folds.stream().map(fold -> fold.finish().get(0)).toList();
-            return random.nextBoolean() ? partials : List.of(Engine.combine(lane, partials));
+            return random.nextBoolean() ? partials : DealingTest.throughHands(lane, partials, 2);
         }
 
         private void collect(ResultBlock block) {

@@ -169,6 +169,9 @@ final class RandomRun {
                     some.clear();
                     own.add(combined);
                 }
+                if (epochEnd / lane.epochEnd(0) % 2 == 0) {
+                    own = DealingTest.throughHands(lane, own, 3);
+                }
                 Collections.shuffle(own, random);
                 owner.take(epochEnd, own);
             }

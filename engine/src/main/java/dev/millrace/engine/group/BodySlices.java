@@ -5,10 +5,17 @@ import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.ToIntFunction;
 
-/** Cuts the windowed bodies of partials down to a range of keys. */
+/** Divides the windowed bodies of partials by their keys. */
 public final class BodySlices {
+    private static final int NO_PART = -1;
+
     private BodySlices() {}
 
     /**
@@ -20,28 +27,53 @@ public final class BodySlices {
         if (range.isAll() || body.length() == 0) {
             return body;
         }
+        return divide(body, 1, key -> {
+                    int skipped = GroupKeys.values(key, 0, skippedKeys).length();
+                    return range.contains(key.slice(skipped, key.length() - skipped)) ? 0 : NO_PART;
+                })
+                .get(0);
+    }
+
+    /** A body for each hand, with the groups whose keys hash to it. The hash is the same on every node. */
+    public static List<Bytes> deal(Bytes body, int hands) {
+        return divide(body, hands, key -> Math.floorMod(HashCommon.mix(key.hashCode()), hands));
+    }
+
+    private static List<Bytes> divide(Bytes body, int parts, ToIntFunction<Bytes> partOfKey) {
         ByteReader in = new ByteReader(body);
         Bytes description = in.getBytes();
-        ByteWriter keptKeys = new ByteWriter();
-        IntArrayList kept = new IntArrayList();
+        ByteWriter[] keysByPart = new ByteWriter[parts];
+        IntArrayList[] groupsByPart = new IntArrayList[parts];
+        Arrays.setAll(keysByPart, part -> new ByteWriter());
+        Arrays.setAll(groupsByPart, part -> new IntArrayList());
         int count = 0;
         for (ByteReader keys = new ByteReader(in.getBytes()); keys.remaining() > 0; count++) {
             Bytes key = keys.getBytes();
-            int skipped = GroupKeys.values(key, 0, skippedKeys).length();
-            if (range.contains(key.slice(skipped, key.length() - skipped))) {
-                keptKeys.putBytes(key);
-                kept.add(count);
+            int part = partOfKey.applyAsInt(key);
+            if (part != NO_PART) {
+                keysByPart[part].putBytes(key);
+                groupsByPart[part].add(count);
             }
         }
-        if (kept.isEmpty() || kept.size() == count) {
-            return kept.isEmpty() ? Bytes.EMPTY : body;
-        }
         CellLayout layout = CellLayout.describedBy(description);
-        Totals all = new Totals(layout, count);
-        layout.mergeWritten(in, all.cells, count, all);
-        kept.replaceAll((int group) -> all.cells[group]);
-        ByteWriter out = new ByteWriter().putBytes(description).putBytes(keptKeys.view());
-        layout.write(all, kept.elements(), kept.size(), out);
-        return out.view();
+        Totals all = null;
+        List<Bytes> bodies = new ArrayList<>(parts);
+        for (int part = 0; part < parts; part++) {
+            IntArrayList groups = groupsByPart[part];
+            if (groups.isEmpty() || groups.size() == count) {
+                bodies.add(groups.isEmpty() ? Bytes.EMPTY : body);
+                continue;
+            }
+            if (all == null) {
+                all = new Totals(layout, count);
+                layout.mergeWritten(in, all.cells, count, all);
+            }
+            int[] cells = all.cells;
+            groups.replaceAll((int group) -> cells[group]);
+            ByteWriter out = new ByteWriter().putBytes(description).putBytes(keysByPart[part].view());
+            layout.write(all, groups.elements(), groups.size(), out);
+            bodies.add(out.view());
+        }
+        return bodies;
     }
 }

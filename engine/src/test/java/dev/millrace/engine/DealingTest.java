@@ -1,0 +1,84 @@
+package dev.millrace.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.engine.fold.Dealer;
+import dev.millrace.records.wire.Bytes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Partials that are dealt into hands, and combined hand by hand, give the same windows. {@link RandomRun} tries it on any query. */
+class DealingTest {
+    private static final Lane LANE = Lane.WHOLE_SECONDS;
+    private static final long END = 1_000_000;
+    private static final int HANDS = 8;
+
+    private final TestStream stream = TestStream.of(0, "k BIGINT, x DOUBLE");
+    private final RegisteredQuery query =
+            stream.query(0, 0, 1, "SELECT k, SUM(1 / x) AS y" + TestStream.hop(1000, 1000) + "GROUP BY window_end, k");
+    private final List<Bytes> partials =
+            IntStream.range(0, 5).mapToObj(this::partialOf).toList();
+
+    /** Every windowed entry is dealt by key, however small. */
+    static List<Bytes> throughHands(Lane lane, List<Bytes> partials, int hands) {
+        return combineEach(
+                lane,
+                partials.stream().map(each -> Dealer.deal(lane, each, hands, 1)).toList(),
+                hands);
+    }
+
+    @Test
+    void theWindowsAndTheCountOfFaultsStayTheSame() {
+        WindowShard whole = shardWith(partials);
+        WindowShard dealt = shardWith(reduced());
+
+        ResultBlock expected = whole.advanceTo(END);
+        assertThat(expected.windowCount()).isEqualTo(1);
+        assertThat(dealt.advanceTo(END).rows()).isEqualTo(expected.rows());
+        assertThat(dealt.arithmeticFaults()).isNotEmpty().isEqualTo(whole.arithmeticFaults());
+    }
+
+    @Test
+    void oneQuerysGroupsAreSharedEvenlyAndNoneIsInTwoHands() {
+        int whole = Engine.combine(LANE, partials).length();
+
+        assertThat(reduced()).allSatisfy(hand -> assertThat(hand.length()).isLessThan(whole / HANDS * 5 / 4));
+    }
+
+    private List<Bytes> reduced() {
+        return combineEach(
+                LANE,
+                partials.stream().map(each -> Engine.deal(LANE, each, HANDS)).toList(),
+                HANDS);
+    }
+
+    private static List<Bytes> combineEach(Lane lane, List<List<Bytes>> dealt, int hands) {
+        List<Bytes> combined = new ArrayList<>();
+        IntStream.range(0, hands)
+                .forEach(hand -> combined.add(Engine.combine(
+                        lane, dealt.stream().map(each -> each.get(hand)).toList())));
+        return combined;
+    }
+
+    private Bytes partialOf(int folder) {
+        MegaGraph graph = Engine.newGraph(1);
+        graph.add(query);
+        MegaGraph.Fold fold = graph.open(LANE, END);
+        Bytes rows = stream.encode(LongStream.range(500L * folder, 500L * folder + 10_000)
+                .mapToObj(key -> new Object[] {key, (double) ((key + folder) % 100)})
+                .toList());
+        graph.fold(new LoggedRows(0, stream.schema(), END - 1, 10_000L * folder, rows, new int[0]), List.of(fold));
+        return fold.finish().get(0);
+    }
+
+    private WindowShard shardWith(List<Bytes> merged) {
+        WindowShard shard = Engine.newShard(LANE);
+        shard.add(query);
+        shard.advanceTo(END - 1000);
+        merged.forEach(partial -> shard.merge(END, partial));
+        return shard;
+    }
+}
