@@ -34,10 +34,10 @@ There a reading's time is its `window_end`, since the stamp is gone.
 | Input | Choice | Why |
 |---|---|---|
 | `SELECT DISTINCT` or `LAG` with no window | Refused | Its user wrote no window, and so does not expect one. A mark would come a window too late for the first short one |
-| An aggregate of a window, such as `MAX` | Left open | Nothing tells a reading on the boundary from a later one, and a refusal would break each query that is right today |
+| An aggregate of a window, such as `MAX` | Refused on measured time, unless it is written `INCREASE(x ORDER BY window_end)` | Nothing tells a reading on the boundary from a later one. Windows on `accepted_at` never had a reading's time, so they are taken as before |
 
 The second is what its SQL says. `MAX` for 10:15 to 10:30 is a row of 10:30, and `INCREASE` gives that row's value less the one before, as `v - LAG(v)` would in any database.
-The reading's time was dropped by the query below, in a window that its user wrote. Each way to close it was weighed again:
+The reading's time was dropped by the query below, in a window that its user wrote. It stayed open for a while, since each of these ways to close it failed:
 
 | Way | Why not |
 |---|---|
@@ -46,4 +46,5 @@ The reading's time was dropped by the query below, in a window that its user wro
 | Mark every such window | Ordinary data would be marked all the time, and real marks would be lost among them |
 | Mark only where a reading lay on a boundary | The query below would have to carry that for each key and window, though it may be older than its reader and serve others. Interval meters would still mark every window |
 
-So it stays in the known issues, with the query to write in its place.
+The first lacked only a rewrite, and `ORDER BY window_end` is one. It has the plan that the bare call had, and says in the query which time each value is given, as `LAG` must. A user who
+wants interval energy meets the refusal, which names `INCREASE` on the stream first. Stored queries keep their plans. `OwnTime.OF_WINDOWS` carries the fact up through layers, unions and joins.

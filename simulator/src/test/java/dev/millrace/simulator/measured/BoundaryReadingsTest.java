@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
-import dev.millrace.testkit.KnownBug;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -24,6 +23,8 @@ final class BoundaryReadingsTest {
     private static final long MINUTE = 60_000;
     private static final String STREAM = "CREATE STREAM s (ts TIMESTAMP, k INT, v BIGINT, WATERMARK FOR ts AS ts);";
     private static final String QUARTERS = " FROM TUMBLE(s, ts, INTERVAL '15' MINUTE) ";
+    private static final String LEVELS =
+            "CREATE QUERY levels AS SELECT k, MAX(v) AS v" + QUARTERS + "GROUP BY window_end, k;";
     private static final String USED =
             "CREATE QUERY q AS SELECT INCREASE(v) AS used" + QUARTERS + "GROUP BY window_end, k;";
 
@@ -172,13 +173,40 @@ final class BoundaryReadingsTest {
     }
 
     /** The results do not say when their readings were taken. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "levels",
+                "passed_on",
+                "TUMBLE(levels, window_end, INTERVAL '30' MINUTE)",
+                "(SELECT k, AVG(v) AS v" + QUARTERS + "GROUP BY window_end, k)",
+                "(SELECT k, MAX(v) AS v FROM TUMBLE((SELECT DISTINCT ts, k, v FROM s), window_end, INTERVAL '15' MINUTE) GROUP BY window_end, k)",
+                "(SELECT k, v FROM levels UNION ALL SELECT k, v FROM arrivals)"
+            })
+    void soWouldAReadingThatWentIntoAnotherWindow(String input) {
+        Desk desk = new Desk(
+                STREAM + LEVELS + "CREATE QUERY passed_on AS SELECT * FROM levels;"
+                        + "CREATE QUERY arrivals AS SELECT k, MAX(v) AS v FROM TUMBLE(s, accepted_at, INTERVAL '15' MINUTE) GROUP BY window_end, k");
+        for (String reader : List.of(
+                "CREATE QUERY q AS SELECT INCREASE(v) FROM %s GROUP BY window_end, k",
+                "CREATE ALARM a ON %s PER k RAISE WHEN INCREASE(v) > 5")) {
+            assertThatThrownBy(() -> desk.sql(reader.formatted(input)))
+                    .hasMessageContainingAll("a window late", "of the stream itself", "ORDER BY window_end");
+            desk.sql(reader.formatted("arrivals"));
+        }
+    }
+
     @Test
-    @KnownBug("E80")
-    void aStepBetweenResultsCountsWhereItsReadingsWereTaken() {
-        Desk desk = new Desk(STREAM + "CREATE QUERY levels AS SELECT k, MAX(v) AS v" + QUARTERS
-                + "GROUP BY window_end, k; CREATE QUERY q AS SELECT INCREASE(v) FROM levels GROUP BY window_end, k");
+    void aQueryCanSayThatEachResultIsAReadingAtItsWindowsEnd() {
+        String reader = "CREATE QUERY q AS SELECT INCREASE(v ORDER BY %s) FROM levels GROUP BY window_end, k";
+        Desk desk = new Desk(STREAM + LEVELS);
+        for (String wrong : List.of("k", "window_end DESC")) {
+            assertThatThrownBy(() -> desk.sql(reader.formatted(wrong)))
+                    .hasMessageContaining("INCREASE needs ORDER BY window_end, in rising order");
+        }
+        desk.sql(reader.formatted("window_end"));
         send(desk, 0, 5000, 5100, 5900, 5950, 5960);
-        assertThat(shown(desk, "q")).containsPattern("30: (800|\\w+!)");
+        assertThat(shown(desk, "q")).endsWith("30: 100, 45: 800, 60: 50");
     }
 
     @Test

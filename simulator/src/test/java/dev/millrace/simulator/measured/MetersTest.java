@@ -215,7 +215,7 @@ final class MetersTest {
             INCREASE(v) FROM FOURS WHERE v NOT IN (104, 105) GROUP BY window_end, k                      | 1, 8
             INCREASE(CASE WHEN tariff = 0 THEN v END) FROM FOURS GROUP BY window_end, k                  | 1, null, 8
             INCREASE(v), MAX(LAG(v) OVER (PARTITION BY k ORDER BY ts)) FILTER (WHERE v = 108), COUNT(*) FROM FOURS WHERE EXTRACT(MINUTE FROM ts) NOT IN (4, 5) GROUP BY window_end, k | 1 null 2, 4 101 2
-            INCREASE(v) FROM TUMBLE(minutes, window_end, INTERVAL '4' MINUTE) GROUP BY window_end, k, tariff | 1, 1!, null!
+            INCREASE(v ORDER BY window_end) FROM TUMBLE(minutes, window_end, INTERVAL '4' MINUTE) GROUP BY window_end, k, tariff | 1, 1!, null!
             """)
     void aMeterIsNotBilledUnmarkedForItsTimeElsewhere(String query, String windows) {
         Desk desk = new Desk(WITH_TARIFFS
@@ -323,8 +323,9 @@ final class MetersTest {
     }
 
     private static void assertIncreaseOver(String minutes, String windows) {
-        String used = " AS SELECT INCREASE(v) FROM TUMBLE(%s, window_end, INTERVAL '4' MINUTE) GROUP BY window_end, k"
-                + " HAVING INCREASE(v) > 0;";
+        String used =
+                " AS SELECT INCREASE(v ORDER BY window_end) FROM TUMBLE(%s, window_end, INTERVAL '4' MINUTE) GROUP BY window_end, k"
+                        + " HAVING INCREASE(v ORDER BY window_end) > 0;";
         Desk desk = new Desk(WITH_TARIFFS + FACTORS
                 + "CREATE TABLE t (tariff INT PRIMARY KEY, is_peak BOOLEAN); INSERT INTO t VALUES (0, TRUE), (1, FALSE);"
                 + ("CREATE QUERY minutes AS " + minutes + "; CREATE QUERY passed_on AS SELECT * FROM minutes;")

@@ -11,6 +11,8 @@ import java.util.stream.Stream;
  */
 public enum OwnTime {
     NONE,
+    /** They come from windows on a stream's measured time, and no longer say when in its window a reading was taken. */
+    OF_WINDOWS,
     /** They are records in windows of {@link #STEP_MS}, as DISTINCT and LAG give them. Each ends just after its records' stamps. */
     OF_SORTED_RECORDS,
     /** They are the changes of an alarm on measured time. Each key's come in the order of their times. */
@@ -29,9 +31,13 @@ public enum OwnTime {
     /** Of a plan on this stream. The supplier is asked only if the stream is derived, and gives that of its inputs. */
     public static OwnTime of(QueryPlan plan, Schema stream, Supplier<OwnTime> ofInputs) {
         if (!Cadence.of(plan).isOfRecords()) {
-            return givesSortedRecords(plan) && (!stream.isDerived() || ofInputs.get() == OF_SORTED_RECORDS)
-                    ? OF_SORTED_RECORDS
-                    : NONE;
+            OwnTime below = stream.isDerived()
+                    ? ofInputs.get()
+                    : Timing.of(plan).watermark() == null ? NONE : OF_SORTED_RECORDS;
+            if (below == OF_SORTED_RECORDS) {
+                return givesSortedRecords(plan) ? below : OF_WINDOWS;
+            }
+            return below == OF_WINDOWS ? below : NONE;
         } else if (stream.isDerived()) {
             return ofInputs.get();
         } else if (plan instanceof QueryPlan.Alarm alarm) {

@@ -76,8 +76,9 @@ final class Aggregates {
         } else if (call.DISTINCT() != null && !Set.of("COUNT", "SUM", "AVG").contains(function)) {
             throw SqlErrors.bad(call.DISTINCT().getSymbol(), "only COUNT, SUM and AVG take DISTINCT");
         } else if (call.by != null
-                && !Set.of("FIRST_VALUE", "FIRST", "LAST_VALUE", "LAST").contains(function)) {
-            throw SqlErrors.bad(call.by.start, "only FIRST_VALUE and LAST_VALUE take ORDER BY");
+                && !Set.of("FIRST_VALUE", "FIRST", "LAST_VALUE", "LAST", "INCREASE")
+                        .contains(function)) {
+            throw SqlErrors.bad(call.by.start, "only FIRST_VALUE, LAST_VALUE and INCREASE take ORDER BY");
         } else if (call.by != null && call.by.nulls != null) {
             throw SqlErrors.bad(
                     call.by.nulls, "NULLS is not supported here: a record is left out if what it goes by is NULL");
@@ -100,9 +101,9 @@ final class Aggregates {
 
     static Aggregate call(Kind named, CallContext call, Function<ConditionContext, Expr> binder) {
         String function = Tokens.keyword(call.start);
-        Kind kind = call.DISTINCT() != null
-                ? Kind.valueOf(named + "_DISTINCT")
-                : call.by != null ? Kind.FIRST_VALUE : named;
+        boolean picksByOrder = call.by != null && !function.equals("INCREASE");
+        Kind kind =
+                call.DISTINCT() != null ? Kind.valueOf(named + "_DISTINCT") : picksByOrder ? Kind.FIRST_VALUE : named;
         List<Expr> arguments = call.star != null
                 ? List.of(Literals.TRUE)
                 : call.condition().stream().map(binder).toList();
@@ -123,7 +124,7 @@ final class Aggregates {
                     Types.require(binder.apply(call.filter().condition()), ColumnType.BOOLEAN, "FILTER", place);
             argument = Calls.choose(List.of(condition), List.of(argument, Types.BARE_NULL), place);
         }
-        if (isOrdered || call.by != null) {
+        if (isOrdered || picksByOrder) {
             ConditionContext written = call.by != null ? call.by.condition() : call.condition(1);
             Expr by = isOrdered ? arguments.get(1) : binder.apply(written);
             if (by.type() == ColumnType.VARCHAR) {

@@ -320,12 +320,17 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
             written.add(expr);
             return expr;
         });
+        if (call.by != null && Tokens.keyword(call.start).equals("INCREASE")) {
+            clause = Clause.ORDER_BY;
+            Expr time = call.by.DESC() == null ? bind(call.by.condition()) : null;
+            scope.series(call.start).checkOrder("INCREASE", time, call.by.start);
+        }
         clause = outer;
         Expr filter = call.filter() == null
                 ? Literals.TRUE
                 : written.get(call.condition().size());
         return switch (Tokens.keyword(call.start)) {
-            case "INCREASE" -> scope.series(call.start).increase(written.get(0), filter, call.start);
+            case "INCREASE" -> scope.series(call.start).increase(written.get(0), filter, call.by != null, call.start);
             case "TIME_WEIGHTED_AVG" ->
                 scope.series(call.start).timeWeightedMean(aggregate.argument(), filter, call.start);
             case "COUNT" -> scope.aggregate(aggregate, call.start);

@@ -58,10 +58,8 @@ final class Series {
         if (results != null && results.ownTime() == OwnTime.OF_RECORDS && !byArrival) {
             throw Window.goesByArrival("a LAG", results.ownTime(), over);
         }
-        if (!byArrival && !(results != null ? ResultColumns.WINDOW_END : stamp).equals(time)) {
-            throw SqlErrors.bad(
-                    over,
-                    "LAG needs ORDER BY " + columns.nameOf((Expr.Input) stamp).written() + ", in rising order");
+        if (!byArrival) {
+            checkOrder("LAG", time, over);
         }
         if (partition != null && !Set.copyOf(partition).equals(Set.copyOf(keys))) {
             throw SqlErrors.bad(over, "every LAG in a query needs the same PARTITION BY");
@@ -70,12 +68,33 @@ final class Series {
         return new Expr.Call(skipsNull ? Operator.LAG_KNOWN : Operator.LAG, List.of(value), value.type());
     }
 
+    /** @param time what the function is ordered by, if that is rising */
+    void checkOrder(String function, @Nullable Expr time, Token at) {
+        // Under a window of the query's own, the name means that window's end.
+        List<Expr> spellings = columns.results() == null
+                ? List.of(stamp)
+                : List.of(ResultColumns.WINDOW_END, new Expr.Input(columns.recordWidth() + 1, ColumnType.TIMESTAMP));
+        if (time == null || !spellings.contains(time)) {
+            throw SqlErrors.bad(
+                    at,
+                    function + " needs ORDER BY "
+                            + columns.nameOf((Expr.Input) stamp).written() + ", in rising order");
+        }
+    }
+
     /**
      * Each step counts in the window of its later reading. One that cannot be known makes that window's value NULL. So does one that may
      * be a lifetime's total and is out of proportion to the window's others.
      */
-    Expr increase(Expr written, Expr filter, Token at) {
+    Expr increase(Expr written, Expr filter, boolean namesItsTime, Token at) {
         StreamColumns.OfResults results = columns.results();
+        if (results != null && results.ownTime() == OwnTime.OF_WINDOWS && !namesItsTime) {
+            throw SqlErrors.bad(
+                    at,
+                    "results do not say when in their windows the readings were taken, so INCREASE would count one at a window's start"
+                            + " a window late; take INCREASE of the stream itself and add it up with SUM, or write"
+                            + " INCREASE(value ORDER BY window_end) to take each value for a reading at its window's end");
+        }
         if (results != null && results.ownTime() == OwnTime.OF_SORTED_RECORDS) {
             throw SqlErrors.bad(
                     at,
