@@ -90,10 +90,12 @@ final class FoldLine {
             job.batches().forEach(batch -> unsentLanes.remove(batch.ref().key()));
         }
         Consumer<LanePartial> to = job == null ? this::send : job.output();
-        return new FoldTask(
+        FoldTask task = new FoldTask(
                 inputs,
                 budget.ordersFor(job, job == null ? scope : job.scope(), closedThrough),
                 partial -> node.environment().loop().execute(() -> to.accept(partial)));
+        task.presentTime = view.time();
+        return task;
     }
 
     void settle(@Nullable FoldJob job, FoldTask task) {

@@ -20,6 +20,8 @@ final class OpenPartial {
     /** What folding its batches again would take, in about nanoseconds. */
     long work;
 
+    long firstAcceptedAt = Long.MAX_VALUE;
+
     OpenPartial(Lane lane, long epochEnd, MegaGraph.Fold fold) {
         this.lane = lane;
         this.epochEnd = epochEnd;

@@ -43,22 +43,26 @@ final class Workbench {
         graph = Engine.newGraph(partitions);
     }
 
-    boolean isWorthSending(OpenPartial partial) {
+    /** It is not, if it would grow by less than half before it goes anyway. */
+    boolean isWorthSending(OpenPartial partial, long leftMs) {
+        long openForMs = partial.epochEnd - leftMs - partial.firstAcceptedAt;
         return partial.work >= MOST_UNSENT_WORK
-                && partial.work >= UNSENT_WORK_FOR_A_BYTE * usualBytes.getOrDefault(partial.lane, 0L);
+                && partial.work >= UNSENT_WORK_FOR_A_BYTE * usualBytes.getOrDefault(partial.lane, 0L)
+                && 2 * (leftMs - takesMs(partial)) >= openForMs;
     }
 
     /**
      * True once in an epoch, when its end is as far off as the partial will take to reach the windows. Results then wait only for what
      * the last few ticks add.
      */
-    boolean takeTurnToGoAhead(OpenPartial partial, long tickTime) {
-        long leftMs = partial.epochEnd - tickTime;
-        long bytes = usualBytes.getOrDefault(partial.lane, 4 * partial.fold.bytes());
-        long takesMs = Math.min(bytes / BYTES_PER_MS, partial.lane.epochEnd(0) / 4);
-        return leftMs > 0
-                && leftMs <= takesMs
+    boolean takeTurnToGoAhead(OpenPartial partial, long leftMs) {
+        return leftMs <= takesMs(partial)
                 && !Objects.equals(sentAheadOf.put(partial.lane, partial.epochEnd), partial.epochEnd);
+    }
+
+    private long takesMs(OpenPartial partial) {
+        long bytes = usualBytes.getOrDefault(partial.lane, 4 * partial.fold.bytes());
+        return Math.min(bytes / BYTES_PER_MS, partial.lane.epochEnd(0) / 4);
     }
 
     void onFinished(LanePartial partial) {

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gathers what this node's shards lack, and asks for it. The node that folded a batch first is asked first, since a late partial is far
  * more often slow than lost. The next holder is asked once that one has been silent for a deadline, or has had its turn in vain.
+ *
+ * <p>A rerun helps against a straggler. Where many nodes that answer are late at once, they share a cause, such as this node's own link, and
+ * reruns would add to it. So those nodes are waited for the longer, the more of them there are.
  */
 public final class RerunRequests {
     private static final int MOST_ROWS_IN_RERUN = 200_000;
@@ -39,6 +42,7 @@ public final class RerunRequests {
     private static final long MOST_ALLOWANCE_MS = 1000;
 
     private static final int MOST_DOUBLINGS = 3;
+    private static final int LARGEST_CROWD = 8;
     private static final int PATIENCES_IN_A_SHORT_TURN = 3;
     private static final int MOST_HELPERS = 48;
 
@@ -49,6 +53,7 @@ public final class RerunRequests {
     private static final class Chase {
         final Set<Integer> partitions = new TreeSet<>();
         List<BatchRef> batches = List.of();
+        String asked = "";
         int passedOver;
         int doublings;
         long turnBeganMs;
@@ -64,12 +69,16 @@ public final class RerunRequests {
     private final ClusterView view;
     private final BatchSource source;
     private final DoubleSupplier ownFoldsMs;
+    private final RollCall rollCall;
     private final Map<Wanted, Chase> chases = new LinkedHashMap<>();
 
     /** The entry nodes that have been passed over for their silence, and have said nothing since. */
     private final IntSet suspects = new IntArraySet();
 
     private IntSet silentFolders = IntSets.EMPTY_SET;
+
+    /** How many entry nodes answer, and are late for the founding shards. */
+    private int crowd = 1;
 
     /** @param ownFoldsMs how long this node now takes to fold a batch of its own */
     public RerunRequests(
@@ -79,6 +88,7 @@ public final class RerunRequests {
         this.clock = clock;
         this.view = view;
         this.source = source;
+        rollCall = new RollCall(messenger, clock);
     }
 
     /** How long a healthy node may take over a partial, or over an answer. */
@@ -133,6 +143,7 @@ public final class RerunRequests {
 
     public void askWhereDue() {
         chases.values().removeIf(chase -> chase.partitions.isEmpty());
+        crowd = countCrowd();
         Map<String, Map<Chase, Rerun>> byHolder = new TreeMap<>();
         chases.forEach((wanted, chase) -> {
             String holder = holderToAsk(chase, Rerun.timeFactorOf(wanted.served()));
@@ -155,6 +166,17 @@ public final class RerunRequests {
         reviewSuspects();
     }
 
+    private int countCrowd() {
+        IntSet late = new IntArraySet();
+        chases.forEach((wanted, chase) -> {
+            int entryNode = chase.batches.get(0).entryNode();
+            if (late.size() < LARGEST_CROWD && !wanted.served().isForked() && !suspects.contains(entryNode)) {
+                late.add(entryNode);
+            }
+        });
+        return Math.max(1, late.size());
+    }
+
     private void reviewSuspects() {
         suspects.removeIf(
                 id -> !view.member(id).up() || !isSilent(view.member(id).address()));
@@ -169,8 +191,9 @@ public final class RerunRequests {
         // What a silent folder owed is known to be needed, so a slow stand-in is not waited out.
         boolean isOrphaned =
                 slower == 1 && suspects.contains(chase.batches.get(0).entryNode());
-        long turnMs = isOrphaned ? PATIENCES_IN_A_SHORT_TURN * patienceMs() : turnMs() * slower * slower;
-        boolean silent = chase.awaitedSinceMs <= nowMs - patience * patienceMs();
+        long turnMs =
+                isOrphaned ? PATIENCES_IN_A_SHORT_TURN * patienceMs() : turnMs() * Math.max(crowd, slower * slower);
+        boolean silent = chase.awaitedSinceMs != NOT_AWAITED && isSilentFor(chase.asked, patience * patienceMs());
         if (silent || nowMs - chase.turnBeganMs >= patience * turnMs) {
             chase.doublings = Math.min(MOST_DOUBLINGS, chase.doublings + (chase.passedOver == 0 && silent ? 0 : 1));
             passOver(chase);
@@ -203,7 +226,10 @@ public final class RerunRequests {
 
     private void ask(String holder, Map<Chase, Rerun> reruns) {
         long askedAtMs = clock.steadyMs();
-        reruns.keySet().forEach(chase -> chase.awaitedSinceMs = askedAtMs);
+        for (Chase chase : reruns.keySet()) {
+            chase.asked = holder;
+            chase.awaitedSinceMs = askedAtMs;
+        }
         messenger.ask(
                 holder,
                 new Rerun.RerunRequest(List.copyOf(reruns.values())),
@@ -213,14 +239,16 @@ public final class RerunRequests {
                     Iterator<Rerun.Status> statuses = reply.statuses().iterator();
                     reruns.forEach((chase, rerun) -> onStatus(chase, rerun, statuses.next(), askedAtMs));
                 },
-                () -> {});
+                () -> reruns.keySet().stream()
+                        .filter(chase -> chase.awaitedSinceMs == askedAtMs)
+                        .forEach(chase -> chase.awaitedSinceMs = NOT_AWAITED));
     }
 
     /** An idle node's partial may still be with a combiner, so it is given one more deadline. */
     private void onStatus(Chase chase, Rerun rerun, Rerun.Status status, long askedAtMs) {
         chase.gone = status == Rerun.Status.GONE;
         if (chase.awaitedSinceMs == askedAtMs) {
-            int slower = status == Rerun.Status.IDLE ? 1 : Rerun.timeFactorOf(rerun.served());
+            int slower = Math.max(crowd, status == Rerun.Status.IDLE ? 1 : Rerun.timeFactorOf(rerun.served()));
             chase.awaitedSinceMs = NOT_AWAITED;
             chase.askAtMs = clock.steadyMs() + slower * patienceMs();
             chase.insists |= status != Rerun.Status.WORKING;
@@ -261,10 +289,13 @@ public final class RerunRequests {
                 : Optional.empty();
     }
 
-    /** One that is only slow to sync may still fold well. */
     private boolean isSilent(String address) {
-        return messenger.silenceMs(address) >= patienceMs()
-                && !messenger.health().isPrompt(address);
+        return isSilentFor(address, patienceMs());
+    }
+
+    private boolean isSilentFor(String address, long ms) {
+        rollCall.call(address);
+        return rollCall.silentMs(address) >= ms;
     }
 
     /** One entry node's batches are lost together and mostly have the same holders, so they are rerun together. */

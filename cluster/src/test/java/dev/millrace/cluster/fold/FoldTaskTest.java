@@ -39,6 +39,7 @@ class FoldTaskTest {
     private final List<LanePartial> sent = new ArrayList<>();
     private long queryCount;
     private long nextKey;
+    private long presentTime;
 
     @Test
     void livePartialsStayOpenUntilTheirEpochsEndAndAlertsGoFirst() {
@@ -72,6 +73,18 @@ class FoldTaskTest {
 
     @Test
     void aPartialThatHoldsMuchWorkIsSentEarly() {
+        foldMuchWork();
+        assertThat(summary()).contains("WHOLE_SECONDS [1, 2, 3, 4]");
+    }
+
+    @Test
+    void butNotByANodeThatIsBehind() {
+        presentTime = SECOND + 1000;
+        foldMuchWork();
+        assertThat(summary()).noneMatch(partial -> partial.startsWith("WHOLE"));
+    }
+
+    private void foldMuchWork() {
         add("SELECT COUNT(*)" + WINDOWS);
         Bytes rows = batch(0, 500_000).rows().rows();
         for (int tick = 1; tick <= 7; tick++) {
@@ -83,7 +96,6 @@ class FoldTaskTest {
                             new LoggedRows(0, SCHEMA, SECOND + tick, 0, rows, new int[0]),
                             Tables.NONE));
         }
-        assertThat(summary()).contains("WHOLE_SECONDS [1, 2, 3, 4]");
     }
 
     @Test
@@ -145,6 +157,7 @@ class FoldTaskTest {
                 List.of(inputs),
                 new FoldTask.Orders(Scope.FOUNDING, spare, closedThrough, 0, limits, LIMIT / 2, 0),
                 sent::add);
+        task.presentTime = presentTime;
         for (boolean done = false; !done; ) {
             done = task.advance(bench, 1);
         }

@@ -73,6 +73,13 @@ class SimulatedStormTest {
     }
 
     @Test
+    void aFolderWhoseAnswersWaitBehindItsPartialsIsNotTakenForDead() throws IOException {
+        assertThat(run(hardware(1, 1)).bySecond())
+                .extracting(LoadMeter.Second::rerun)
+                .containsOnly(0L);
+    }
+
+    @Test
     void faultsStrikeByRoleAndLoseNothingOfAShuffledLoad() throws IOException {
         List<Strike> strikes = Stream.of(
                         "100:pause:leader:400", "900:power:folder:300", "1500:kill:replica:200", "2500:pause:rack:200")
