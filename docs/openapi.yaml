@@ -371,6 +371,28 @@ paths:
         "200": {description: '{"founded": true}', content: {application/json: {}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/backup:
+    post:
+      operationId: backup
+      summary: Give a piece of a backup
+      description: Only for `millrace backup` of the same release. The bytes may change with any release.
+      x-roles: [admin]
+      requestBody: {required: true, content: {application/octet-stream: {}}}
+      responses:
+        "200": {description: The step's reply, content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/restore:
+    post:
+      operationId: restore
+      summary: Put a piece of a backup on an empty node
+      description: Only for `millrace init --restore-from` of the same release. The bytes may change with any release.
+      x-roles: [admin]
+      requestBody: {required: true, content: {application/octet-stream: {}}}
+      responses:
+        "200": {description: The step's reply, content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/accept-loss:
     post:
       operationId: acceptLoss

@@ -3,6 +3,7 @@ package dev.millrace.cli;
 import dev.millrace.cli.client.AcceptLossCommand;
 import dev.millrace.cli.client.AlarmsCommand;
 import dev.millrace.cli.client.AuditCommand;
+import dev.millrace.cli.client.BackupCommand;
 import dev.millrace.cli.client.ExportCommand;
 import dev.millrace.cli.client.IngestCommand;
 import dev.millrace.cli.client.InitCommand;
@@ -69,6 +70,7 @@ public final class Millrace {
             StandingCommand.DeclareLost.class,
             StandingCommand.Activate.class,
             AcceptLossCommand.class,
+            BackupCommand.class,
             SecureCommand.class,
             TokenCommand.class,
             AuditCommand.class,

@@ -256,6 +256,16 @@ public final class Node implements Backend {
     }
 
     @Override
+    public CompletableFuture<Bytes> backup(Bytes request) {
+        return parts.backups.answer(request);
+    }
+
+    @Override
+    public CompletableFuture<Bytes> restore(Bytes request) {
+        return parts.restores.answer(request);
+    }
+
+    @Override
     public long backlogMs() {
         return parts.local.lastDelayMs();
     }

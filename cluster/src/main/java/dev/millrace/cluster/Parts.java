@@ -4,6 +4,8 @@ import dev.millrace.cluster.access.Administration;
 import dev.millrace.cluster.admission.Admission;
 import dev.millrace.cluster.admission.RequestMemory;
 import dev.millrace.cluster.alarms.RaisedAlarms;
+import dev.millrace.cluster.backup.BackupService;
+import dev.millrace.cluster.backup.RestoreService;
 import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.consensus.RaftConsensus;
 import dev.millrace.cluster.control.Controllers;
@@ -66,6 +68,8 @@ final class Parts {
     final OverviewService overview;
     final StandingChanges standings;
     final Administration administration;
+    final BackupService backups;
+    final RestoreService restores;
 
     // What watches the node.
     final SlownessMeter slowness;
@@ -129,5 +133,7 @@ final class Parts {
         overview = new OverviewService(
                 messenger, environment.clock(), ticks, sequencer, control.reports(), status, shards::takeTallies);
         standings = new StandingChanges(environment, messenger, ticks, consensus);
+        backups = new BackupService(environment, messenger, ticks, consensus, sequencer, log, tables, shards);
+        restores = new RestoreService(environment, consensus, log, options.join());
     }
 }

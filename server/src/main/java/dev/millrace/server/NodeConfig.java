@@ -48,6 +48,10 @@ public record NodeConfig(
                 !join.isEmpty() && !(isLoopback(address) && join.stream().allMatch(NodeConfig::isLoopback)));
     }
 
+    public NodeConfig awaitingInit() {
+        return new NodeConfig(dataDir, address, join, rack, router, security, insecure, true);
+    }
+
     /** The arguments of a launched node: each component in order, with an absent one empty. */
     public List<String> toArguments() {
         return List.of(

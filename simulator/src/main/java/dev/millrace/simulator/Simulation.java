@@ -23,6 +23,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -91,14 +93,28 @@ public final class Simulation {
         return new Simulation(seed, withdrawn, false, trace).run();
     }
 
+    /**
+     * The same run with one more client, whose calls block. It is given the fleet and the length of the faults, and passes that time itself.
+     * Gives the fleet once every check has passed.
+     */
+    public static Fleet runBeside(ObjLongConsumer<Fleet> client, long seed, Consumer<String> trace) {
+        Simulation simulation = new Simulation(seed, Set.of(), false, trace);
+        simulation.run(durationMs -> client.accept(simulation.fleet, durationMs));
+        return simulation.fleet;
+    }
+
     /** A run with no fault and ample memory, whose clients wait until the cluster is ready. */
     public static Summary runHealthy(long seed, Consumer<String> trace) {
         return new Simulation(seed, Set.of(), true, trace).run();
     }
 
     private Summary run() {
+        return run(world::runFor);
+    }
+
+    private Summary run(LongConsumer passTime) {
         // The long runs outlast the ticks that nodes keep in memory, and see old ones deleted from disk.
-        world.runFor(
+        passTime.accept(
                 fleet.dice().chance(0.12)
                         ? fleet.dice().between(60_000, 130_000)
                         : fleet.dice().between(15_000, 40_000));

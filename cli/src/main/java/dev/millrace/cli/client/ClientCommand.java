@@ -1,5 +1,6 @@
 package dev.millrace.cli.client;
 
+import dev.millrace.cli.archive.HttpLine;
 import dev.millrace.cli.local.LocalCluster;
 import dev.millrace.cli.output.Terminal;
 import dev.millrace.cli.security.CredentialFlags;
@@ -62,6 +63,11 @@ abstract class ClientCommand implements Callable<Integer> {
         } finally {
             out().flush();
         }
+    }
+
+    /** For a command that chooses the node for each of its requests to this path. */
+    final HttpLine lineTo(String path) throws IOException {
+        return new HttpLine(urls.stream().map(this::parseUrl).toList(), path, credentials.read());
     }
 
     final Duration timeout() {

@@ -1,7 +1,11 @@
 package dev.millrace.cli.client;
 
+import dev.millrace.cli.archive.HttpLine;
+import dev.millrace.cli.archive.Restoration;
+import dev.millrace.cli.archive.RestoreFlags;
 import dev.millrace.cli.output.Reporter;
 import dev.millrace.client.MillraceClient;
+import java.io.IOException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -11,13 +15,31 @@ import picocli.CommandLine.Mixin;
         description = "Founds a new cluster of nodes that were started with --join and empty folders."
                 + " A cluster that exists refuses it, so it is safe to repeat.",
         footerHeading = ClientCommand.EXAMPLES,
-        footer = "  millrace init --url https://a:7400 --ca keys/ca.pem --token-file keys/admin.token")
+        footer = {
+            "  millrace init --url https://a:7400 --ca keys/ca.pem --token-file keys/admin.token",
+            "  millrace init --restore-from /mnt/backups/grid --url https://a:7400"
+        })
 public final class InitCommand extends ClientCommand {
     @Mixin
     private Reporter reporter = new Reporter();
 
+    @Mixin
+    private RestoreFlags restore = new RestoreFlags();
+
     @Override
-    int run(MillraceClient client) {
+    int run(MillraceClient client) throws IOException {
+        if (restore.isAsked()) {
+            try (Restoration restoration = restore.open()) {
+                restoration.run(lineTo(HttpLine.RESTORE), timeout());
+                reporter.report(
+                        restoration.words() + System.lineSeparator() + "'millrace status' says when it is ready.",
+                        out -> {
+                            out.writeBooleanField("founded", true);
+                            restoration.writeFields(out);
+                        });
+            }
+            return CommandLine.ExitCode.OK;
+        }
         reporter.report("Founded a cluster. 'millrace status' says when it is ready.", client.post("/v1/init", ""));
         return CommandLine.ExitCode.OK;
     }

@@ -30,13 +30,18 @@ public final class Progress implements AutoCloseable {
 
     /** The share is how much of the step is done, or NaN if nobody knows. */
     public void show(long records, double share) {
+        show(records, "records", share);
+    }
+
+    /** The same in another unit. */
+    public void show(long amount, String unit, double share) {
         long now = System.nanoTime();
         if (now < dueNanos) {
             return;
         }
         dueNanos = now + periodNanos;
         double seconds = (now - stepBeganNanos) / 1e9;
-        String line = String.format(Locale.ROOT, "%s: %,d records, %,.0f a second", step, records, records / seconds)
+        String line = String.format(Locale.ROOT, "%s: %,d %s, %,.0f a second", step, amount, unit, amount / seconds)
                 + (share > 0
                         ? String.format(
                                 Locale.ROOT, ", %.0f%%, %.0f s left", 100 * share, seconds * (1 - share) / share)

@@ -1,6 +1,9 @@
 package dev.millrace.cli.local;
 
 import dev.millrace.cli.CommandFailure;
+import dev.millrace.cli.archive.Restoration;
+import dev.millrace.cli.archive.RestoreFlags;
+import dev.millrace.cli.output.JsonText;
 import dev.millrace.cli.output.Reporter;
 import dev.millrace.cli.security.CredentialFlags;
 import java.io.IOException;
@@ -55,14 +58,29 @@ public final class ClusterCommand {
         @Mixin
         private LaunchFlags flags = new LaunchFlags();
 
+        @Mixin
+        private RestoreFlags restore = new RestoreFlags();
+
         @Override
         public void run() {
             LocalCluster cluster = flags.describe(dir, nodes, port);
             if (secure) {
                 cluster.secure();
             }
-            cluster.start();
-            reporter.report(wordsFor(cluster), out -> {
+            if (!restore.isAsked()) {
+                cluster.start();
+                report(cluster, "", out -> {});
+                return;
+            }
+            try (Restoration restoration = restore.open()) {
+                cluster.startFrom(restoration);
+                report(cluster, restoration.words() + System.lineSeparator(), restoration::writeFields);
+            }
+        }
+
+        private void report(LocalCluster cluster, String preface, JsonText.Writing more) {
+            reporter.report(preface + wordsFor(cluster), out -> {
+                more.writeTo(out);
                 ClusterFile.writeNodes(cluster.nodes(), out);
                 if (cluster.keyring().exists()) {
                     CredentialFlags.writeFields(cluster.keyring(), out);

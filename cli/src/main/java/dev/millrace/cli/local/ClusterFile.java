@@ -46,6 +46,10 @@ record ClusterFile(int founders, boolean founded, List<LocalNode> nodes) {
         }
     }
 
+    static void delete(Path dir) throws IOException {
+        Files.deleteIfExists(dir.resolve(NAME));
+    }
+
     /** A lone founder that lost its disk would found again, so its list grows with its cluster. */
     ClusterFile withFounders(int wanted) {
         return founders > 1 ? this : new ClusterFile(wanted, founded, nodes);

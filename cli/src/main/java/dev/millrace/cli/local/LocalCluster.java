@@ -1,6 +1,8 @@
 package dev.millrace.cli.local;
 
 import dev.millrace.cli.CommandFailure;
+import dev.millrace.cli.archive.HttpLine;
+import dev.millrace.cli.archive.Restoration;
 import dev.millrace.cli.security.Keyring;
 import dev.millrace.client.Credentials;
 import dev.millrace.server.NodeConfig;
@@ -11,6 +13,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +33,7 @@ public final class LocalCluster {
     private static final int MOST_FOUNDERS = 5;
 
     private static final int LAST_PORT = 65_535;
+    private static final Duration RESTORE_PATIENCE = Duration.ofMinutes(1);
 
     private final Path dir;
     private final int size;
@@ -39,6 +43,7 @@ public final class LocalCluster {
     private final int racks;
     private boolean coreEach;
     private boolean shortLived;
+    private boolean restoring;
 
     /**
      * Describes a cluster, and starts nothing.
@@ -122,6 +127,40 @@ public final class LocalCluster {
         } catch (IOException e) {
             throw CommandFailure.ofFolder(dir, e);
         }
+    }
+
+    /** Starts the nodes on empty folders, restores to them, and waits until the cluster is ready. A restore that fails leaves nothing behind. */
+    void startFrom(Restoration restoration) {
+        try {
+            Path home = Files.createDirectories(dir).toRealPath();
+            NodeProcesses processes = new NodeProcesses(home);
+            List<Path> folders = IntStream.range(0, Math.max(size, nodes().size()))
+                    .mapToObj(id -> dataDirOf(home, id))
+                    .toList();
+            if (!processes.running().isEmpty() || folders.stream().anyMatch(Folders::hasEntries)) {
+                throw new CommandFailure(
+                        dir + " already has a cluster, or part of one, so nothing was done. Restore to a new --dir");
+            }
+            Readiness readiness = new Readiness(processes, new Probe(credentials()));
+            restoring = true;
+            try {
+                for (LocalNode node : inTurn(home, () -> startMissing(home, processes, readiness))
+                        .nodes()
+                        .subList(0, size)) {
+                    readiness.awaitListening(node);
+                }
+                restoration.run(
+                        new HttpLine(List.of(nodes().get(0).url()), HttpLine.RESTORE, credentials()), RESTORE_PATIENCE);
+            } catch (RuntimeException failure) {
+                stop();
+                folders.stream().filter(Files::exists).forEach(Folders::delete);
+                ClusterFile.delete(home);
+                throw failure;
+            }
+        } catch (IOException e) {
+            throw CommandFailure.ofFolder(dir, e);
+        }
+        start();
     }
 
     /** Waits until the cluster can spare the node, stops it and starts it again, and waits until the cluster is ready. */
@@ -213,7 +252,7 @@ public final class LocalCluster {
                 if (starting.size() == startingAtOnce) {
                     readiness.awaitListening(starting.remove());
                 }
-                NodeConfig config = configOf(home, id, join, before.founded());
+                NodeConfig config = configOf(home, id, join, before.founded() || restoring);
                 Process process = processes.start(id, config, profile, cpusOf(id));
                 readiness.watch(id, process);
                 LocalNode node = describe(home, id, process.pid());

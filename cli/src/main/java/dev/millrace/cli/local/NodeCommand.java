@@ -66,6 +66,15 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(names = "--insecure", description = "Allow an address beyond loopback, with no tokens and no TLS.")
     private boolean insecure;
 
+    /**
+     * Gains a restore to nodes that are started by hand on loopback, or alone. It is off so that those found a cluster with no further
+     * step. It has no gain to measure; see journal/backup.md.
+     */
+    @Option(
+            names = "--await-init",
+            description = "With an empty folder, wait for 'millrace init' even on loopback or alone.")
+    private boolean awaitsInit;
+
     @Mixin
     private NodeFlags flags = new NodeFlags();
 
@@ -77,8 +86,8 @@ public final class NodeCommand implements Callable<Integer> {
         if (insecure && security != null) {
             throw new CommandFailure("give either --security or --insecure");
         }
-        NodeMain.start(
-                new NodeConfig(dataDir, address, known, rack, flags.router(), security, insecure), NodeProcess::start);
+        NodeConfig config = new NodeConfig(dataDir, address, known, rack, flags.router(), security, insecure);
+        NodeMain.start(awaitsInit ? config.awaitingInit() : config, NodeProcess::start);
         new CountDownLatch(1).await();
         return CommandLine.ExitCode.OK;
     }

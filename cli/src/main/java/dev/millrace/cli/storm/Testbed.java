@@ -7,6 +7,7 @@ import dev.millrace.bench.Settings;
 import dev.millrace.bench.Shares;
 import dev.millrace.bench.StormRun;
 import dev.millrace.cli.CommandFailure;
+import dev.millrace.cli.local.Folders;
 import dev.millrace.cli.local.LocalCluster;
 import dev.millrace.cli.local.Machine;
 import dev.millrace.client.Credentials;
@@ -16,11 +17,9 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A run's folder and cluster. Closing it stops the nodes and deletes the folder, and so does Ctrl-C. */
@@ -126,7 +125,7 @@ final class Testbed implements AutoCloseable {
             if (keep) {
                 observer.say("Kept " + folder);
             } else {
-                deleteFolder();
+                Folders.delete(folder);
             }
         } finally {
             closed.countDown();
@@ -147,16 +146,6 @@ final class Testbed implements AutoCloseable {
             }
         } catch (InterruptedException e) {
             close();
-        }
-    }
-
-    private void deleteFolder() {
-        try (Stream<Path> paths = Files.walk(folder)) {
-            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                Files.delete(path);
-            }
-        } catch (IOException e) {
-            throw new CommandFailure("cannot delete " + e.getMessage());
         }
     }
 }

@@ -3,6 +3,7 @@ package dev.millrace.client.transport;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.Bytes;
+import java.net.URI;
 import java.util.Arrays;
 import java.util.Map;
 
@@ -19,15 +20,19 @@ public record Refusal(MillraceException error, boolean retryable) {
         return new Refusal(new MillraceException(code, String.valueOf(error.get("message")), retryAfterMs), retryable);
     }
 
-    /** Reads a reply that is not a 200. It may have come from a proxy, in any form. */
     static Refusal of(Node node, int status, Bytes body) {
+        return of(node.url(), status, body);
+    }
+
+    /** Reads a reply that is not a 200. It may have come from a proxy, in any form. */
+    public static Refusal of(URI url, int status, Bytes body) {
         try {
             return of(Json.field(Json.parseObject(body), "error", Map.class));
         } catch (MillraceException notOurs) {
             ErrorCode code = status == 429
                     ? ErrorCode.OVERLOADED
                     : status >= 500 ? ErrorCode.UNAVAILABLE : ErrorCode.BAD_REQUEST;
-            return new Refusal(new MillraceException(code, node.url() + " replied " + status), code.retryable());
+            return new Refusal(new MillraceException(code, url + " replied " + status), code.retryable());
         }
     }
 

@@ -212,6 +212,16 @@ final class CheckedSession implements Session {
     }
 
     @Override
+    public CompletableFuture<Bytes> backup(Bytes request) {
+        return checked(() -> node.backup(request), Role.ADMIN);
+    }
+
+    @Override
+    public CompletableFuture<Bytes> restore(Bytes request) {
+        return recover(() -> node.restore(request));
+    }
+
+    @Override
     public CompletableFuture<List<Token>> tokens() {
         return administer(Administration::tokens);
     }
@@ -249,13 +259,13 @@ final class CheckedSession implements Session {
     }
 
     /** For a call that acts before any leader has seen its caller. */
-    private CompletableFuture<Void> recover(Supplier<CompletableFuture<Void>> call) {
-        CompletableFuture<Void> reply = new CompletableFuture<>();
+    private <T> CompletableFuture<T> recover(Supplier<CompletableFuture<T>> call) {
+        CompletableFuture<T> reply = new CompletableFuture<>();
         var unused = evenIfCutOff(pass::askOtherNodes, Role.ADMIN)
                 .thenCompose(asked -> evenIfCutOff(call, Role.ADMIN))
                 .whenComplete((done, failure) -> {
                     if (failure == null) {
-                        reply.complete(null);
+                        reply.complete(done);
                     } else {
                         reply.completeExceptionally(Futures.causeOf(failure));
                     }

@@ -97,6 +97,12 @@ public interface NodeApi {
     /** Founds a new cluster of this node and the others in its join list. It is refused if there is one. */
     CompletableFuture<Void> init();
 
+    /** One step of a backup: an encoded {@link dev.millrace.cluster.backup.BackupRequest}, and its reply. */
+    CompletableFuture<Bytes> backup(Bytes request);
+
+    /** One step of a restore: an encoded {@link dev.millrace.cluster.backup.RestoreRequest}, and its reply. */
+    CompletableFuture<Bytes> restore(Bytes request);
+
     /** How long new work would wait here. */
     long backlogMs();
 

@@ -2,6 +2,7 @@ package dev.millrace.cluster.consensus;
 
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,21 @@ public interface Consensus {
 
     /** An operator's word to found a new cluster. The reply fails if this node knows of one, or the founders are not ready. */
     void init(CompletableFuture<Void> reply);
+
+    /** The random id that the cluster got when it was founded, once this node has learned it. */
+    OptionalLong clusterId();
+
+    /** Whether this node is in a cluster, or its folder has traces of one. */
+    boolean knowsOfACluster();
+
+    @Nullable
+    Reservation reservation();
+
+    /** On a node that knows of no cluster. It holds at once, and is durable when {@code then} runs. */
+    void reserve(Reservation reservation, Runnable then);
+
+    /** On a reserved node: founds that cluster with this state, and itself as the only voter. It is durable when {@code then} runs. */
+    void foundFrom(Bytes state, Runnable then);
 
     /** Why there is no leader, if that takes an operator to mend. */
     @Nullable

@@ -19,6 +19,9 @@ import org.slf4j.LoggerFactory;
  * {@link Order}. That is carried out or refused at once, and so cannot wait for a later loss.
  */
 final class Founding {
+    static final String RESERVED =
+            "has part of a restore. If that has ended, run it again, or start the nodes with empty folders";
+
     private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
     private static final String ADVICE = "To found a new one, run 'millrace init --url URL' once, with any node's URL."
             + " If there was one, mount or restore the data folders, or start its other nodes";
@@ -35,6 +38,7 @@ final class Founding {
     private final List<String> contacts;
     private final Set<String> agreeing = new HashSet<>();
     private final Set<String> heard = new HashSet<>();
+    private @Nullable Reservation reservation;
     private boolean warned;
     private boolean hasAskedForOrder;
 
@@ -55,6 +59,20 @@ final class Founding {
 
     List<String> founders() {
         return founders;
+    }
+
+    @Nullable
+    Reservation reservation() {
+        return reservation;
+    }
+
+    /** A reserved node takes part in no founding but the restore's. */
+    void reserve(@Nullable Reservation made) {
+        reservation = made;
+    }
+
+    boolean mayJoin(ClusterKnowledge cluster) {
+        return reservation == null || reservation.clusterId() == cluster.clusterId();
     }
 
     boolean isFounder() {
@@ -83,6 +101,8 @@ final class Founding {
     String obstacle() {
         if (isPossible()) {
             return null;
+        } else if (reservation != null) {
+            return self + " " + RESERVED;
         } else if (founders.indexOf(self) != 0) {
             return self + " cannot found a cluster. Give every node an empty folder and the same --join list";
         }
@@ -104,6 +124,9 @@ final class Founding {
     /** What a node waits for: an order, or those that have been silent since it started. */
     @Nullable
     String problem() {
+        if (reservation != null) {
+            return "this node " + RESERVED;
+        }
         List<String> awaited = contacts.stream().filter(not(heard::contains)).toList();
         if (isFounder() && peers.hasListened() && !awaited.isEmpty()) {
             return "this node has an empty folder, and waits to hear from " + awaited + " whether a cluster exists."
@@ -116,7 +139,10 @@ final class Founding {
     }
 
     private boolean isPossible() {
-        return founders.indexOf(self) == 0 && peers.hasListened() && agreeing.containsAll(contacts);
+        return reservation == null
+                && founders.indexOf(self) == 0
+                && peers.hasListened()
+                && agreeing.containsAll(contacts);
     }
 
     /** A node whose disk shows traces of a cluster names no founders. */
@@ -132,7 +158,7 @@ final class Founding {
     }
 
     private void warnOfOtherList(String from, RaftGreeting greeting) {
-        if (!warned && greeting.standing() == null && isFounder() && founders.contains(from)) {
+        if (!warned && reservation == null && greeting.standing() == null && isFounder() && founders.contains(from)) {
             warned = true;
             LOG.warn(
                     "No cluster can be founded: {} expects the founders {}, and this node {}",

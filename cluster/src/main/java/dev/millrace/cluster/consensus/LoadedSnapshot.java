@@ -39,10 +39,15 @@ final class LoadedSnapshot {
         return new LoadedSnapshot(head, Objects.requireNonNull(state));
     }
 
-    void writeTo(Consumer<Bytes> sink) {
+    /** What a file has before the state. */
+    static ByteWriter headOf(Snapshot head) {
         ByteWriter out = new ByteWriter();
         HEADS.write(head, out);
-        sink.accept(out.putUnsigned(0).view());
+        return out.putUnsigned(0);
+    }
+
+    void writeTo(Consumer<Bytes> sink) {
+        sink.accept(headOf(head).view());
         Objects.requireNonNull(state).writeTo(sink);
     }
 

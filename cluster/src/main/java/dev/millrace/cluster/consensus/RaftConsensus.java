@@ -12,6 +12,7 @@ import dev.millrace.records.wire.Bytes;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -95,8 +96,10 @@ public final class RaftConsensus implements Consensus {
         clusterStamp = new ClusterStamp(environment.disk(), environment.address());
         boolean blank = stored instanceof SealedFile.Content.Missing
                 && !RaftFiles.exist(environment.disk())
-                && clusterStamp.stampedAtStart().isEmpty();
+                && clusterStamp.stampedAtStart().isEmpty()
+                && !Reservation.isDamagedOn(environment.disk());
         founding = new Founding(environment.address(), peers, join, joinContacts, blank, awaitsInit);
+        founding.reserve(Reservation.on(environment.disk()));
         messenger.answer(Founding.Order.class, Founding.Answer.class, (from, order, reply) -> onOrder(reply));
         if (stored instanceof SealedFile.Content.Intact intact) {
             RaftIdentity found = RaftIdentity.CODEC.decode(intact.bytes());
@@ -221,6 +224,11 @@ public final class RaftConsensus implements Consensus {
             reply.completeExceptionally(clusterExists());
             return;
         }
+        if (reservation() != null) {
+            reply.completeExceptionally(
+                    new MillraceException(ErrorCode.BAD_REQUEST, environment.address() + " " + Founding.RESERVED));
+            return;
+        }
         String first = founding.founders().get(0);
         Consumer<String> refuse = obstacle -> reply.completeExceptionally(
                 identity != null ? clusterExists() : new MillraceException(ErrorCode.UNAVAILABLE, obstacle));
@@ -240,7 +248,31 @@ public final class RaftConsensus implements Consensus {
         return identity == null ? founding.problem() : blockedElection.problem();
     }
 
-    /** The random id that the cluster got when it was founded, once this node has learned it. */
+    @Override
+    public @Nullable Reservation reservation() {
+        return founding.reservation();
+    }
+
+    @Override
+    public void reserve(Reservation reservation, Runnable then) {
+        founding.reserve(reservation);
+        diskQueue.run(() -> reservation.saveOn(environment.disk()), then);
+    }
+
+    /** With more founders, those that lack the state could elect each other. */
+    @Override
+    public void foundFrom(Bytes state, Runnable then) {
+        List<String> founders = List.of(environment.address());
+        RaftIdentity founder = founderOf(
+                ClusterKnowledge.founding(Objects.requireNonNull(reservation()).clusterId(), founders));
+        LOG.info("Founding a cluster from an archive");
+        replaceStoredState(founder, () -> RaftFiles.beginWith(environment.disk(), founders, state), () -> {
+            resume(founder);
+            then.run();
+        });
+    }
+
+    @Override
     public OptionalLong clusterId() {
         return identity == null
                 ? OptionalLong.empty()
@@ -277,12 +309,17 @@ public final class RaftConsensus implements Consensus {
         ClusterKnowledge cluster =
                 ClusterKnowledge.founding(environment.random().nextLong(), founding.founders());
         LOG.info("Founding a cluster with the voters {}", cluster.founders());
-        changeIdentity(new RaftIdentity(
-                cluster, cluster.latest().seatOf(environment.address()).orElseThrow(), true));
+        changeIdentity(founderOf(cluster));
+    }
+
+    private RaftIdentity founderOf(ClusterKnowledge cluster) {
+        return new RaftIdentity(
+                cluster, cluster.latest().seatOf(environment.address()).orElseThrow(), true);
     }
 
     /** A folder that has only traces of one names no founders. */
-    private boolean knowsOfACluster() {
+    @Override
+    public boolean knowsOfACluster() {
         return identity != null || founding.founders().isEmpty();
     }
 
@@ -327,7 +364,7 @@ public final class RaftConsensus implements Consensus {
         }
         ClusterKnowledge mine = standing();
         if (identity == null || mine == null) {
-            if (clusterStamp.mayAdopt(from, theirs)) {
+            if (founding.mayJoin(theirs) && clusterStamp.mayAdopt(from, theirs)) {
                 adopt(theirs);
             }
         } else if (shouldYield(mine, theirs)) {
@@ -347,8 +384,9 @@ public final class RaftConsensus implements Consensus {
     }
 
     /** A first founder that is wiped while it founds may draw a second id. An id under which nothing happened yields. */
-    private static boolean shouldYield(ClusterKnowledge mine, ClusterKnowledge theirs) {
+    private boolean shouldYield(ClusterKnowledge mine, ClusterKnowledge theirs) {
         return mine.clusterId() != theirs.clusterId()
+                && founding.mayJoin(theirs)
                 && !mine.hasEntries()
                 && (theirs.hasEntries() || theirs.clusterId() < mine.clusterId());
     }
@@ -375,17 +413,17 @@ public final class RaftConsensus implements Consensus {
     }
 
     private void abandonFork(RaftIdentity current) {
-        replaceStoredState(current, () -> {
+        replaceStoredState(current, () -> {}, () -> {
             throw new IllegalStateException("This node ran alone from an old disk while its cluster had other voters."
                     + " What it did alone is lost. Start it again with an empty data folder");
         });
     }
 
     private void changeIdentity(RaftIdentity next) {
-        replaceStoredState(next, () -> resume(next));
+        replaceStoredState(next, () -> {}, () -> resume(next));
     }
 
-    private void replaceStoredState(RaftIdentity next, Runnable then) {
+    private void replaceStoredState(RaftIdentity next, Runnable beginLog, Runnable then) {
         if (voter != null) {
             voter.close();
             voter = null;
@@ -396,6 +434,7 @@ public final class RaftConsensus implements Consensus {
         diskQueue.run(
                 () -> {
                     RaftFiles.erase(environment.disk());
+                    beginLog.run();
                     RaftIdentity.file(environment.disk()).write(RaftIdentity.CODEC.encode(next));
                     clusterStamp.stamp(next.cluster());
                 },
@@ -433,7 +472,11 @@ public final class RaftConsensus implements Consensus {
         if (toldOfNobody && voters().equals(List.of(environment.address()))) {
             peers.turnAway(address);
         } else {
-            peers.greet(address, wantsReply, identity == null ? founding.founders() : List.of(), standing());
+            peers.greet(
+                    address,
+                    wantsReply,
+                    identity == null && reservation() == null ? founding.founders() : List.of(),
+                    standing());
         }
     }
 

@@ -130,6 +130,12 @@ final class RaftFiles {
         return snapshotFile(disk).first().spool();
     }
 
+    /** The snapshot is later than the founding one, so every voter that is added fetches it. */
+    static void beginWith(Disk disk, List<String> founders, Bytes state) {
+        Snapshot head = new Snapshot(Roster.FOUNDING_INDEX + 1, 0, Roster.founding(founders));
+        snapshotFile(disk).write(LoadedSnapshot.headOf(head).putRaw(state).view());
+    }
+
     static void erase(Disk disk) {
         disk.list(LOG_FOLDER).forEach(name -> disk.delete(LOG_FOLDER + "/" + name));
         snapshotFile(disk).delete();

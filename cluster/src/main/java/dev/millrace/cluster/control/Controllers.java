@@ -53,7 +53,7 @@ public final class Controllers implements Control {
         reports = new Reports(clock);
         silenceWatch = new SilenceWatch(view, reports, messenger::isRefusedBy, messenger::silenceMs);
         doubts = new Doubts(clock, view, messenger::isRefusedBy);
-        housekeeping = new Housekeeping(view, reports);
+        housekeeping = new Housekeeping(view, reports, new CutHolds(clock, messenger));
         pace = new TickPace(view, reports);
         health = new NodeHealth(view, reports);
 

@@ -30,10 +30,12 @@ final class Housekeeping {
     private final ClusterView view;
     private final Reports reports;
     private final CatalogSweep sweep;
+    private final CutHolds backups;
     private final ShardLateness lateness = new ShardLateness();
     private long archivedThrough;
 
-    Housekeeping(ClusterView view, Reports reports) {
+    Housekeeping(ClusterView view, Reports reports, CutHolds backups) {
+        this.backups = backups;
         this.view = view;
         this.reports = reports;
         sweep = new CatalogSweep(view);
@@ -56,7 +58,8 @@ final class Housekeeping {
                         !view.shardMap().isNewborn(shard) && !view.shardMap().isFinished(shard))
                 .mapToLong(shard -> savedThrough(shard, patienceMs))
                 .reduce(view.shardMap().newbornsNeedLogFrom(), Math::min);
-        savedThrough = withTables(savedThrough);
+        savedThrough = withTables(
+                Math.min(savedThrough, backups.allowedThrough(view.cut().time(), view.time() - patienceMs)));
         if (savedThrough > view.cut().time()) {
             decide.accept(new Decision.ShardsSaved(savedThrough));
         }

@@ -13,8 +13,10 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +72,26 @@ final class BatchStore {
             waiting.add(new Write(copy, then));
             syncWaiting();
         }
+    }
+
+    /** Stores those that it lacks of some batches from an archive, and says whether it has them all now. */
+    void restore(List<LoggedBatch> batches, Consumer<Boolean> then) {
+        Map<BatchId, Bytes> rows = new HashMap<>();
+        batches.forEach(each -> rows.put(each.batch().id(), each.rows()));
+        List<Duty> duties = batches.stream()
+                .map(each -> new Duty(0, each.tickTime(), each.batch(), each.retentionMs()))
+                .toList();
+        findLacking(duties, lacking -> {
+            List<Copy> copies = lacking.stream()
+                    .map(duty -> duty.copyOf(
+                            Objects.requireNonNull(rows.get(duty.batch().id()))))
+                    .toList();
+            if (isFull()) {
+                then.accept(false);
+            } else {
+                changeDisk(() -> segments.writeAndSync(copies), () -> then.accept(true));
+            }
+        });
     }
 
     boolean isBusyReading() {

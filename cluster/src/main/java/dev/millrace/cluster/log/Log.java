@@ -110,6 +110,16 @@ public final class Log {
         return intake.copyDelayMs();
     }
 
+    /** For a node that is in no cluster yet. They are consecutive. */
+    public void restoreTicks(List<Tick> restored, Runnable then) {
+        history.restore(restored, then);
+    }
+
+    /** The same for batches. It gives false if the disk is full. */
+    public void restoreBatches(List<LoggedBatch> restored, Consumer<Boolean> then) {
+        store.restore(restored, then);
+    }
+
     public TickHistory history() {
         return history;
     }

@@ -157,14 +157,7 @@ final class Repairs {
             settle(duty, true);
         } else if (fetched instanceof BatchSource.Fetched.Found found) {
             bytesPerRow = 1L + found.rows().length() / Math.max(1, duty.batch().rowCount());
-            store.write(
-                    new Copy(
-                            duty.batch().id(),
-                            duty.batch().streamId(),
-                            duty.retentionMs(),
-                            duty.tickTime(),
-                            found.rows()),
-                    verdict -> settle(duty, verdict == Copy.Verdict.SYNCED));
+            store.write(duty.copyOf(found.rows()), verdict -> settle(duty, verdict == Copy.Verdict.SYNCED));
         } else if (fetched instanceof BatchSource.Fetched.Gone) {
             noteLoss(duty);
             settle(duty, true);

@@ -107,6 +107,23 @@ final class TickStore implements TickHistory {
         io.submit(() -> archive.findTick(stream, offset, horizon, firstKeptTick), then);
     }
 
+    /** Stores ticks that came from an archive, before there is a view. */
+    void restore(List<Tick> restored, Runnable then) {
+        io.run(
+                () -> {
+                    for (int next = 0; next < restored.size(); ) {
+                        TickPage.Builder page =
+                                new TickPage.Builder(restored.get(next).index());
+                        while (next < restored.size() && !page.isFull()) {
+                            page.offer(restored.get(next++));
+                        }
+                        archive.writeAndSync(page.ticks());
+                    }
+                    environment.diskAccount().measureFree();
+                },
+                then);
+    }
+
     /** Starts to bring the disk up to the view, unless that is under way. */
     void save() {
         if (!saving && view.tickIndex() > 0 && lineage.allowsSaving()) {

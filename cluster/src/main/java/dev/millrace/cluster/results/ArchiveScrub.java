@@ -56,7 +56,7 @@ final class ArchiveScrub {
         return true;
     }
 
-    private void check(Chunk chunk, SegmentFile file) throws DamagedException {
+    void check(Chunk chunk, SegmentFile file) throws DamagedException {
         bytesLeft -= LEAST_READ_BYTES + file.read(chunk.lastWindows()).length();
         for (Chunk.Page page : chunk.pages(file)) {
             bytesLeft -= page.runs().length();

@@ -78,12 +78,16 @@ final class ResultArchive {
         account = environment.diskAccount();
         keptRuns = new KeptRuns(environment.memory().share(MemoryUse.RESULTS));
         folder = ROOT + "/" + name;
-        manifestFile = new SealedFile(disk, folder + "/" + MANIFEST, FORMAT);
+        manifestFile = manifestIn(disk, folder);
+    }
+
+    static SealedFile manifestIn(Disk disk, String folder) {
+        return new SealedFile(disk, folder + "/" + MANIFEST, FORMAT);
     }
 
     /** Frees what a save that failed has left in the folder, and writes nothing. */
     static void dropUncommitted(Disk disk, String folder) {
-        Bytes stored = new SealedFile(disk, folder + "/" + MANIFEST, FORMAT).readIfIntact();
+        Bytes stored = manifestIn(disk, folder).readIfIntact();
         List<Segment> committed = stored == null
                 ? List.of()
                 : Codec.of(Manifest.class).read(new ByteReader(stored)).segments();

@@ -7,6 +7,7 @@ import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.ticks.Envelope;
+import dev.millrace.cluster.ticks.Head;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Root;
 import dev.millrace.cluster.ticks.TickLink;
@@ -72,6 +73,7 @@ public final class Sequencer implements Root {
     private final TreeMap<Long, Set<WaitingEnvelopes.Name>> unapplied = new TreeMap<>();
 
     private Observer observer = (command, tick, after) -> {};
+    private Consumer<Bytes> commandListener = command -> {};
     private LongSupplier tableBytes = () -> 0;
     private @Nullable Consensus consensus;
     private @Nullable TickLink link;
@@ -114,6 +116,21 @@ public final class Sequencer implements Root {
 
     public void observe(Observer newObserver) {
         observer = newObserver;
+    }
+
+    /** For a backup. The listener replaces any other, and hears each command once {@link #head} is its tick. */
+    public void tellOfCommands(Consumer<Bytes> listener) {
+        commandListener = listener;
+    }
+
+    /** The last tick that this voter has made. */
+    public Head head() {
+        return Head.of(state.view());
+    }
+
+    /** The state as of that tick. */
+    public ReplicatedState.Image capture() {
+        return new Captured(state.snapshot());
     }
 
     SequencerState state() {
@@ -351,6 +368,7 @@ public final class Sequencer implements Root {
             Tick tick = state.apply(proposal);
             charge();
             observer.onApplied(command, tick, state);
+            commandListener.accept(command);
             unapplied.headMap(tick.time(), true).clear();
             if (consensus != null && !consensus.isLeader()) {
                 agreedClock.observeTick(tick.time());
@@ -380,7 +398,7 @@ public final class Sequencer implements Root {
 
         @Override
         public Image snapshot() {
-            return new Captured(state.snapshot());
+            return capture();
         }
 
         @Override

@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's newest checkpoint on this disk. */
-final class CheckpointFile {
+public final class CheckpointFile {
     private static final String FOLDER = "checkpoints";
     private static final Pattern SHARD_NAME = Pattern.compile("[a-z_]+-\\d+");
     private static final int FORMAT_VERSION = 3;
@@ -29,7 +29,11 @@ final class CheckpointFile {
     CheckpointFile(Environment environment, WorkQueue io, ShardId shard) {
         this.io = io;
         loop = environment.loop();
-        file = new SealedFile(environment.disk(), FOLDER + "/" + shard, FORMAT_VERSION);
+        file = on(environment.disk(), shard);
+    }
+
+    public static SealedFile on(Disk disk, ShardId shard) {
+        return new SealedFile(disk, FOLDER + "/" + shard, FORMAT_VERSION);
     }
 
     /** Clears away the checkpoints of shards that moved or were retired while this node was down. */

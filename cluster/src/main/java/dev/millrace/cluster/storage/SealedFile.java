@@ -97,10 +97,14 @@ public record SealedFile(Disk disk, String path, int version) {
         if (!exists()) {
             return new Content.Missing();
         }
-        Bytes whole;
         try (Disk.File file = disk.open(path)) {
-            whole = Bytes.of(file.read(0, Math.toIntExact(file.size())));
+            return read(file);
         }
+    }
+
+    /** The same for the version that was opened, which later writes leave as it is. */
+    public Content read(Disk.File file) {
+        Bytes whole = Bytes.of(file.read(0, Math.toIntExact(file.size())));
         if (whole.length() < HEADER_BYTES) {
             return new Content.Corrupt();
         }
@@ -118,20 +122,40 @@ public record SealedFile(Disk disk, String path, int version) {
             return Check.MISSING;
         }
         try (Disk.File file = disk.open(path)) {
-            long size = file.size();
-            if (size < HEADER_BYTES) {
-                return Check.CORRUPT;
-            }
-            ByteReader header = new ByteReader(Bytes.of(file.read(0, HEADER_BYTES)));
-            int checksum = header.getInt();
-            CRC32C crc = new CRC32C();
-            forEachPiece(file, Integer.BYTES, piece -> crc.update(piece.array()));
-            if ((int) crc.getValue() != checksum) {
-                return Check.CORRUPT;
-            }
-            requireKnown(header.getInt());
-            return new Check(Health.INTACT, size, checksum);
+            return check(file);
         }
+    }
+
+    /** The same for the version that was opened. */
+    public Check check(Disk.File file) {
+        long size = file.size();
+        if (size < HEADER_BYTES) {
+            return Check.CORRUPT;
+        }
+        ByteReader header = new ByteReader(Bytes.of(file.read(0, HEADER_BYTES)));
+        int checksum = header.getInt();
+        CRC32C crc = new CRC32C();
+        forEachPiece(file, Integer.BYTES, piece -> crc.update(piece.array()));
+        if ((int) crc.getValue() != checksum) {
+            return Check.CORRUPT;
+        }
+        requireKnown(header.getInt());
+        return new Check(Health.INTACT, size, checksum);
+    }
+
+    /** The version that was opened, unchecked. */
+    public CommittedFile describe(Disk.File file) {
+        return new CommittedFile(
+                path,
+                file.size(),
+                0,
+                HEADER_BYTES,
+                Bytes.of(file.read(0, HEADER_BYTES)).checksum());
+    }
+
+    /** Of a copy of a whole file that is known to be intact. */
+    public static Bytes contentOf(Bytes whole) {
+        return whole.slice(HEADER_BYTES, whole.length() - HEADER_BYTES);
     }
 
     /** Lets the reader go through content that is too large to keep. {@link #check} the file first. */
@@ -217,7 +241,7 @@ public record SealedFile(Disk disk, String path, int version) {
         }
     }
 
-    private boolean exists() {
+    public boolean exists() {
         int slash = path.lastIndexOf('/');
         return disk.list(path.substring(0, Math.max(slash, 0))).contains(path.substring(slash + 1));
     }

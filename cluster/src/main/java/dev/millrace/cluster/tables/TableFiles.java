@@ -10,6 +10,7 @@ import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
 import dev.millrace.records.wire.MalformedBytesException;
+import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -72,6 +73,10 @@ final class TableFiles {
         } catch (MalformedBytesException damaged) {
             return FileFetch.Reply.NONE;
         }
+    }
+
+    List<SealedFile> markAndRows() {
+        return List.of(mark, rows);
     }
 
     String name() {

@@ -9,6 +9,7 @@ import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.storage.FileFetch;
+import dev.millrace.cluster.storage.SealedFile;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.StreamInfo;
@@ -88,7 +89,7 @@ public final class TableHost implements Ticks.Listener, TableSource {
     }
 
     /** Nothing will read a dropped table that no query ever joined. */
-    private static boolean isNeeded(TableInfo table) {
+    public static boolean isNeeded(TableInfo table) {
         return !table.givenUp()
                 && (table.droppedAt() == Long.MAX_VALUE || !table.joinedBy().isEmpty());
     }
@@ -188,6 +189,17 @@ public final class TableHost implements Ticks.Listener, TableSource {
     /** This disk has every table through this time. */
     public long savedThrough() {
         return replicas.values().stream().mapToLong(TableReplica::savedThrough).reduce(view.time(), Math::min);
+    }
+
+    /** The same for one, or 0 if this node does not keep it. */
+    public long savedThrough(int tableId) {
+        TableReplica replica = replicas.get(tableId);
+        return replica == null ? 0 : replica.savedThrough();
+    }
+
+    /** Read in this order, a table's files reach as far as they did at first, whatever is saved in between. */
+    public static List<SealedFile> filesOf(Disk disk, int tableId) {
+        return new TableFiles(disk, tableId).markAndRows();
     }
 
     /** The same for those that have not been dropped. */

@@ -39,6 +39,8 @@ final class Endpoints {
             post("/v1/nodes/{address}/lost", NodeEndpoints::declareLost, ADMIN),
             post("/v1/nodes/{address}/activate", NodeEndpoints::activate, ADMIN),
             post("/v1/init", NodeEndpoints::init, ADMIN),
+            post("/v1/backup", NodeEndpoints::backup, ADMIN),
+            post("/v1/restore", NodeEndpoints::restore, ADMIN),
             post("/v1/accept-loss", NodeEndpoints::acceptLoss, ADMIN),
             get("/v1/tokens", AccessEndpoints::listTokens, ADMIN),
             post("/v1/tokens", AccessEndpoints::createToken, ADMIN),

@@ -2,11 +2,20 @@ package dev.millrace.server.http;
 
 import dev.millrace.cluster.view.Member;
 import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.wire.Bytes;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Founding and watching the cluster, and retiring its nodes. */
 final class NodeEndpoints {
+    /** A request may name, or hold, the largest batch or tick. */
+    private static final int ARCHIVE_BODY_BYTES = 2 * Limits.INGEST_EXPANDED_BYTES;
+
     record HealthReply(boolean alive) {}
 
     record ReadyReply(boolean ready) {}
@@ -58,6 +67,24 @@ final class NodeEndpoints {
 
     static Call acceptLoss(Request request) {
         return Call.withoutBody(() -> request.reply(request.node().acceptLoss(), done -> new LossReply(true)));
+    }
+
+    static Call backup(Request request) {
+        return archiveStep(request, request.node()::backup);
+    }
+
+    static Call restore(Request request) {
+        return archiveStep(request, request.node()::restore);
+    }
+
+    private static Call archiveStep(Request request, Function<Bytes, CompletableFuture<Bytes>> step) {
+        return new Call(
+                ARCHIVE_BODY_BYTES,
+                body -> step.apply(body)
+                        .thenApplyAsync(
+                                reply -> new Reply.Whole(
+                                        200, HttpHeaderValues.APPLICATION_OCTET_STREAM, reply.toArray(), Map.of()),
+                                request.thread()));
     }
 
     private static Call setStanding(Request request, Member.Standing standing) {

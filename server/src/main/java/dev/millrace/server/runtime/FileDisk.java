@@ -210,7 +210,8 @@ public final class FileDisk implements Disk, AutoCloseable {
         return folder;
     }
 
-    private static void createDurably(Path folder) throws IOException {
+    /** With any missing parents, for its owner alone. */
+    public static void createDurably(Path folder) throws IOException {
         if (!Files.isDirectory(folder)) {
             createDurably(folderOf(folder));
             Files.createDirectories(folder, OWNER_ONLY);
@@ -222,13 +223,13 @@ public final class FileDisk implements Disk, AutoCloseable {
         return Objects.requireNonNull(entry.getParent());
     }
 
-    private static void sync(Path folder) throws IOException {
+    public static void sync(Path folder) throws IOException {
         try (FileChannel channel = FileChannel.open(folder, READ)) {
             channel.force(true);
         }
     }
 
-    private static boolean tryLock(FileChannel file) throws IOException {
+    public static boolean tryLock(FileChannel file) throws IOException {
         try {
             return file.tryLock() != null;
         } catch (OverlappingFileLockException heldInThisProcess) {

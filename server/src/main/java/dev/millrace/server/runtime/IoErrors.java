@@ -26,7 +26,7 @@ public final class IoErrors {
         return reason != null ? reason : error.getClass().getSimpleName();
     }
 
-    static UncheckedIOException failed(String action, Path path, IOException error) {
+    public static UncheckedIOException failed(String action, Path path, IOException error) {
         return new UncheckedIOException("cannot " + action + " " + path + ": " + reason(error), error);
     }
 }

@@ -240,6 +240,18 @@ final class FakeNode implements Session, Gate {
     }
 
     @Override
+    public CompletableFuture<Bytes> backup(Bytes request) {
+        calls.add("backup");
+        return completedFuture(request);
+    }
+
+    @Override
+    public CompletableFuture<Bytes> restore(Bytes request) {
+        calls.add("restore");
+        return completedFuture(request);
+    }
+
+    @Override
     public CompletableFuture<Void> init() {
         calls.add("init");
         return completedFuture(null);

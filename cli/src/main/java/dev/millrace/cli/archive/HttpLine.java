@@ -1,0 +1,94 @@
+package dev.millrace.cli.archive;
+
+import dev.millrace.cli.security.DirectHttp;
+import dev.millrace.client.Credentials;
+import dev.millrace.client.transport.Refusal;
+import dev.millrace.client.transport.Transport;
+import dev.millrace.cluster.archive.NodeLine;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.server.runtime.IoErrors;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.security.cert.CertificateException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** Reaches each node at its own address, by the scheme of the URLs that the command was given. */
+public final class HttpLine implements NodeLine {
+    public static final String BACKUP = "/v1/backup";
+    public static final String RESTORE = "/v1/restore";
+
+    private final List<URI> given;
+    private final String path;
+    private final DirectHttp http;
+
+    public HttpLine(List<URI> given, String path, Credentials credentials) throws IOException {
+        this.given = given;
+        this.path = path;
+        http = new DirectHttp(credentials);
+    }
+
+    public List<String> givenAddresses() {
+        return given.stream().map(URI::getRawAuthority).toList();
+    }
+
+    @Override
+    public Bytes call(String address, Bytes request, long timeoutMs) {
+        URI node = URI.create(given.get(0).getScheme() + "://" + address);
+        try {
+            HttpURLConnection call = http.open(node.resolve(path), Math.toIntExact(timeoutMs));
+            call.setDoOutput(true);
+            call.setRequestProperty("Content-Type", "application/octet-stream");
+            try (OutputStream out = call.getOutputStream()) {
+                out.write(request.array(), request.offset(), request.length());
+            }
+            int status = call.getResponseCode();
+            if (status != HttpURLConnection.HTTP_OK) {
+                throw Refusal.of(node, status, bodyOf(call, call.getErrorStream()))
+                        .error();
+            }
+            return bodyOf(call, call.getInputStream());
+        } catch (IOException e) {
+            boolean isDistrusted = e instanceof SSLException && e.getCause() instanceof CertificateException;
+            throw new MillraceException(
+                    isDistrusted ? ErrorCode.BAD_REQUEST : ErrorCode.UNAVAILABLE,
+                    isDistrusted
+                            ? "the certificate of " + node + " is not trusted; give the cluster's ca.pem as --ca"
+                            : node + " does not answer: " + IoErrors.reason(e));
+        }
+    }
+
+    @Override
+    public long steadyMs() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+
+    @Override
+    public void sleep(long ms) {
+        try {
+            Thread.sleep(ms);
+        } catch (InterruptedException e) {
+            throw Transport.interrupted();
+        }
+    }
+
+    private static Bytes bodyOf(HttpURLConnection call, @Nullable InputStream stream) throws IOException {
+        try (InputStream in = Objects.requireNonNullElse(stream, InputStream.nullInputStream())) {
+            if (call.getContentLength() < 0) {
+                return Bytes.of(in.readAllBytes());
+            }
+            byte[] body = new byte[call.getContentLength()];
+            new DataInputStream(in).readFully(body);
+            return Bytes.of(body);
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package dev.millrace.cluster.archive;
+
+import dev.millrace.cluster.ticks.Head;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.records.wire.Codec;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Adds blobs to an archive, commits lists of entries, and deletes what those no longer name. */
+final class ArchiveWriter {
+    /** A blob is closed once it is this long. */
+    static final int FULL_BYTES = 4 << 20;
+
+    private final ArchiveStore store;
+    private final long id;
+    /** The blobs that are in the store, as far as this writer knows. */
+    private final Set<Blob> stored = new LinkedHashSet<>();
+
+    private Map<List<Entry>, Blob> indexes;
+    private Manifest manifest;
+    private long nextNumber;
+    private volatile long writtenBytes;
+
+    /** Takes the archive over from any earlier backup, or begins one in an empty store. The id is random. */
+    ArchiveWriter(ArchiveStore store, long id) {
+        this.store = store;
+        this.id = id;
+        Manifest found = Manifest.in(store);
+        if (found == null && !store.list().isEmpty()) {
+            throw ArchiveReader.refusal(
+                    store,
+                    "has no " + Manifest.NAME + ", and is not empty. Nothing was changed; back up to an empty place");
+        }
+        found = found != null ? found : new Manifest(0, id, null, List.of());
+        ArchiveReader reader = new ArchiveReader(store, found);
+        indexes = reader.indexes();
+        manifest = new Manifest(found.clusterId(), id, found.end(), found.indexes());
+        manifest.saveIn(store);
+        committedBlobs().forEach(stored::add);
+        Set<String> wanted = stored.stream().map(Blob::name).collect(Collectors.toSet());
+        reader.objectNames().stream()
+                .filter(name -> name.startsWith(Blob.FOLDER) && !wanted.contains(name))
+                .forEach(store::delete);
+    }
+
+    /** 0 until the first commit. */
+    long clusterId() {
+        return manifest.clusterId();
+    }
+
+    @Nullable
+    Head end() {
+        return manifest.end();
+    }
+
+    Stream<Entry> committed() {
+        return indexes.keySet().stream().flatMap(List::stream);
+    }
+
+    /** Safe from any thread. */
+    long writtenBytes() {
+        return writtenBytes;
+    }
+
+    long committedBytes() {
+        return committedBlobs().mapToLong(Blob::length).sum();
+    }
+
+    MillraceException refusal(String why) {
+        return ArchiveReader.refusal(store, why);
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only one thread writes.
+    Blob put(Bytes content) {
+        Blob blob = new Blob(id, nextNumber++, content.length(), content.checksum());
+        store.put(blob.name(), content);
+        stored.add(blob);
+        writtenBytes += content.length();
+        return blob;
+    }
+
+    /** Each unit has an index, and so has each folder of packs. So a commit writes few, however long the log is. */
+    void commit(long clusterId, Head end, Stream<Entry> entries) {
+        Map<Object, List<Entry>> groups = entries.collect(Collectors.groupingBy(
+                entry -> entry instanceof Entry.Pack pack ? pack.blob().folder() : ((Entry.UnitCopy) entry).unit(),
+                LinkedHashMap::new,
+                Collectors.toList()));
+        Map<List<Entry>, Blob> next = new LinkedHashMap<>();
+        for (List<Entry> group : groups.values()) {
+            next.put(
+                    group,
+                    Objects.requireNonNullElseGet(
+                            indexes.get(group),
+                            () -> put(Codec.of(Manifest.Index.class).encode(new Manifest.Index(group)))));
+        }
+        store.flush();
+        if (!manifest.equals(Manifest.in(store))) {
+            throw refusal("has been taken over by another backup");
+        }
+        manifest = new Manifest(clusterId, id, end, List.copyOf(next.values()));
+        manifest.saveIn(store);
+        indexes = next;
+    }
+
+    /** Deletes every blob that is not committed. */
+    void sweep() {
+        Set<Blob> wanted = committedBlobs().collect(Collectors.toSet());
+        stored.stream().filter(blob -> !wanted.contains(blob)).forEach(blob -> store.delete(blob.name()));
+        stored.retainAll(wanted);
+    }
+
+    private Stream<Blob> committedBlobs() {
+        return Stream.concat(indexes.values().stream(), committed().flatMap(Entry::blobs));
+    }
+}

@@ -1,0 +1,216 @@
+package dev.millrace.cluster.archive;
+
+import dev.millrace.cluster.backup.Stock;
+import dev.millrace.cluster.backup.Unit;
+import dev.millrace.cluster.control.CutHolds;
+import dev.millrace.cluster.ticks.Head;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Brings an archive up to date with a running cluster. Its methods throw {@link MillraceException}, and may be called again if that is
+ * retryable. After a failure of the store, make a new one.
+ */
+public final class Archiver {
+    private static final long COMMIT_GAP_MS = 1000;
+    /** A standby copies each unit this often. A restore computes the windows again from there, and the cluster keeps its log as long. */
+    private static final long UNIT_GAP_MS = 30_000;
+
+    /**
+     * The archive after a commit.
+     *
+     * @param endTime the archive has every record that was accepted before this time
+     * @param lostRecords those that this run left out, since the cluster had lost every copy
+     */
+    public record Standing(long endTime, long copiedBytes, long archiveBytes, long lostRecords) {}
+
+    private final NodeLine line;
+    private final Asker asker;
+    private final ArchiveWriter archive;
+    private final Source source;
+    private final UnitCopier copier;
+    private final StateCopier state;
+    private final Map<Unit, Entry.UnitCopy> units = new LinkedHashMap<>();
+    /** When a standby last tried to copy each, by the cluster's time. */
+    private final Map<Unit, Long> triedAt = new HashMap<>();
+    /** With {@link #firstGoal}, how far the call under way has come. Doing the same again is no progress. */
+    private final Set<Unit> copiedOnce = new HashSet<>();
+
+    private long firstGoal;
+    private LogCopier log;
+    private long nextCommitAtMs;
+    private volatile long wholeAsOfMs = Long.MIN_VALUE;
+
+    /**
+     * Opens the archive, or begins one in an empty store.
+     *
+     * @param nodes the addresses of some of the cluster's nodes
+     * @param runId drawn at random
+     * @param patienceMs how long to go on trying with no progress
+     */
+    public Archiver(ArchiveStore store, NodeLine line, List<String> nodes, long runId, long patienceMs) {
+        this.line = line;
+        asker = new Asker(line, patienceMs);
+        archive = new ArchiveWriter(store, runId);
+        source = new Source(line, asker, nodes, archive.clusterId(), runId);
+        copier = new UnitCopier(source, asker, archive);
+        state = new StateCopier(source, asker, copier, archive);
+        log = new LogCopier(source, archive);
+        archive.committed().forEach(entry -> {
+            if (entry instanceof Entry.UnitCopy copy && !copy.unit().equals(Unit.SEQUENCER)) {
+                units.put(copy.unit(), copy);
+            }
+        });
+    }
+
+    /** By this run. Safe from any thread. */
+    public long copiedBytes() {
+        return archive.writtenBytes();
+    }
+
+    /** The archive has all that was acknowledged this long ago. Empty before this run's first commit. Safe from any thread. */
+    public OptionalLong lagMs() {
+        long asOfMs = wholeAsOfMs;
+        return asOfMs == Long.MIN_VALUE ? OptionalLong.empty() : OptionalLong.of(line.steadyMs() - asOfMs);
+    }
+
+    /** Returns once the archive has all that was acknowledged before the call. */
+    public Standing backUp() {
+        copiedOnce.clear();
+        firstGoal = Long.MAX_VALUE;
+        Head end = asker.persist(
+                this::commitAfterCatchingUp, () -> Math.min(firstGoal, log.copiedThrough()) + copiedOnce.size());
+        copier.forgetFailedTries();
+        archive.sweep();
+        return new Standing(end.time(), copiedBytes(), archive.committedBytes(), log.lostRecords());
+    }
+
+    /** For a standby, between two calls of {@link #backUp}. It renews the oldest copies of units, and returns when the next is due. */
+    public void awaitNextRound() {
+        long dueAtMs = nextCommitAtMs;
+        Stock stock = source.stock();
+        for (Stock.Need need : stock.needs()) {
+            Entry.UnitCopy old = units.get(need.unit());
+            long lastAt = Math.max(
+                    triedAt.getOrDefault(need.unit(), 0L),
+                    old == null ? 0 : old.head().time());
+            if (stock.head().time() - lastAt >= UNIT_GAP_MS && need.through() > 0 && line.steadyMs() < dueAtMs) {
+                triedAt.put(need.unit(), stock.head().time());
+                ifPossible(() -> copy(need, this::commitIfDue));
+            }
+        }
+        line.sleep(Math.max(0, dueAtMs - line.steadyMs()));
+    }
+
+    /** Lets the cluster cut its log at once, and not only when the hold lapses. */
+    public void release() {
+        source.holdCutAt(CutHolds.NONE);
+        ifPossible(source::takeStock);
+    }
+
+    private Head commitAfterCatchingUp() {
+        boolean isLevel = lagMs().orElse(Long.MAX_VALUE) < UNIT_GAP_MS;
+        if (!isLevel || !tryToCommit()) {
+            catchUp();
+            if (!tryToCommit()) {
+                throw new MillraceException(
+                        ErrorCode.UNAVAILABLE, "the cluster's shards change faster than they can be copied");
+            }
+        }
+        return Objects.requireNonNull(archive.end());
+    }
+
+    /** The log comes first, since that may take hours, and the cut waits only minutes for the copies of units. */
+    private void catchUp() {
+        Stock stock = source.takeStock();
+        firstGoal = Math.min(firstGoal, stock.head().index());
+        checkLineage();
+        log.copyThrough(stock.head().index());
+        holdCut();
+        for (Stock.Need need : source.takeStock().needs()) {
+            if (!isMet(need)) {
+                copy(need, () -> {});
+                copiedOnce.add(need.unit());
+            }
+        }
+    }
+
+    private void copy(Stock.Need need, Runnable meanwhile) {
+        units.put(need.unit(), copier.copy(need, units.get(need.unit()), meanwhile));
+        holdCut();
+    }
+
+    private void holdCut() {
+        source.holdCutAt(source.stock().needs().stream()
+                .filter(Stock.Need::followsCut)
+                .map(need -> units.get(need.unit()))
+                .mapToLong(copy -> copy == null ? 0 : copy.through())
+                .reduce(CutHolds.NONE, Math::min));
+    }
+
+    private void commitIfDue() {
+        if (line.steadyMs() >= nextCommitAtMs) {
+            ifPossible(this::tryToCommit);
+        }
+    }
+
+    /** False if something that the archive has is too old or too new for the cluster's present tick. */
+    private boolean tryToCommit() {
+        long beganMs = line.steadyMs();
+        nextCommitAtMs = beganMs + COMMIT_GAP_MS;
+        Stock stock = state.catchUp();
+        checkLineage();
+        log.copyThrough(stock.head().index());
+        units.values().removeIf(copy -> copy.head().index() > stock.head().index());
+        if (!log.endsAt(stock.head())
+                || log.wholeFrom() > stock.head().index()
+                || !stock.needs().stream().allMatch(this::isMet)) {
+            return false;
+        }
+        Set<Unit> needed = stock.needs().stream().map(Stock.Need::unit).collect(Collectors.toSet());
+        units.keySet().retainAll(needed);
+        triedAt.keySet().retainAll(needed);
+        archive.commit(
+                stock.clusterId(),
+                stock.head(),
+                Stream.concat(Stream.concat(state.entries(), units.values().stream()), log.packsAt(stock)));
+        wholeAsOfMs = beganMs;
+        return true;
+    }
+
+    private boolean isMet(Stock.Need need) {
+        Entry.UnitCopy copy = units.get(need.unit());
+        return copy == null
+                ? need.through() == 0
+                : copy.through() >= need.through() && copy.lossesKnownAt() == need.lossesKnownAt();
+    }
+
+    /** An archive with ticks that the cluster has lost may hold the only copy of their records, so it is never written over. */
+    private void checkLineage() {
+        if (log.hasDiverged()) {
+            log = new LogCopier(source, archive);
+            if (log.hasDiverged()) {
+                throw archive.refusal(
+                        "ends with ticks that the cluster has lost since, and was left as it is. Restore from it, or back up to a new place");
+            }
+        }
+    }
+
+    private static void ifPossible(Runnable work) {
+        try {
+            work.run();
+        } catch (MillraceException refusal) {
+            Asker.throwUnlessRetryable(refusal);
+        }
+    }
+}
