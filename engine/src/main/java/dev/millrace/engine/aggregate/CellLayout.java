@@ -51,6 +51,10 @@ public final class CellLayout {
         return wordCount;
     }
 
+    public StateKind kindOf(int state) {
+        return KINDS.get(description.array()[state]);
+    }
+
     public int offsetOf(int state) {
         return offsets[state];
     }

@@ -36,6 +36,10 @@ public enum StateKind {
         };
     }
 
+    public boolean isText() {
+        return this == TEXT_MIN || this == TEXT_MAX || this == TEXT_FIRST || this == TEXT_LAST;
+    }
+
     public boolean dependsOnOrder() {
         return this == NUMBER_FIRST
                 || this == NUMBER_LAST

@@ -55,6 +55,15 @@ public final class Effort {
     /** Starts a piece of work that holds nothing yet, and may do so much. */
     public void allow(long units, long byteLimit, BooleanSupplier isCancelled) {
         begin(0, byteLimit, isCancelled);
+        allowAgain(units, byteLimit);
+    }
+
+    /** As {@link #allow}, but whatever else would break the last piece of work off breaks this one off too. */
+    public void allowAgain(long units, long byteLimit) {
+        heldBytes = 0;
+        textBytes = 0;
+        mostBytes = byteLimit;
+        spent = false;
         limitWork(Long.MAX_VALUE, work + Math.min(units, Long.MAX_VALUE - work));
     }
 

@@ -28,6 +28,7 @@ public class GroupRecords extends Cells {
     /** So few records are scanned, and have no table. */
     static final int SCANNED = 8;
 
+    private static final int FEW_KEY_BYTES = 512;
     private static final long LONG_KEY = 0xFFL << 56;
     private static final long PLACE = 0xFFFF_FFFFL;
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
@@ -138,6 +139,16 @@ public class GroupRecords extends Cells {
     /** The first record to try, or {@link #ABSENT}. There are more than {@link #SCANNED}. */
     final int guess(long probe) {
         return table[home(probe)] - 1;
+    }
+
+    /** Reads the ends of the table, and returns something of them. */
+    final long warmTable() {
+        return table.length == 0 ? longKeys.length : table[table.length - 1];
+    }
+
+    /** Whether forgetting some of them would save next to nothing. */
+    final boolean hasFewKeys() {
+        return size <= SCANNED && longKeyBytes <= FEW_KEY_BYTES;
     }
 
     final long codeOf(int group) {

@@ -16,7 +16,11 @@ public final class GroupScratch {
 
     final PackedCells packer = new PackedCells();
     ByteWriter packed = new ByteWriter();
+    final int[] oneCell = new int[1];
     final IntArrayList numbers = new IntArrayList();
+    /** For the totals of a window that are read once. */
+    final Suffix suffix = new Suffix();
+
     private final Cells spare = new Cells(0);
     private final int[] fromCells = new int[Tile.SLOTS];
     private final int[] intoCells = new int[Tile.SLOTS];
@@ -38,7 +42,13 @@ public final class GroupScratch {
     /** Lets go of what long texts have left in it. */
     public void release() {
         spare.detachAll();
-        packed = packed.view().array().length > MOST_IDLE_BYTES ? new ByteWriter() : packed;
+        suffix.detachAll();
+        if (suffix.retainedBytes() > MOST_IDLE_BYTES) {
+            suffix.resize(0);
+        }
+        if (packed.view().array().length > MOST_IDLE_BYTES) {
+            packed = new ByteWriter();
+        }
     }
 
     /** A tile to unpack into. It lasts until the next call. */
@@ -51,8 +61,15 @@ public final class GroupScratch {
     }
 
     void merge(CellLayout layout, Tile from, long slots, Tile into) {
-        from.list(slots, fromCells);
-        layout.merge(from.cells(), fromCells, intoCells, into.list(slots, intoCells), into.cells());
+        if (slots != 0) {
+            int count = 0;
+            for (long left = slots; left != 0; left &= left - 1) {
+                int slot = Long.numberOfTrailingZeros(left);
+                fromCells[count] = from.cellOf(slot);
+                intoCells[count++] = into.cellOf(slot);
+            }
+            layout.merge(from.cells(), fromCells, intoCells, count, into.cells());
+        }
     }
 
     /** The bytes last until the next call. */

@@ -104,7 +104,9 @@ public class Groups extends GroupRecords {
     }
 
     final void coverAllTiles() {
-        filled = LongArrays.grow(filled, tileCount());
+        if (filled.length < tileCount()) {
+            filled = LongArrays.grow(filled, tileCount());
+        }
     }
 
     final int sortedCount() {

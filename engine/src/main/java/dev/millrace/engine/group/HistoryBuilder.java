@@ -13,12 +13,12 @@ import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 
 /**
- * Makes a {@link History} of groups that come in order of number. A group comes as its <em>suffixes</em>: for each time at which it has
+ * Makes the stacks of groups that come in order of number. A group comes as its <em>suffixes</em>: for each time at which it has
  * a pane, the total of its rows from then on. That form does not depend on which groups shared a tile, or on when they flipped.
  */
 final class HistoryBuilder {
     private final CellLayout layout;
-    private final History history;
+    private final SlidingGroups groups;
     private final GroupScratch scratch;
 
     /** The suffixes of the tile in hand. */
@@ -28,10 +28,16 @@ final class HistoryBuilder {
     private final Cells cells = new Cells(0);
     private int tile;
 
-    HistoryBuilder(CellLayout layout, History empty, GroupScratch scratch) {
-        this.layout = layout;
+    /** The groups have no stacks yet. */
+    HistoryBuilder(SlidingGroups groups, GroupScratch scratch) {
+        this.groups = groups;
         this.scratch = scratch;
-        history = empty;
+        layout = groups.layout;
+    }
+
+    /** Takes one group's total from a time on. */
+    interface Taker {
+        void take(int slot, long time, Cells from, int cell);
     }
 
     void add(int group, long time, Cells from, int cell) {
@@ -48,8 +54,18 @@ final class HistoryBuilder {
         slots.add(group % Tile.SLOTS);
     }
 
-    /** Adds some groups of another history's tile, whose new numbers are given by slot. */
+    /** Adds some groups of another stack, whose new numbers are given by slot. */
     void addAll(PaneStack stack, long wanted, IntUnaryOperator numberOf) {
+        forEachSuffix(
+                stack,
+                layout,
+                wanted,
+                scratch,
+                (slot, time, from, cell) -> add(numberOf.applyAsInt(slot), time, from, cell));
+    }
+
+    /** In order of slot. */
+    static void forEachSuffix(PaneStack stack, CellLayout layout, long wanted, GroupScratch scratch, Taker taker) {
         Long2LongSortedMap slotsByTime = new Long2LongAVLTreeMap();
         stack.listPanes(slotsByTime);
         Cells suffixes = new Cells(layout.wordCount()
@@ -74,8 +90,8 @@ final class HistoryBuilder {
             scratch.checkGrowth(suffixes.retainedBytes(), stack);
         }
         bySlot.sort(null);
-        bySlot.forEach((long entry) -> add(
-                numberOf.applyAsInt((int) (entry >>> Integer.SIZE)),
+        bySlot.forEach((long entry) -> taker.take(
+                (int) (entry >>> Integer.SIZE),
                 suffixTimes.getLong((int) entry),
                 suffixes,
                 (int) entry * layout.wordCount()));
@@ -89,7 +105,7 @@ final class HistoryBuilder {
         int[] byTime = new int[times.size()];
         Arrays.setAll(byTime, entry -> entry);
         LongArrays.radixSortIndirect(byTime, times.elements(), 0, byTime.length, false);
-        PaneStack stack = history.take(tile);
+        PaneStack stack = groups.takeStack(tile);
         for (int next = 0; next < byTime.length; ) {
             long time = times.getLong(byTime[next]);
             Tile pane = scratch.spareTile(layout);
@@ -101,7 +117,7 @@ final class HistoryBuilder {
             }
             stack.append(time, PaneStack.ALONE, filled, scratch.pack(pane, filled));
         }
-        history.put(tile, stack, stack.timeOf(stack.size() - 1));
+        groups.putStack(tile, stack, stack.timeOf(stack.size() - 1));
         times.clear();
         slots.clear();
     }

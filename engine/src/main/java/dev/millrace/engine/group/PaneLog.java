@@ -5,22 +5,38 @@ import dev.millrace.engine.aggregate.PackedCells;
 import dev.millrace.engine.aggregate.Tile;
 import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
-/** A queue of one tile's panes, oldest first. Each has a time, a segment, the slots that have rows, and their {@link PackedCells}. */
+/**
+ * A queue of one tile's panes, oldest first. Each has a time, a segment, the slots that have rows, and their {@link PackedCells}. One array
+ * holds a ring of their headers, and then a ring of their cells. So a slide writes next to what it reads, and moves nothing.
+ */
 class PaneLog extends Cells {
-    private static final int TIME = 0;
-    private static final int SEGMENT = 1;
-    private static final int SLOTS = 2;
-    private static final int OFFSET = 3;
-    private static final int FIELDS = 4;
-    private static final int OWN_BYTES = 80;
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    private long[] index = LongArrays.EMPTY_ARRAY;
+    private static final int TIME = 0;
+    private static final int SEGMENT = 8;
+    private static final int SLOTS = 16;
+
+    /** Where the cells start in the low half, and where they end in the high half. */
+    private static final int EXTENT = 24;
+
+    private static final int HEADER_BYTES = 32;
+    private static final int OWN_BYTES = 64;
+    private static final int LINE_BYTES = 64;
+
     private byte[] bytes = ByteArrays.EMPTY_ARRAY;
-    private int dropped;
+
+    /** Where the headers end and the cells begin. */
+    private int firstCellByte;
+
+    /** Where the cells may end. It saves a look at the array's length, which is in a line of its own. */
+    private int lastCellByte;
+
+    private int oldestHeader;
     private int size;
-    private int usedBytes;
 
     PaneLog() {
         super(0);
@@ -28,7 +44,7 @@ class PaneLog extends Cells {
 
     @Override
     public long retainedBytes() {
-        return super.retainedBytes() + OWN_BYTES + (long) Long.BYTES * index.length + bytes.length;
+        return super.retainedBytes() + OWN_BYTES + lastCellByte;
     }
 
     final int size() {
@@ -48,12 +64,11 @@ class PaneLog extends Cells {
     }
 
     final Bytes bytesOf(int pane) {
-        int from = (int) field(pane, OFFSET);
-        return new Bytes(bytes, from, (pane + 1 < size ? (int) field(pane + 1, OFFSET) : usedBytes) - from);
+        return new Bytes(bytes, startOf(pane), endOf(pane) - startOf(pane));
     }
 
     final void unpack(int pane, long wanted, Tile into, GroupScratch scratch) {
-        scratch.packer.unpack(bytes, (int) field(pane, OFFSET), slotsOf(pane), wanted, into);
+        scratch.packer.unpack(bytes, startOf(pane), slotsOf(pane), wanted, into);
     }
 
     /** Or {@link #size}, if there is none. */
@@ -77,74 +92,110 @@ class PaneLog extends Cells {
     }
 
     final void append(long time, long segment, long slots, Bytes packed) {
-        if ((dropped + size + 1) * FIELDS > index.length
-                || packed.length() > bytes.length - PackedCells.SLACK_BYTES - usedBytes) {
-            makeRoom(packed.length());
+        int start = placeFor(packed.length());
+        if (start < 0) {
+            moveToNewArray(size + 1, packed.length());
+            start = placeFor(packed.length());
         }
-        int at = (dropped + size++) * FIELDS;
-        index[at + TIME] = time;
-        index[at + SEGMENT] = segment;
-        index[at + SLOTS] = slots;
-        index[at + OFFSET] = usedBytes;
-        System.arraycopy(packed.array(), packed.offset(), bytes, usedBytes, packed.length());
-        usedBytes += packed.length();
+        System.arraycopy(packed.array(), packed.offset(), bytes, start, packed.length());
+        int header = headerOf(size++);
+        LONGS.set(bytes, header + TIME, time);
+        LONGS.set(bytes, header + SEGMENT, segment);
+        LONGS.set(bytes, header + SLOTS, slots);
+        LONGS.set(bytes, header + EXTENT, extent(start, packed.length()));
     }
 
     final void dropOldest(int count) {
-        dropped += count;
+        oldestHeader = headerOf(count);
         size -= count;
+        if (count > 0 && size > 0 && size * HEADER_BYTES + usedCellBytes() < lastCellByte / 4 - 2 * LINE_BYTES) {
+            moveToNewArray(size, 0);
+        }
     }
 
     /** Drops the newest. */
     final void truncate(int newSize) {
-        usedBytes = (int) field(newSize, OFFSET);
         size = newSize;
     }
 
     final void replaceWith(PaneLog other) {
-        index = other.index;
         bytes = other.bytes;
-        dropped = other.dropped;
+        firstCellByte = other.firstCellByte;
+        lastCellByte = other.lastCellByte;
+        oldestHeader = other.oldestHeader;
         size = other.size;
-        usedBytes = other.usedBytes;
     }
 
-    /** Reads both ends of the index, and then of the bytes, and returns something of them. */
+    /** Reads the headers that a slide needs, and then their cells, and returns something of them. */
     final long warmEnds(int step) {
         if (size == 0) {
             return 0;
         }
+        int next = Math.min(1, size - 1);
         return step == 0
-                ? timeOf(0) + field(size - 1, OFFSET)
-                : (long) bytes[(int) field(0, OFFSET)] + bytes[usedBytes];
+                ? timeOf(0) + startOf(next) + endOf(size - 1) + field(size, EXTENT)
+                : (long) bytes[startOf(next)]
+                        + bytes[endOf(next)]
+                        + bytes[endOf(size - 1)]
+                        + bytes[Math.min(lastCellByte, endOf(size - 1) + LINE_BYTES)];
+    }
+
+    private int headerOf(int pane) {
+        int header = oldestHeader + pane * HEADER_BYTES - firstCellByte;
+        return header + (firstCellByte & header >> 31);
     }
 
     private long field(int pane, int field) {
-        return index[(dropped + pane) * FIELDS + field];
+        return (long) LONGS.get(bytes, headerOf(pane) + field);
     }
 
-    /** Moves the panes to the front. In a steady state the arrays stay, so the collector has nothing to do. */
-    private void makeRoom(int moreBytes) {
-        int from = size == 0 ? usedBytes : (int) field(0, OFFSET);
-        usedBytes -= from;
-        int byteCount = capacityFor(Math.addExact(usedBytes, moreBytes + PackedCells.SLACK_BYTES), bytes.length);
-        byte[] oldBytes = bytes;
-        bytes = byteCount == bytes.length ? bytes : new byte[byteCount];
-        System.arraycopy(oldBytes, from, bytes, 0, usedBytes);
+    private int startOf(int pane) {
+        return (int) field(pane, EXTENT);
+    }
 
-        int fieldCount = FIELDS * capacityFor(size + 1, index.length / FIELDS);
-        long[] oldIndex = index;
-        index = fieldCount == index.length ? index : new long[fieldCount];
-        System.arraycopy(oldIndex, dropped * FIELDS, index, 0, size * FIELDS);
-        dropped = 0;
-        for (int pane = 0; pane < size; pane++) {
-            index[pane * FIELDS + OFFSET] -= from;
+    private int endOf(int pane) {
+        return (int) (field(pane, EXTENT) >>> Integer.SIZE);
+    }
+
+    private static long extent(int start, int length) {
+        return (long) (start + length) << Integer.SIZE | start;
+    }
+
+    /** With any that were passed over at the ring's end. */
+    private int usedCellBytes() {
+        int used = size == 0 ? 0 : endOf(size - 1) - startOf(0);
+        return used > 0 || size == 0 ? used : used + lastCellByte - firstCellByte;
+    }
+
+    /** Where a further pane's cells can start, or -1 if it does not fit. No pane's cells wrap around. */
+    private int placeFor(int length) {
+        if (size * HEADER_BYTES == firstCellByte) {
+            return -1;
         }
+        int head = size == 0 ? lastCellByte : startOf(0);
+        int tail = size == 0 ? firstCellByte : endOf(size - 1);
+        if (tail <= head) {
+            return length <= head - tail ? tail : -1;
+        }
+        return length <= lastCellByte - tail ? tail : length <= head - firstCellByte ? firstCellByte : -1;
     }
 
-    private static int capacityFor(int needed, int capacity) {
-        return capacity >= needed + needed / 8 && capacity / 3 <= needed
-                ? capacity
-                : Math.addExact(needed, needed / 4 + 1);
+    /** In a steady state the array stays, so the collector has nothing to do. */
+    private void moveToNewArray(int panes, int moreBytes) {
+        int cellBytes = Math.addExact(usedCellBytes(), moreBytes);
+        int first = (panes + panes / 4 + 1) * HEADER_BYTES;
+        int last = Math.addExact(first + cellBytes / 4 + cellBytes / Math.max(4, panes), cellBytes);
+        byte[] moved = new byte[Math.addExact(last, PackedCells.SLACK_BYTES)];
+        for (int pane = 0, start = first; pane < size; pane++) {
+            int length = endOf(pane) - startOf(pane);
+            System.arraycopy(bytes, headerOf(pane), moved, pane * HEADER_BYTES, EXTENT);
+            LONGS.set(moved, pane * HEADER_BYTES + EXTENT, extent(start, length));
+            System.arraycopy(bytes, startOf(pane), moved, start, length);
+            start += length;
+        }
+        bytes = moved;
+        firstCellByte = first;
+        lastCellByte = last;
+        oldestHeader = 0;
     }
 }

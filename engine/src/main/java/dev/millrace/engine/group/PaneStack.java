@@ -32,7 +32,8 @@ final class PaneStack extends PaneLog {
     /** The name of a segment that is in no upper stack. It is the oldest. */
     static final long ALONE = Long.MIN_VALUE;
 
-    private static final int LEAST_THINNED = LONGEST_SEGMENT + 8;
+    /** Of flipped panes, which are the only ones that can be joined. */
+    private static final int LEAST_THINNED = LONGEST_SEGMENT / 2;
 
     private final CellLayout layout;
     private @Nullable PaneStack upper;
@@ -104,8 +105,12 @@ final class PaneStack extends PaneLog {
         backSize = Math.min(backSize, size());
         if (upper != null) {
             upper.dropBefore(time);
-            upper = upper.isEmpty() ? null : upper;
+            dropUpperIfEmpty(upper);
         }
+    }
+
+    boolean isDueThinning() {
+        return size() - backSize >= thinsAt || (upper != null && upper.isDueThinning());
     }
 
     /**
@@ -115,7 +120,7 @@ final class PaneStack extends PaneLog {
      * @param paneStart the latest start of an open window at or before a given time
      */
     void thin(LongUnaryOperator paneStart, GroupScratch scratch) {
-        if (size() >= thinsAt) {
+        if (size() - backSize >= thinsAt) {
             PaneLog kept = new PaneLog();
             for (int pane = 0; pane < size(); ) {
                 pane = keepNext(pane, paneStart, kept, scratch);
@@ -125,6 +130,29 @@ final class PaneStack extends PaneLog {
         }
         if (upper != null) {
             upper.thin(paneStart, scratch);
+        }
+    }
+
+    /** Forgets all the rows of these slots. */
+    void erase(long slots, GroupScratch scratch) {
+        PaneLog kept = new PaneLog();
+        int back = size() - backSize;
+        for (int pane = 0; pane < size(); pane++) {
+            long others = slotsOf(pane) & ~slots;
+            if (others != 0) {
+                Tile cells = scratch.spareTile(layout);
+                unpack(pane, others, cells, scratch);
+                kept.append(timeOf(pane), segmentOf(pane), others, scratch.pack(cells, others));
+            } else if (pane >= back) {
+                backSize--;
+            }
+        }
+        replaceWith(kept);
+        backTotal().clear(backSlots & slots);
+        backSlots &= ~slots;
+        if (upper != null) {
+            upper.erase(slots, scratch);
+            dropUpperIfEmpty(upper);
         }
     }
 
@@ -179,6 +207,12 @@ final class PaneStack extends PaneLog {
         }
         stack.upper = in.getByte() == 0 ? null : read(in, layout, scratch);
         return stack;
+    }
+
+    private void dropUpperIfEmpty(PaneStack present) {
+        if (present.isEmpty()) {
+            upper = null;
+        }
     }
 
     private Tile backTotal() {

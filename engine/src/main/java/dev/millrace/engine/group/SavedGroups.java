@@ -31,14 +31,14 @@ public final class SavedGroups {
         this.range = range;
         this.scratch = scratch;
         layout = groups.layout;
-        builder = new HistoryBuilder(layout, groups.history, scratch);
+        builder = new HistoryBuilder(groups, scratch);
     }
 
     public static void write(SlidingGroups groups, ByteWriter out, GroupScratch scratch) {
         out.putUnsigned(TILED)
                 .putUnsigned(groups.size())
                 .putSigned(groups.paneTime)
-                .putSigned(groups.history.newestTime());
+                .putSigned(groups.stackedTime);
         byte[] keyScratch = new byte[Long.BYTES];
         for (int tile = 0; tile < groups.tileCount(); tile++) {
             for (int group = tile * Tile.SLOTS; group < Math.min(groups.size(), (tile + 1) * Tile.SLOTS); group++) {
@@ -48,7 +48,7 @@ public final class SavedGroups {
             if (groups.filled[tile] != 0) {
                 out.putBytes(scratch.pack(groups.tile(tile), groups.filled[tile]));
             }
-            PaneStack stack = groups.history.find(tile);
+            PaneStack stack = groups.findStack(tile);
             out.putByte(stack == null ? 0 : 1);
             if (stack != null) {
                 stack.write(out, scratch);
@@ -89,7 +89,7 @@ public final class SavedGroups {
             readNewestPane(in, kept, numbers);
             PaneStack stack = in.getByte() == 0 ? null : PaneStack.read(in, layout, scratch);
             if (stack != null && groups.size() == Math.min(count, first + Tile.SLOTS)) {
-                groups.history.put(first / Tile.SLOTS, stack, historyTime);
+                groups.putStack(first / Tile.SLOTS, stack, historyTime);
             } else if (stack != null && kept != 0) {
                 builder.addAll(stack, kept, slot -> numbers[slot]);
             }

@@ -1,10 +1,12 @@
 package dev.millrace.engine.group;
 
-/** What a fold's groups must know of the windows that read them. */
+/** What some groups must know of the windows that read them. */
 public interface Sliding {
-    /** The latest start of an open window at or before this time. */
-    long paneStart(long time);
+    Grids grids();
 
-    /** From 1 to about the number of slides in a window, and at most the given one. It should differ between folds and tiles. */
-    int firstSegment(int tile, int most);
+    /** The latest instant at or before this one from which a query sees, though no window starts there. */
+    long queryStartBy(long time);
+
+    /** Any number that differs between folds and is the same in every replica. */
+    long seed();
 }

@@ -1,67 +1,44 @@
 package dev.millrace.engine.group;
 
 import dev.millrace.engine.aggregate.CellLayout;
-import dev.millrace.engine.aggregate.Cells;
 import dev.millrace.engine.aggregate.Tile;
-import dev.millrace.records.wire.Bytes;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The groups of one fold, with their panes. The newest pane is in their records, so that merging a partial touches little else. The older
- * ones are in the {@link History}.
+ * Some groups with their panes. The newest pane is in their records, so that merging a partial touches little else. The older
+ * ones are in a {@link PaneStack} for each tile of 64 groups.
  *
  * <p>A pane's time is that of its first rows, and all its rows are on one side of every open window's start. Rows come in order of time.
  */
-public final class SlidingGroups extends Groups {
-    public static final int WARMING_STEPS = 1 + History.WARMING_STEPS;
+public class SlidingGroups extends Groups {
+    public static final int WARMING_STEPS = 6;
+
     static final long NEVER = Long.MIN_VALUE;
 
     /** So many windows with different starts keep their totals from when they are prepared until they close. */
     private static final int MOST_SUFFIXES = 4;
 
-    final Sliding sliding;
-    History history;
+    /** Up to so many groups, coming back to them would cost more than sliding them does. */
+    private static final int MOST_UNPREPARED = 4 * Tile.SLOTS;
+
+    private static final PaneStack[] NO_STACKS = {};
+    private static final int OWN_BYTES = 96;
 
     /** Of the newest pane, or {@link #NEVER} if there is none. */
     long paneTime = NEVER;
 
+    /** No pane in the stacks is later. */
+    long stackedTime = NEVER;
+
+    private @Nullable PaneStack[] stacks = NO_STACKS;
+    private long stackBytes;
+    private final Sliding sliding;
+    private long tidiedAt = NEVER;
     private @Nullable Suffix suffixes;
     private long suffixBytes;
-
-    /** Every group's total from some time on. */
-    private static final class Suffix extends Cells {
-        long[] filled = new long[1];
-        long start = NEVER;
-
-        /** The newest pane is in it too. Its window is closing, so it is not needed again once anything changes. */
-        boolean whole;
-
-        @Nullable
-        Suffix next;
-
-        Suffix() {
-            super(0);
-        }
-
-        @Override
-        public long retainedBytes() {
-            return super.retainedBytes() + (long) Long.BYTES * filled.length;
-        }
-
-        /** The totals so far stay. */
-        void cover(int groups, int wordCount) {
-            filled = LongArrays.grow(filled, 1 + groups / Tile.SLOTS);
-            if (capacity() < groups * wordCount) {
-                resize((groups + groups / 8) * wordCount);
-            }
-        }
-
-        long warm(int step) {
-            return step == 0 ? start : step == 1 ? filled[0] + warmWords(0, Math.min(capacity(), 16)) : 0;
-        }
-    }
 
     /** A suffix is whole. */
     private boolean closing;
@@ -69,94 +46,120 @@ public final class SlidingGroups extends Groups {
     public SlidingGroups(CellLayout layout, Sliding sliding) {
         super(layout);
         this.sliding = sliding;
-        history = new History(layout, sliding);
     }
 
     @Override
     public long retainedBytes() {
-        return super.retainedBytes() + history.retainedBytes() + suffixBytes;
+        return super.retainedBytes() + OWN_BYTES + (long) Integer.BYTES * stacks.length + stackBytes + suffixBytes;
+    }
+
+    /** Whether it pays to {@link #prepareSince} ahead of a window's end. */
+    public final boolean isWorthPreparing() {
+        return size() > MOST_UNPREPARED;
     }
 
     /**
-     * Gets ready for rows of this time, which may never come.
+     * Gets ready for rows of the edges' time.
      *
-     * @param paneStart the latest start of an open window at or before {@code time}
-     * @param neededFrom no open window sees anything earlier
+     * @param queryStart they must not join the rows from before this
      */
-    public void moveTo(long time, long paneStart, long neededFrom, GroupScratch scratch) {
+    public final void moveTo(Grids.Edges edges, long queryStart, GroupScratch scratch) {
         if (closing) {
             forgetSuffixes();
         }
-        if (paneTime < paneStart) {
-            retire(neededFrom, scratch);
+        if (paneTime != NEVER && paneTime < Math.max(edges.paneStart(), queryStart)) {
+            retire(edges.neededFrom(), scratch);
         }
-        paneTime = paneTime == NEVER ? time : paneTime;
+        if (paneTime == NEVER) {
+            // On measured time, a pane may come after a window's end that it precedes.
+            paneTime = Math.max(edges.time(), stackedTime);
+        }
     }
 
-    /** Merges one cell into the only group. Its place is the only element of {@code cell}. */
-    public void addToOnlyGroup(Cells from, int[] cell, int[] scratch) {
-        if (closing) {
-            forgetSuffixes();
+    /** Ends the newest pane if it can take no more rows. Every window that ends by the edges' time has closed. */
+    public final void passTo(Grids.Edges edges, GroupScratch scratch) {
+        if (paneTime != NEVER && paneTime < edges.paneStart()) {
+            retire(edges.neededFrom(), scratch);
         }
-        scratch[0] = size() == 0 ? fill(Bytes.EMPTY) : CELL;
-        filled[0] = 1;
-        layout.merge(from, cell, scratch, 1, this);
     }
 
     /** Does now what it can of {@link #since}, so that only the newest pane is left. */
-    public void prepareSince(long start, GroupScratch scratch) {
-        if (history.mayHaveRowsSince(start)) {
-            suffixFrom(start, scratch);
+    public final void prepareSince(long start, GroupScratch scratch) {
+        if (hasStackedSince(start) && findSuffix(start) == null) {
+            keepSuffix(start, scratch);
         }
     }
 
-    /** The window that starts then and ends now. It lasts until the next call of any other method that changes the groups. */
-    public WindowGroups since(long start, GroupScratch scratch) {
-        if (!history.mayHaveRowsSince(start)) {
-            return paneTime >= start ? asWindow() : new WindowGroups(this, this, CELL, stride, new long[filled.length]);
-        }
-        Suffix suffix = suffixFrom(start, scratch);
-        if (!suffix.whole) {
-            suffixBytes -= suffix.retainedBytes();
-            suffix.cover(size(), layout.wordCount());
-            for (int tile = 0; tile < tileCount(); tile++) {
-                scratch.merge(layout, tile(tile), filled[tile], Tile.of(suffix, tile, layout));
-                suffix.filled[tile] |= filled[tile];
-            }
-            suffixBytes += suffix.retainedBytes();
-            suffix.whole = closing = true;
-        }
-        return new WindowGroups(this, suffix, 0, layout.wordCount(), suffix.filled);
+    /** The window that starts then and ends now. It lasts until the next call that changes the groups or uses the scratch space. */
+    public final WindowGroups since(long start, GroupScratch scratch) {
+        return since(start, isWorthPreparing(), -1, scratch);
     }
 
     /**
-     * Drops the panes before this time.
+     * The same.
+     *
+     * @param keeps whether the totals stay for the next reader
+     * @param wanted if not, the slots of each tile that this one reads
+     */
+    final WindowGroups since(long start, boolean keeps, long wanted, GroupScratch scratch) {
+        if (!hasStackedSince(start)) {
+            return paneTime >= start ? asWindow() : new WindowGroups(this, this, CELL, stride, new long[filled.length]);
+        }
+        Suffix suffix = findSuffix(start);
+        if (suffix == null && !keeps) {
+            suffix = scratch.suffix;
+            readStacks(start, wanted, suffix, scratch);
+            addNewest(wanted, suffix, scratch);
+        } else if (suffix == null || !suffix.whole) {
+            suffix = suffix == null ? keepSuffix(start, scratch) : suffix;
+            suffixBytes -= suffix.retainedBytes();
+            addNewest(-1, suffix, scratch);
+            suffixBytes += suffix.retainedBytes();
+            suffix.whole = closing = true;
+        }
+        return new WindowGroups(this, suffix, 0, wordCount(), suffix.filled);
+    }
+
+    /**
+     * Drops the panes that no window needs which ends now or later. Only the first call for an end does anything.
      *
      * @param thins whether panes may be joined, after which {@link #countSince} no longer works
      */
-    public void tidy(long neededFrom, boolean thins, GroupScratch scratch) {
-        history.tidy(neededFrom, thins, scratch);
-        for (Suffix suffix = suffixes; suffix != null; suffix = suffix.next) {
-            suffix.start = suffix.start < neededFrom ? NEVER : suffix.start;
+    public final void tidy(long end, boolean thins, GroupScratch scratch) {
+        if (tidiedAt == end || stackBytes == 0) {
+            return;
+        }
+        tidiedAt = end;
+        Grids grids = sliding.grids();
+        long neededFrom = grids.at(end).closingFrom();
+        for (int tile = 0; tile < stacks.length; tile++) {
+            if (stacks[tile] != null) {
+                PaneStack stack = takeStack(tile);
+                stack.dropBefore(neededFrom);
+                if (thins && stack.isDueThinning()) {
+                    stack.thin(time -> Math.max(grids.openStartBy(time, end), sliding.queryStartBy(time)), scratch);
+                }
+                putStack(tile, stack, stackedTime);
+            }
         }
     }
 
     /** Drops the groups that have no rows in a window which holds all the others, once they are many. */
-    public void keepOnly(WindowGroups longest, GroupScratch scratch) {
-        if (longest.count() >= size() - size() / (history.isEmpty() ? 4 : 2)) {
+    public final void keepOnly(WindowGroups longest, GroupScratch scratch) {
+        if (hasFewKeys() || longest.count() >= size() - size() / (stackBytes == 0 ? 4 : 2)) {
             return;
         }
         IntArrayList kept = new IntArrayList();
-        History old = history;
-        history = new History(layout, sliding);
-        HistoryBuilder builder = new HistoryBuilder(layout, history, scratch);
+        @Nullable PaneStack[] old = stacks;
+        dropStacks();
+        HistoryBuilder builder = new HistoryBuilder(this, scratch);
         for (int tile = 0; tile < tileCount(); tile++) {
             int first = kept.size();
             long live = longest.filled()[tile];
             for (long left = live; left != 0; left &= left - 1) {
                 kept.add(tile * Tile.SLOTS + Long.numberOfTrailingZeros(left));
             }
-            PaneStack stack = old.find(tile);
+            PaneStack stack = tile < old.length ? old[tile] : null;
             if (stack != null && live != 0) {
                 builder.addAll(stack, live, slot -> first + Long.bitCount(live & ((1L << slot) - 1)));
             }
@@ -169,22 +172,27 @@ public final class SlidingGroups extends Groups {
     public record Counts(long groups, long groupSlides) {}
 
     /** The slides begin at {@code start}. */
-    public Counts countSince(long time, long start, long slideMs) {
+    public final Counts countSince(long time, long start, long slideMs) {
+        return countSince(time, start, slideMs, -1);
+    }
+
+    /** Of these slots in each tile. */
+    final Counts countSince(long time, long start, long slideMs, long wanted) {
         long groups = 0;
         long groupSlides = 0;
         for (int tile = 0; tile < tileCount(); tile++) {
-            long any = paneTime >= time ? filled[tile] : 0;
+            long any = paneTime >= time ? filled[tile] & wanted : 0;
             long inSlide = any;
             long slide = any == 0 ? -1 : (paneTime - start) / slideMs;
             groupSlides += Long.bitCount(any);
-            PaneStack stack = history.find(tile);
+            PaneStack stack = findStack(tile);
             for (int pane = stack == null ? -1 : stack.size() - 1;
                     stack != null && pane >= 0 && stack.timeOf(pane) >= time;
                     pane--) {
                 inSlide = (stack.timeOf(pane) - start) / slideMs == slide ? inSlide : 0;
                 slide = (stack.timeOf(pane) - start) / slideMs;
-                groupSlides += Long.bitCount(stack.slotsOf(pane) & ~inSlide);
-                inSlide |= stack.slotsOf(pane);
+                groupSlides += Long.bitCount(stack.slotsOf(pane) & wanted & ~inSlide);
+                inSlide |= stack.slotsOf(pane) & wanted;
                 any |= inSlide;
             }
             groups += Long.bitCount(any);
@@ -192,42 +200,112 @@ public final class SlidingGroups extends Groups {
         return new Counts(groups, groupSlides);
     }
 
-    /** Reads what the first few groups will need, this many references away, and returns it. */
-    public long warm(int step, boolean withHistory) {
-        if (step == 0) {
-            return paneTime + size();
+    /** Reads what a merge will need, this many references away, and returns it. */
+    public final long warmForMerge(int step) {
+        return step == 0
+                ? paneTime + size() + suffixBytes
+                : warmRecords(0, 2 * SCANNED) + warmTable() + filled[0] + stacks.length;
+    }
+
+    /** The same for sliding the first tile. */
+    public final long warmForClose(int step) {
+        if (step < 2) {
+            return warmForMerge(step);
         }
-        long read = step == 1 ? warmRecords(0, SCANNED) + filled[0] : 0;
-        int depth = step - 1;
-        for (Suffix suffix = suffixes; suffix != null && depth >= 0; suffix = suffix.next) {
-            read += suffix.warm(depth--);
-        }
-        return withHistory || step == 1 ? read + history.warm(step - 1) : read;
+        PaneStack stack = findStack(0);
+        return stack == null ? 0 : stack.warm(step - 2);
     }
 
     @Override
     boolean mayRenumber() {
-        return history.isEmpty();
+        return stackBytes == 0;
     }
 
     @Override
-    void rearrange(int[] groups, int count) {
-        suffixes = null;
-        suffixBytes = 0;
+    final void rearrange(int[] groups, int count) {
+        dropSuffixes();
         super.rearrange(groups, count);
     }
 
-    /** Empties the newest pane, into the history if a window needs it. */
+    final @Nullable PaneStack findStack(int tile) {
+        return tile < stacks.length ? stacks[tile] : null;
+    }
+
+    /** The tile's stack, which is made if need be, for a change that ends with {@link #putStack}. */
+    final PaneStack takeStack(int tile) {
+        PaneStack stack = findStack(tile);
+        if (stack == null) {
+            long slides = Math.min(PaneStack.LONGEST_SEGMENT, sliding.grids().fewestSlides());
+            return new PaneStack(layout, 1 + (int) Math.floorMod(HashCommon.mix(sliding.seed()) + tile, slides));
+        }
+        stackBytes -= stack.retainedBytes();
+        return stack;
+    }
+
+    /** The stack has no pane after this time. */
+    final void putStack(int tile, PaneStack stack, long time) {
+        if (tile >= stacks.length) {
+            stacks = Arrays.copyOf(stacks, tile + 1 + tile / 2);
+        }
+        stackedTime = Math.max(stackedTime, time);
+        if (stack.isEmpty()) {
+            stacks[tile] = null;
+        } else {
+            stackBytes += stack.retainedBytes();
+            // A store that changes nothing would still cost the collector a look.
+            if (stacks[tile] != stack) {
+                stacks[tile] = stack;
+            }
+        }
+    }
+
+    final void dropStacks() {
+        stacks = NO_STACKS;
+        stackBytes = 0;
+    }
+
+    final void dropSuffixes() {
+        suffixes = null;
+        suffixBytes = 0;
+    }
+
+    /** Whether the totals from this start are kept, or can be without pushing others out. */
+    final boolean hasRoomForSuffix(long start) {
+        int count = 0;
+        for (Suffix suffix = suffixes; suffix != null; suffix = suffix.next) {
+            if (suffix.start == start) {
+                return true;
+            }
+            count += suffix.start == NEVER ? 0 : 1;
+        }
+        return count < MOST_SUFFIXES;
+    }
+
+    final void forgetSuffixes() {
+        closing = false;
+        for (Suffix suffix = suffixes; suffix != null; suffix = suffix.next) {
+            suffix.start = NEVER;
+        }
+    }
+
+    private boolean hasStackedSince(long time) {
+        return stackBytes > 0 && stackedTime >= time;
+    }
+
+    /** Empties the newest pane, into the stacks if a window needs it. */
     private void retire(long neededFrom, GroupScratch scratch) {
-        if (paneTime >= neededFrom && history.isEmpty()) {
+        if (paneTime >= neededFrom && mayRenumber()) {
             sort();
         }
         for (int tile = 0; tile < tileCount(); tile++) {
             if (filled[tile] != 0) {
+                Tile newest = tile(tile);
                 if (paneTime >= neededFrom) {
-                    history.push(tile, paneTime, filled[tile], tile(tile), scratch);
+                    PaneStack stack = takeStack(tile);
+                    stack.push(paneTime, filled[tile], newest, scratch);
+                    putStack(tile, stack, paneTime);
                 }
-                tile(tile).clear(filled[tile]);
+                newest.clear(filled[tile]);
                 filled[tile] = 0;
             }
         }
@@ -235,39 +313,52 @@ public final class SlidingGroups extends Groups {
         forgetSuffixes();
     }
 
-    private void forgetSuffixes() {
-        closing = false;
-        for (Suffix suffix = suffixes; suffix != null; suffix = suffix.next) {
-            suffix.start = NEVER;
+    private @Nullable Suffix findSuffix(long start) {
+        Suffix suffix = suffixes;
+        while (suffix != null && suffix.start != start) {
+            suffix = suffix.next;
         }
+        return suffix;
     }
 
-    private Suffix suffixFrom(long start, GroupScratch scratch) {
-        Suffix unused = null;
+    private Suffix keepSuffix(long start, GroupScratch scratch) {
+        // The one with the earliest start is unused, or the likeliest to be.
+        Suffix unused = suffixes;
         int count = 0;
-        for (Suffix suffix = suffixes; suffix != null; suffix = suffix.next) {
-            if (suffix.start == start) {
-                return suffix;
-            }
+        for (Suffix suffix = suffixes; unused != null && suffix != null; suffix = suffix.next) {
             count++;
-            boolean free = suffix.start == NEVER || count == MOST_SUFFIXES;
-            unused = unused == null && free ? suffix : unused;
+            unused = suffix.start < unused.start ? suffix : unused;
         }
-        if (unused == null) {
+        if (unused == null || (unused.start != NEVER && count < MOST_SUFFIXES)) {
             unused = new Suffix();
             unused.next = suffixes;
             suffixes = unused;
         } else {
             suffixBytes -= unused.retainedBytes();
         }
-        unused.clear(0, unused.capacity());
-        unused.cover(size(), layout.wordCount());
-        for (int tile = 0; tile < tileCount(); tile++) {
-            unused.filled[tile] = history.read(tile, start, slotsIn(tile), Tile.of(unused, tile, layout), scratch);
-        }
+        readStacks(start, -1, unused, scratch);
         unused.start = start;
         unused.whole = false;
         suffixBytes += unused.retainedBytes();
         return unused;
+    }
+
+    private void readStacks(long start, long wanted, Suffix into, GroupScratch scratch) {
+        into.empty(size(), wordCount());
+        for (int tile = 0; tile < tileCount(); tile++) {
+            if (findStack(tile) != null) {
+                PaneStack stack = takeStack(tile);
+                into.filled[tile] = stack.read(start, slotsIn(tile) & wanted, Tile.of(into, tile, layout), 0, scratch);
+                putStack(tile, stack, stackedTime);
+            }
+        }
+    }
+
+    private void addNewest(long wanted, Suffix into, GroupScratch scratch) {
+        into.cover(size(), wordCount());
+        for (int tile = 0; tile < tileCount(); tile++) {
+            scratch.merge(layout, tile(tile), filled[tile] & wanted, Tile.of(into, tile, layout));
+            into.filled[tile] |= filled[tile] & wanted;
+        }
     }
 }

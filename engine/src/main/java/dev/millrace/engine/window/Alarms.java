@@ -13,6 +13,7 @@ import dev.millrace.engine.alarm.LatestRows;
 import dev.millrace.engine.alarm.Outages;
 import dev.millrace.engine.alarm.Readings;
 import dev.millrace.engine.alarm.Surroundings;
+import dev.millrace.engine.group.Sections;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;

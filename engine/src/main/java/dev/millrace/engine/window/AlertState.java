@@ -2,7 +2,6 @@ package dev.millrace.engine.window;
 
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.sharing.FoldIdentity;
-import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
@@ -20,9 +19,9 @@ final class AlertState extends FoldState {
     }
 
     @Override
-    boolean merge(PartialEntry entry, long time, long epochStart) {
-        bodies.add(entry.body());
-        bodyBytes += entry.body().length();
+    boolean merge(Bytes body, long time, long queryStart) {
+        bodies.add(body);
+        bodyBytes += body.length();
         return false;
     }
 

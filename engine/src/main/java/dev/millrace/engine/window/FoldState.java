@@ -5,7 +5,6 @@ import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.expression.Effort;
 import dev.millrace.engine.group.KeyBounds;
 import dev.millrace.engine.sharing.FoldIdentity;
-import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
@@ -20,6 +19,9 @@ abstract class FoldState {
 
     /** In order of id. */
     final List<StandingQuery> queries = new ArrayList<>(1);
+
+    /** The list's size, which is two cache misses away. */
+    int queryCount;
 
     /** How many of the queries are on the schedule. With none, the fold keeps no rows. */
     int scheduledCount;
@@ -45,8 +47,10 @@ abstract class FoldState {
     /** Follows anything that may have changed what it keeps of its rows. */
     final void recount(Room room) {
         long change = retainedBytes() - rowBytes;
-        rowBytes += change;
-        charge(change, room);
+        if (change != 0) {
+            rowBytes += change;
+            charge(change, room);
+        }
     }
 
     final void charge(long bytes, Room room) {
@@ -59,7 +63,7 @@ abstract class FoldState {
     }
 
     final boolean hasCost() {
-        return stateBytes + allWork() + outputBytes > 0;
+        return allStateBytes() + allWork() + outputBytes > 0;
     }
 
     final FoldCost cost() {
@@ -67,7 +71,7 @@ abstract class FoldState {
                 .filter(query -> !query.shed)
                 .mapToLong(query -> query.id)
                 .toArray();
-        return new FoldCost(ids, stateBytes, allWork(), outputBytes);
+        return new FoldCost(ids, allStateBytes(), allWork(), outputBytes);
     }
 
     final void restartCost() {
@@ -76,22 +80,29 @@ abstract class FoldState {
         outputBytes = 0;
     }
 
+    /** Of the rows that it keeps by itself. */
     abstract long retainedBytes();
+
+    /** With its share of what it keeps together with other folds. */
+    long allStateBytes() {
+        return stateBytes;
+    }
+
+    /** A query has come, stopped or gone. */
+    void onQueriesChanged() {}
 
     void sampleKeys(KeyBounds into) {}
 
     /**
      * Takes in the body of an entry whose rows count from this time.
      *
+     * @param queryStart of the newest query that sees them
      * @return whether it needs {@link #endEpoch}
      */
-    abstract boolean merge(PartialEntry entry, long time, long epochStart);
+    abstract boolean merge(Bytes body, long time, long queryStart);
 
-    /** Finishes the epoch's merging. Stops each query whose oldest open window is already past a limit, rather than hold it. */
+    /** Stops each query whose oldest open window is already past a limit, rather than hold it. */
     void endEpoch(Results results, boolean hasFixedLimits) {}
-
-    /** Does now what it can of closing the query's oldest open window. No row before {@code now} is still to come. */
-    void prepareWindow(StandingQuery query, long now, Results results) {}
 
     /**
      * Gives the query's oldest open window, which ends now.
@@ -100,14 +111,14 @@ abstract class FoldState {
      */
     abstract boolean closeWindow(StandingQuery query, Results results);
 
-    /** Reads something that a merge of rows of this time will need, this many references away. See {@link QueryRun}. */
-    long warmForMerge(int step, long time) {
-        return wokenFor;
+    /** Reads something that a merge will need, this many references beyond the fold. See {@link QueryRun}. */
+    long warmForMerge(int step) {
+        return 0;
     }
 
-    /** The same for closing the query's oldest open window. */
-    long warmForClose(int step, StandingQuery query) {
-        return wokenFor;
+    /** The same for closing a window. */
+    long warmForClose(int step) {
+        return 0;
     }
 
     abstract void clear();

@@ -6,6 +6,11 @@ import org.jspecify.annotations.Nullable;
 /** The next few groups that have rows in a window. */
 final class GroupBlock {
     final int[] groups = new int[GroupRows.CAPACITY];
+
+    /** Where the states of each lie. */
+    final int[] cells = new int[GroupRows.CAPACITY];
+
+    final byte[] keyScratch = new byte[Long.BYTES];
     int count;
 
     /** The most that it takes. */

@@ -1,7 +1,6 @@
 package dev.millrace.engine.window;
 
 import dev.millrace.engine.aggregate.CellLayout;
-import dev.millrace.engine.aggregate.Cells;
 import dev.millrace.engine.aggregate.StateKind;
 import dev.millrace.engine.group.WindowGroups;
 import dev.millrace.engine.sharing.Exprs;
@@ -25,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class GroupRows {
     static final int CAPACITY = 256;
     private static final int FIRST_KEY = 2;
+    private static final ColumnVector[] NO_KEYS = {};
 
     /** An aggregate, as computed from one state of a cell. */
     record Finisher(Aggregate.Kind kind, int state, ColumnType type) {}
@@ -50,97 +50,98 @@ final class GroupRows {
             }
             return new Shape(keyTypes, states, finishers);
         }
+
+        List<ColumnType> types() {
+            List<ColumnType> types = new ArrayList<>(Collections.nCopies(FIRST_KEY, ColumnType.TIMESTAMP));
+            types.addAll(keyTypes);
+            finishers.forEach(finisher -> types.add(finisher.type));
+            return types;
+        }
     }
 
     final Shape shape;
-
     final boolean hasText;
     final ColumnBatch batch;
     final CellLayout layout;
-    private final ColumnVector[] keys;
+    private final ColumnVector[] columns;
+    private final int keyCount;
     private final Finisher[] finishers;
 
-    /** Where the states of each row lie. */
-    private final int[] totals = new int[CAPACITY];
-
-    private final byte[] keyScratch = new byte[Long.BYTES];
-
-    GroupRows(Shape shape) {
-        List<ColumnType> types = new ArrayList<>(Collections.nCopies(FIRST_KEY, ColumnType.TIMESTAMP));
-        types.addAll(shape.keyTypes);
-        shape.finishers.forEach(finisher -> types.add(finisher.type));
+    /** The columns are among the {@link GroupColumns} that have this batch. */
+    GroupRows(Shape shape, ColumnBatch batch, ColumnVector[] columns) {
         this.shape = shape;
-        hasText = types.contains(ColumnType.VARCHAR);
-        batch = new ColumnBatch(types, CAPACITY);
+        this.batch = batch;
+        this.columns = columns;
+        hasText = shape.types().contains(ColumnType.VARCHAR);
         layout = new CellLayout(shape.states);
-        keys = new ColumnVector[shape.keyTypes.size()];
-        Arrays.setAll(keys, key -> batch.column(FIRST_KEY + key));
+        keyCount = shape.keyTypes.size();
         finishers = shape.finishers.toArray(Finisher[]::new);
     }
 
     /** Follows a window of so many groups. */
     void release(int groups) {
-        if (hasText) {
-            batch.releaseTexts(groups);
+        for (int i = FIRST_KEY; hasText && i < columns.length; i++) {
+            Arrays.fill(columns[i].texts, 0, Math.min(groups, columns[i].texts.length), null);
         }
     }
 
     int keyCount() {
-        return keys.length;
+        return keyCount;
     }
 
     ColumnVector key(int index) {
-        return keys[index];
+        return columns[FIRST_KEY + index];
     }
 
     ColumnVector aggregate(int index) {
-        return batch.column(FIRST_KEY + keys.length + index);
-    }
-
-    /** Merges the states of each row {@code i} into {@code cells[i]}, whose layout begins as this one does. */
-    void mergeInto(WindowGroups window, Cells into, int[] cells, int count) {
-        layout.merge(window.totals(), totals, cells, count, into);
+        return columns[FIRST_KEY + keyCount + index];
     }
 
     /** The key columns that these expressions read, with null for the others. It is empty if they read none. */
     @Nullable
     ColumnVector[] keysReadBy(List<Expr> exprs) {
-        @Nullable ColumnVector[] read = new ColumnVector[keys.length];
-        exprs.forEach(expr -> Exprs.forEachInput(expr, column -> {
-            if (column >= FIRST_KEY && column < FIRST_KEY + keys.length) {
-                read[column - FIRST_KEY] = keys[column - FIRST_KEY];
+        @Nullable ColumnVector[] read = new ColumnVector[keyCount];
+        exprs.forEach(expr -> Exprs.forEachInput(expr, index -> {
+            int key = GroupColumns.positionOf(index) - FIRST_KEY;
+            if (key >= 0 && key < keyCount) {
+                read[key] = key(key);
             }
         }));
-        return Arrays.stream(read).allMatch(Objects::isNull) ? new ColumnVector[0] : read;
+        return Arrays.stream(read).allMatch(Objects::isNull) ? NO_KEYS : read;
     }
 
     /** The position among the keys of an expression that is just a text key, or else -1. */
     int textKeyOf(Expr expr) {
         return expr instanceof Expr.Input input
                         && input.type() == ColumnType.VARCHAR
-                        && input.index() < FIRST_KEY + keys.length
-                ? input.index() - FIRST_KEY
+                        && GroupColumns.positionOf(input.index()) < FIRST_KEY + keyCount
+                ? GroupColumns.positionOf(input.index()) - FIRST_KEY
                 : -1;
     }
 
-    /** Becomes these groups in the query's oldest open window, with only some keys. Returns how many aggregates overflowed. */
-    int set(WindowGroups window, int[] chosen, int count, StandingQuery query, @Nullable ColumnVector[] wantedKeys) {
-        batch.clear();
-        long start = query.nextStart();
-        long[] starts = batch.column(0).longs;
-        long[] ends = batch.column(1).longs;
+    /** Becomes the block's groups in the query's oldest open window, with only some keys. Returns how many aggregates overflowed. */
+    int set(WindowGroups window, GroupBlock block, StandingQuery query, @Nullable ColumnVector[] wantedKeys) {
+        int count = block.count;
+        long[] starts = columns[0].longs;
+        long[] ends = columns[1].longs;
         for (int row = 0; row < count; row++) {
-            starts[row] = start;
+            starts[row] = query.nextStart();
             ends[row] = query.nextEnd;
-            totals[row] = window.cellOf(chosen[row]);
+            block.cells[row] = window.cellOf(block.groups[row]);
         }
-        for (int row = 0; wantedKeys.length > 0 && row < count; row++) {
-            window.keys().readKeys(chosen[row], wantedKeys, row, keyScratch);
+        if (wantedKeys.length > 0) {
+            for (int key = 0; key < keyCount; key++) {
+                key(key).mayHaveNulls = false;
+            }
+            for (int row = 0; row < count; row++) {
+                window.keys().readKeys(block.groups[row], wantedKeys, row, block.keyScratch);
+            }
         }
         int faults = 0;
         for (int i = 0; i < finishers.length; i++) {
-            faults +=
-                    layout.finish(finishers[i].state, finishers[i].kind, window.totals(), totals, count, aggregate(i));
+            ColumnVector result = aggregate(i);
+            result.mayHaveNulls = false;
+            faults += layout.finish(finishers[i].state, finishers[i].kind, window.totals(), block.cells, count, result);
         }
         return faults;
     }

@@ -25,9 +25,12 @@ final class Interner<K, V> {
         return shared.value;
     }
 
-    void release(K key) {
-        if (--Objects.requireNonNull(values.get(key)).users == 0) {
+    /** Returns whether that was its last user. */
+    boolean release(K key) {
+        boolean wasLast = --Objects.requireNonNull(values.get(key)).users == 0;
+        if (wasLast) {
             values.remove(key);
         }
+        return wasLast;
     }
 }

@@ -7,7 +7,6 @@ import dev.millrace.engine.expression.Effort;
 import dev.millrace.engine.expression.TextBlocks;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,11 +21,11 @@ public final class QueryWork {
     /** What is left then still suits any query that is not costly. */
     private static final int MOST_HALVINGS = 8;
 
+    private static final long NONE = -1;
+
     final Effort effort = new Effort();
     private final Room room;
     private final List<Outgrowth> brokenOff = new ArrayList<>();
-    private final BooleanSupplier isOvergrown = this::isOvergrown;
-    private final BooleanSupplier isCancelled = this::isCancelled;
     private long mostWork = Long.MAX_VALUE;
     private LongPredicate cancelled = queryId -> false;
     private long step;
@@ -34,11 +33,18 @@ public final class QueryWork {
     /** In the step under way. Work that overshot its limit counts only as far as that. */
     private long doneWork;
 
-    private @Nullable StandingQuery inHand;
+    /** An id and not the query, since storing a reference costs a fence. */
+    private long idInHand = NONE;
+
+    private @Nullable StandingAlarm alarmInHand;
+    private long began;
+    private long allowed;
     private boolean isGiving;
 
     QueryWork(Room room) {
         this.room = room;
+        effort.allow(Long.MAX_VALUE, Long.MAX_VALUE, this::isCancelled);
+        effort.breakOffWhen(this::isOvergrown);
     }
 
     /** See {@link dev.millrace.engine.WindowShard#limitWork}. */
@@ -70,36 +76,45 @@ public final class QueryWork {
 
     /** Returns whether the work was done. If not, {@code tidy} has put right what the query shares with others. */
     boolean attempt(StandingQuery query, Runnable work, Runnable tidy) {
-        if (inHand != null) {
+        if (idInHand != NONE) {
             work.run();
             return true;
         }
         if (query.brokenOff) {
             return false;
         }
-        query.stepWork = query.step == step ? query.stepWork : 0;
-        query.step = step;
-        long began = effort.work();
-        long allowed = Math.max(0, limitNow() - query.stepWork);
-        effort.allow(allowed, mostPassingBytes(), isCancelled);
-        effort.breakOffWhen(isOvergrown);
-        inHand = query;
-        isGiving = false;
+        begin(query);
         try {
             work.run();
         } catch (BrokenOff spent) {
             query.brokenOff = true;
-        } finally {
-            inHand = null;
+            tidy.run();
         }
+        end(query);
+        return !query.brokenOff;
+    }
+
+    /** The query has not been broken off. The caller marks it if it is, and then calls {@link #end}. */
+    void begin(StandingQuery query) {
+        query.stepWork = query.step == step ? query.stepWork : 0;
+        query.step = step;
+        began = effort.work();
+        allowed = Math.max(0, limitNow() - query.stepWork);
+        effort.allowAgain(allowed, mostPassingBytes());
+        idInHand = query.id;
+        alarmInHand = query.alarm;
+        isGiving = false;
+    }
+
+    void end(StandingQuery query) {
+        idInHand = NONE;
+        alarmInHand = null;
         doneWork += Math.min(allowed, effort.work() - began);
         query.stepWork += effort.work() - began;
         query.fold.effort += effort.work() - began;
         if (query.brokenOff) {
-            tidy.run();
             brokenOff.add(outgrowthOf(query));
         }
-        return !query.brokenOff;
     }
 
     private Outgrowth outgrowthOf(StandingQuery query) {
@@ -110,16 +125,16 @@ public final class QueryWork {
     }
 
     private long limitNow() {
-        long rounds = doneWork / mostWork / QUERIES_AT_THE_LIMIT;
+        long rounds = doneWork < mostWork ? 0 : doneWork / mostWork / QUERIES_AT_THE_LIMIT;
         return mostWork >> Math.min(MOST_HALVINGS, 2 * rounds);
     }
 
     private boolean isCancelled() {
-        return inHand != null && cancelled.test(inHand.id);
+        return idInHand != NONE && cancelled.test(idInHand);
     }
 
     private boolean isOvergrown() {
-        return inHand != null && inHand.alarm != null && inHand.alarm.retainedBytes() > mostKeptBytes();
+        return alarmInHand != null && alarmInHand.retainedBytes() > mostKeptBytes();
     }
 
     /** An alarm's changes are among what it keeps until they are given. */

@@ -50,7 +50,7 @@ final class Results {
     }
 
     boolean hasFixedLimits(long end) {
-        return !limitsAt(end).equals(WindowLimits.NONE);
+        return !rules.appliesToClose(Edition.SECOND, end);
     }
 
     /** Where a window's rows are written before {@link #endWindow}. */

@@ -65,9 +65,9 @@ final class Rollup {
     private final @Nullable ColumnVector[] keptValues;
     private final int[] rowCells = new int[GroupRows.CAPACITY];
 
-    Rollup(Shape shape) {
+    Rollup(Shape shape, GroupRows fine) {
         this.shape = shape;
-        fine = new GroupRows(shape.fine);
+        this.fine = fine;
         keptValues = new ColumnVector[fine.keyCount()];
         Arrays.setAll(keptValues, key -> key < shape.keyCount ? null : fine.key(key));
     }
@@ -80,11 +80,12 @@ final class Rollup {
         Gathering gathering = new Gathering(layout);
         for (int next = 0; next < window.size(); ) {
             next = block.fill(window, order, next, window.size());
-            fine.set(window, block.groups, block.count, query, keptValues);
+            fine.set(window, block, query, keptValues);
             for (int row = 0; row < block.count; row++) {
                 rowCells[row] = gathering.add(window.keys(), block.groups[row], row);
             }
-            fine.mergeInto(window, gathering.coarse, rowCells, block.count);
+            // The coarse layout begins as the fine one does.
+            fine.layout.merge(window.totals(), block.cells, rowCells, block.count, gathering.coarse);
         }
         gathering.finishGroup();
         fine.release(window.size());

@@ -1,26 +1,31 @@
 package dev.millrace.engine.window;
 
+import dev.millrace.records.Invariants;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The queries that have an open window with rows, by its end. */
 final class Schedule {
-    private static final Comparator<StandingQuery> BY_ID = (one, other) -> Long.compare(one.id, other.id);
+    /** A query's place among those that are due fits in so many bits, and its id in the others. */
+    private static final int PLACE_BITS = 22;
 
     private final Long2ObjectSortedMap<Due> byEnd = new Long2ObjectAVLTreeMap<>();
 
-    /** Most queries that close together are next due together, so this saves them a search. */
-    private @Nullable Due latest;
+    /** Queries that close together are next due at only a few ends, so these save them a search. */
+    private final @Nullable Due[] recent = new Due[32];
 
     private static final class Due {
         final long end;
         final List<StandingQuery> queries = new ArrayList<>();
-        long lastId = Long.MIN_VALUE;
-        boolean inOrder = true;
+
+        /** Theirs, so that sorting reads none of them. */
+        final LongArrayList ids = new LongArrayList();
 
         Due(long end) {
             this.end = end;
@@ -28,15 +33,14 @@ final class Schedule {
     }
 
     void add(StandingQuery query, long end) {
-        Due due = latest;
+        Due due = recent[placeOf(end)];
         if (due == null || due.end != end) {
-            latest = due = byEnd.computeIfAbsent(end, absent -> new Due(end));
+            recent[placeOf(end)] = due = byEnd.computeIfAbsent(end, absent -> new Due(end));
         }
-        query.nextEnd = end;
+        query.openThrough(end);
         query.place = due.queries.size();
         due.queries.add(query);
-        due.inOrder &= query.id > due.lastId;
-        due.lastId = query.id;
+        due.ids.add(query.id);
     }
 
     /** Makes the query idle. It may be one that {@link #takeFirst} gave. */
@@ -44,10 +48,11 @@ final class Schedule {
         Due due = byEnd.get(query.nextEnd);
         if (due != null) {
             StandingQuery last = due.queries.remove(due.queries.size() - 1);
+            due.ids.popLong();
             if (last != query) {
                 last.place = query.place;
                 due.queries.set(last.place, last);
-                due.inOrder = false;
+                due.ids.set(last.place, last.id);
             } else if (due.queries.isEmpty()) {
                 forget(due);
             }
@@ -55,33 +60,33 @@ final class Schedule {
         query.nextEnd = StandingQuery.IDLE;
     }
 
-    /** The queries that are due first, by id. There are some. */
-    List<StandingQuery> first() {
-        Due due = byEnd.get(firstEnd());
-        if (!due.inOrder) {
-            due.queries.sort(BY_ID);
-            for (int place = 0; place < due.queries.size(); place++) {
-                due.queries.get(place).place = place;
-                due.lastId = due.queries.get(place).id;
-            }
-            due.inOrder = true;
-        }
-        return due.queries;
-    }
-
     long firstEnd() {
         return byEnd.isEmpty() ? StandingQuery.IDLE : byEnd.firstLongKey();
     }
 
-    /** The same queries, each of which must then be added again or removed. */
-    List<StandingQuery> takeFirst() {
-        List<StandingQuery> due = first();
-        forget(byEnd.get(firstEnd()));
-        return due;
+    /** The queries that are due first, by id. There are some, and each must then be added again or removed. */
+    StandingQuery[] takeFirst() {
+        Due due = byEnd.get(firstEnd());
+        forget(due);
+        StandingQuery[] sorted = new StandingQuery[due.queries.size()];
+        Invariants.check(sorted.length >>> PLACE_BITS == 0, "a shard has under four million queries");
+        long[] order = due.ids.elements();
+        for (int place = 0; place < sorted.length; place++) {
+            order[place] = order[place] << PLACE_BITS | place;
+        }
+        Arrays.sort(order, 0, sorted.length);
+        for (int i = 0; i < sorted.length; i++) {
+            sorted[i] = due.queries.get((int) order[i] & ((1 << PLACE_BITS) - 1));
+        }
+        return sorted;
     }
 
     private void forget(Due due) {
         byEnd.remove(due.end);
-        latest = null;
+        recent[placeOf(due.end)] = null;
+    }
+
+    private int placeOf(long end) {
+        return (int) HashCommon.mix(end) & (recent.length - 1);
     }
 }

@@ -12,8 +12,6 @@ import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.WindowShard;
 import dev.millrace.engine.alarm.CloseTimes;
 import dev.millrace.engine.group.KeyBounds;
-import dev.millrace.engine.sharing.FoldIdentity;
-import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.engine.time.Delays;
 import dev.millrace.engine.time.Edition;
@@ -23,7 +21,6 @@ import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.Watermark;
-import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.AlarmAction;
@@ -33,14 +30,10 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
@@ -53,16 +46,12 @@ public final class Shard {
     private final KeyRange keys;
     private final Room room;
     private final Results results;
-    private final WindowWriter writer;
-    private final Schedule schedule = new Schedule();
-    private final Interner<WindowGrid, WindowGrid> grids = new Interner<>();
-    private final Long2ObjectOpenHashMap<StandingQuery> queries = new Long2ObjectOpenHashMap<>();
-    private final Map<FoldIdentity, FoldState> folds = new LinkedHashMap<>();
+    private final Folds folds;
+    private final Long2ObjectOpenHashMap<StandingQuery> queries;
+    private final Merging merging;
+    private final QueryRun run = new QueryRun();
     private final PriorityQueue<StandingQuery> ending =
             new PriorityQueue<>(Comparator.comparingLong(query -> query.endsAt));
-
-    /** The folds that have more to do at the end of this epoch. */
-    private final Set<FoldState> unsettled = new LinkedHashSet<>();
 
     /** Those of the queries that have been freed since the last checkpoint. */
     private final List<QueryStop> endedStops = new ArrayList<>();
@@ -71,22 +60,19 @@ public final class Shard {
     private long closedThrough = Long.MIN_VALUE;
 
     /** Whether a partial has come since the last advance. */
-    private boolean merging;
-
-    /** Made for the first alarm on records. */
-    private @Nullable QuietAlarms quietAlarms;
+    private boolean hasMerged;
 
     private LongConsumer beforeClosing = end -> {};
-    private Consumer<PartialEntry> lateEntries = entry -> {};
     private long mergedEpochEnd;
-    private long preparedFor;
 
     public Shard(Lane lane, ShardScope scope) {
         this.lane = lane;
         keys = scope.keys();
         room = scope.room();
-        writer = new WindowWriter(room);
         results = new Results(scope.limits(), room);
+        folds = new Folds(results);
+        queries = folds.queries;
+        merging = new Merging(folds, results, keys);
     }
 
     public void changeRulesAt(Edition edition, long time) {
@@ -104,29 +90,20 @@ public final class Shard {
     }
 
     public void add(RegisteredQuery registered, QueryPlan whole) {
-        QueryPlan plan = whole.source();
-        FoldShape shape = FoldShape.of(plan);
-        Projection projection =
-                plan instanceof QueryPlan.Windowed windowed ? writer.projectionOf(windowed, shape) : null;
-        FoldState fold = folds.computeIfAbsent(
-                new FoldIdentity(registered, plan, shape),
-                identity -> projection == null
-                        ? new AlertState(identity)
-                        : new PaneState(identity, projection.foldRows(), writer, results.limits));
-        StandingQuery query =
-                new StandingQuery(registered, grids.share(WindowGrid.of(plan), Function.identity()), fold, projection);
-        Invariants.check(queries.put(query.id, query) == null, "a query is added once");
-        unwatch(fold);
-        fold.queries.add(query);
-        if (whole instanceof QueryPlan.Alarm alarm) {
-            results.alarms.add(query, registered, alarm);
-            quietAlarms = quietAlarms == null && projection == null ? new QuietAlarms() : quietAlarms;
-        } else if (whole instanceof QueryPlan.Sequence sequence) {
-            results.alarms.add(query, registered, sequence);
-        } else if (whole instanceof QueryPlan.Latest latest) {
-            results.alarms.add(query, registered, latest);
-        }
-        watch(fold);
+        StandingQuery query = folds.create(registered, whole.source());
+        merging.change(query.fold, () -> {
+            folds.join(query);
+            if (whole instanceof QueryPlan.Alarm alarm) {
+                results.alarms.add(query, registered, alarm);
+                if (query.projection == null) {
+                    merging.expectAlarmsOnRecords();
+                }
+            } else if (whole instanceof QueryPlan.Sequence sequence) {
+                results.alarms.add(query, registered, sequence);
+            } else if (whole instanceof QueryPlan.Latest latest) {
+                results.alarms.add(query, registered, latest);
+            }
+        });
     }
 
     public void end(long queryId, long endsAt) {
@@ -148,15 +125,14 @@ public final class Shard {
                 release(query);
             }
         }
+        merging.dropUnwanted();
     }
 
     /** For the results that have yet to close. It passes over an id that is not its own. */
     public void changeRule(long queryId, QueryPlan.Alarm plan, boolean keepsHolds) {
         StandingQuery query = queries.get(queryId);
         if (query != null) {
-            unwatch(query.fold);
-            results.alarms.changeRule(queryId, plan, keepsHolds, closedThrough);
-            watch(query.fold);
+            merging.change(query.fold, () -> results.alarms.changeRule(queryId, plan, keepsHolds, closedThrough));
         }
     }
 
@@ -255,24 +231,12 @@ public final class Shard {
     public void merge(long epochEnd, Bytes partial) {
         Invariants.check(epochEnd > closedThrough, "a partial comes before its windows close");
         long epochStart = lane.epochStart(epochEnd - 1);
-        if (epochEnd != mergedEpochEnd) {
-            endTick();
-        }
+        merging.beginEpoch(epochStart);
         // Windows that ended in the empty epochs since the last advance must not see these rows.
         closeThrough(epochStart);
-        merging = true;
+        hasMerged = true;
         mergedEpochEnd = epochEnd;
-        QueryRun run = new QueryRun();
-        for (ByteReader in = new ByteReader(partial); in.remaining() > 0; ) {
-            int count = run.read(in, queries, writer.tallies, quietAlarms, epochStart, lateEntries);
-            for (int i = 0; i < count; i++) {
-                merge(
-                        run.entries[i].within(keys),
-                        run.queries[i].fold,
-                        Math.max(epochStart, run.queries[i].startsAt),
-                        epochStart);
-            }
-        }
+        merging.merge(partial);
     }
 
     /**
@@ -281,10 +245,8 @@ public final class Shard {
      */
     public void mergeBehind(long paneEnd, Bytes partial) {
         mergedEpochEnd = closedThrough + 1;
-        for (ByteReader in = new ByteReader(partial); in.remaining() > 0; ) {
-            PartialEntry entry = PartialEntry.read(in);
-            merge(entry, queries.get(entry.queryId()).fold, paneEnd - 1, paneEnd - 1);
-        }
+        merging.beginEpoch(paneEnd - 1);
+        merging.merge(partial);
     }
 
     public WindowGrid gridOf(long queryId) {
@@ -303,29 +265,19 @@ public final class Shard {
     }
 
     public void prepare(long epochEnd) {
-        if (!merging && schedule.firstEnd() == epochEnd) {
-            long epochStart = lane.epochStart(epochEnd - 1);
-            preparedFor = epochEnd;
-            QueryRun.forEachWarmed(schedule.first(), false, query -> {
-                query.fold.prepareWindow(query, epochStart, results);
-                query.fold.recount(room);
-            });
+        if (!hasMerged && folds.schedule.firstEnd() == epochEnd) {
+            folds.commons.worthPreparing.forEach(
+                    fold -> fold.prepare(lane.epochStart(epochEnd - 1), epochEnd, results));
         }
     }
 
     /** The windows wait for {@link #takeWindows}. */
     public void advanceTo(long time) {
-        endTick();
-        for (FoldState fold : unsettled) {
-            fold.endEpoch(results, results.hasFixedLimits(mergedEpochEnd));
-            fold.recount(room);
-            fold.queries.stream().filter(query -> query.stopped).forEach(this::unschedule);
-        }
-        unsettled.clear();
+        merging.endEpoch(results.hasFixedLimits(mergedEpochEnd));
         closeThrough(time);
-        merging = false;
+        hasMerged = false;
         results.gaps.passTime(time);
-        writer.release();
+        folds.commons.release();
     }
 
     public long closedThrough() {
@@ -339,7 +291,7 @@ public final class Shard {
 
     /** The action takes the entries that name a twin. */
     public void passLateEntriesTo(Consumer<PartialEntry> action) {
-        lateEntries = action;
+        merging.passLateEntriesTo(action);
     }
 
     /** Of those that wait for {@link #takeWindows}. */
@@ -352,7 +304,7 @@ public final class Shard {
     }
 
     public long nextWindowEnd() {
-        if (results.hasWindows() || !unsettled.isEmpty() || (quietAlarms != null && quietAlarms.isHolding())) {
+        if (results.hasWindows() || merging.isUnsettled()) {
             return closedThrough;
         }
         return Math.min(
@@ -379,11 +331,7 @@ public final class Shard {
     }
 
     public List<FoldCost> costs(long leastWork, long leastStateBytes) {
-        return folds.values().stream()
-                .filter(fold -> fold.hasCost() && (fold.allWork() >= leastWork || fold.stateBytes >= leastStateBytes))
-                .map(FoldState::cost)
-                .filter(cost -> cost.queryIds().length > 0)
-                .toList();
+        return folds.costs(leastWork, leastStateBytes);
     }
 
     /** Of the fold that the query has, unless it has left. */
@@ -393,7 +341,7 @@ public final class Shard {
     }
 
     public void restartCosts() {
-        folds.values().forEach(FoldState::restartCost);
+        folds.restartCosts();
     }
 
     /** Adds the bytes of each query's windows that wait for the next advance. */
@@ -412,83 +360,26 @@ public final class Shard {
     public void checkpoint(ByteWriter out) {
         Invariants.check(!results.hasWindows(), "a checkpoint follows an advance");
         endedStops.clear();
-        ShardCheckpoint.write(closedThrough, results, folds.values(), out);
-        writer.release();
+        ShardCheckpoint.write(closedThrough, results, folds, out);
+        folds.commons.release();
     }
 
     public void restore(Bytes bytes) {
         ShardCheckpoint checkpoint = ShardCheckpoint.CODEC.decode(bytes);
         checkpoint.restoreMishaps(results, queries, keys);
-        checkpoint.forEachFold(queries, results.losses, (fold, state) -> {
-            if (wake(fold, checkpoint.time())) {
+        checkpoint.forEachFold(folds, results.losses, (fold, state) -> {
+            if (folds.wake(fold, checkpoint.time())) {
                 fold.read(state, keys);
                 fold.recount(room);
             }
         });
         results.alarms.restore(checkpoint.alarms(), checkpoint.time());
         closeThrough(checkpoint.time());
-        writer.release();
-    }
-
-    private void endTick() {
-        if (quietAlarms != null) {
-            quietAlarms.endTick(this::mergeHeld);
-        }
-    }
-
-    private void watch(FoldState fold) {
-        if (quietAlarms != null) {
-            quietAlarms.watch(fold);
-        }
-    }
-
-    private void unwatch(FoldState fold) {
-        if (quietAlarms != null) {
-            quietAlarms.unwatch(fold, this::mergeHeld);
-        }
-    }
-
-    private void mergeHeld(PartialEntry entry) {
-        StandingQuery query = queries.get(entry.queryId());
-        long epochStart = lane.epochStart(mergedEpochEnd - 1);
-        merge(entry, query.fold, Math.max(epochStart, query.startsAt), epochStart);
-    }
-
-    private void merge(PartialEntry entry, FoldState fold, long time, long epochStart) {
-        if (entry.faults() > 0 && keys.isFirst()) {
-            for (StandingQuery query : fold.queries) {
-                results.addFaults(query, query.startsAt <= time ? entry.faults() : 0);
-            }
-        }
-        if (entry.body().length() == 0) {
-            return;
-        }
-        fold.work += entry.body().length() / WindowShard.MERGED_BYTES_PER_UNIT;
-        if (fold.wokenFor != time) {
-            fold.wokenFor = time;
-            wake(fold, time);
-        }
-        if (fold.scheduledCount > 0 && fold.merge(entry, time, epochStart)) {
-            unsettled.add(fold);
-        }
-        fold.recount(room);
-        room.check();
-    }
-
-    /** Schedules the fold's idle queries that see rows of this time. Returns whether any query wants rows. */
-    private boolean wake(FoldState fold, long time) {
-        for (int i = 0; fold.scheduledCount < fold.queries.size() && i < fold.queries.size(); i++) {
-            StandingQuery query = fold.queries.get(i);
-            if (!query.isScheduled() && !query.stopped && query.startsAt <= time) {
-                schedule.add(query, query.grid.firstEndAfter(time));
-                fold.scheduledCount++;
-            }
-        }
-        return fold.scheduledCount > 0;
+        folds.commons.release();
     }
 
     private long nextDue() {
-        return Math.min(schedule.firstEnd(), results.alarms.nextEnd());
+        return Math.min(folds.schedule.firstEnd(), results.alarms.nextEnd());
     }
 
     private void closeThrough(long time) {
@@ -496,10 +387,10 @@ public final class Shard {
         for (long end = nextDue(); end <= time && end != StandingQuery.IDLE; end = nextDue()) {
             beforeClosing.accept(end);
             results.alarms.outages.passTime(end);
-            if (schedule.firstEnd() == end) {
-                QueryRun.forEachWarmed(schedule.takeFirst(), end == preparedFor, this::closeWindow);
+            if (folds.schedule.firstEnd() == end) {
+                closeWindows(folds.schedule.takeFirst());
             }
-            results.alarms.close(end, this::unschedule);
+            results.alarms.close(end, folds::unschedule);
         }
         results.losses.tellThrough(time);
         room.check();
@@ -509,49 +400,39 @@ public final class Shard {
         closedThrough = Math.max(closedThrough, time);
     }
 
+    private void closeWindows(StandingQuery[] due) {
+        for (int from = 0; from < due.length; from += QueryRun.LENGTH) {
+            int to = Math.min(due.length, from + QueryRun.LENGTH);
+            run.warmForClose(due, from, to);
+            for (int i = from; i < to; i++) {
+                closeWindow(due[i]);
+            }
+        }
+    }
+
     private void closeWindow(StandingQuery query) {
         boolean staysOpen = !query.shed && query.nextEnd <= query.endsAt && query.fold.closeWindow(query, results);
         // A close that was broken off has left its fold over a limit, so this comes before anything is freed.
         room.check();
         if (staysOpen && !query.stopped) {
-            schedule.add(query, query.grid.firstEndAfter(query.nextEnd));
+            folds.schedule.add(query, query.grid.firstEndAfter(query.nextEnd));
             query.fold.recount(room);
         } else {
-            unschedule(query);
-        }
-    }
-
-    private void unschedule(StandingQuery query) {
-        if (query.isScheduled()) {
-            schedule.remove(query);
-            if (--query.fold.scheduledCount == 0) {
-                query.fold.clear();
-            }
-            query.fold.recount(room);
+            folds.unschedule(query);
         }
     }
 
     private void release(StandingQuery query) {
-        unschedule(query);
+        folds.unschedule(query);
         results.forget(query);
         results.alarms.remove(query);
     }
 
     private void free(StandingQuery query) {
-        queries.remove(query.id);
-        grids.release(query.grid);
-        if (query.projection != null) {
-            writer.forget(query.projection);
-        }
         if (query.stopped) {
             results.stops().stream().filter(stop -> stop.queryId() == query.id).forEach(endedStops::add);
         }
         release(query);
-        unwatch(query.fold);
-        query.fold.queries.remove(query);
-        watch(query.fold);
-        if (query.fold.queries.isEmpty()) {
-            folds.remove(query.fold.identity);
-        }
+        merging.change(query.fold, () -> folds.remove(query));
     }
 }

@@ -2,6 +2,8 @@ package dev.millrace.engine.window;
 
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.QueryStop;
+import dev.millrace.engine.group.Sections;
+import dev.millrace.engine.group.SharedTiles;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
@@ -19,7 +21,7 @@ import java.util.function.BiConsumer;
  * A shard's state between two epochs.
  *
  * @param faults the count for each of {@code faultedQueryIds}
- * @param folds for each fold that has rows: the count and ids of its queries, then the length and bytes of its state. An entry with no queries holds the {@link LossNotices}
+ * @param folds for each fold that has rows: the count and ids of its queries, then the length and bytes of its state. An entry with no queries holds the {@link LossNotices}, and one that names no real query the {@link SharedTiles}
  */
 record ShardCheckpoint(
         long time,
@@ -31,7 +33,10 @@ record ShardCheckpoint(
         Bytes folds) {
     static final Codec<ShardCheckpoint> CODEC = Codec.of(ShardCheckpoint.class);
 
-    static void write(long time, Results results, Collection<FoldState> folds, ByteWriter out) {
+    /** No query has this id. */
+    private static final long SHARED_TILES = 1L << 57;
+
+    static void write(long time, Results results, Folds folds, ByteWriter out) {
         Map<Long, Long> faults = results.faults();
         CODEC.write(
                 new ShardCheckpoint(
@@ -48,11 +53,14 @@ record ShardCheckpoint(
         Sections.write(out, section -> writeFolds(folds, results.losses, section));
     }
 
-    private static void writeFolds(Collection<FoldState> folds, LossNotices losses, ByteWriter out) {
+    private static void writeFolds(Folds folds, LossNotices losses, ByteWriter out) {
         if (losses.nextEnd() != StandingQuery.IDLE) {
             Sections.write(out.putUnsigned(0), losses::write);
         }
-        for (FoldState fold : folds) {
+        if (!folds.commons.tiles.isEmpty()) {
+            Sections.write(out.putUnsigned(1).putUnsigned(SHARED_TILES), folds.commons.tiles::write);
+        }
+        for (FoldState fold : folds.all()) {
             if (fold.scheduledCount > 0) {
                 out.putUnsigned(fold.queries.size());
                 fold.queries.forEach(query -> out.putUnsigned(query.id));
@@ -79,22 +87,27 @@ record ShardCheckpoint(
     }
 
     /** Gives each saved state with the fold of the queries that the shard has left. Release 0.3.0 shared some folds that are now several. */
-    void forEachFold(Long2ObjectMap<StandingQuery> queries, LossNotices losses, BiConsumer<FoldState, Bytes> action) {
-        for (ByteReader in = new ByteReader(folds); in.remaining() > 0; ) {
+    void forEachFold(Folds folds, LossNotices losses, BiConsumer<FoldState, Bytes> action) {
+        for (ByteReader in = new ByteReader(this.folds); in.remaining() > 0; ) {
             Set<FoldState> sharers = new LinkedHashSet<>();
             int count = in.getCount();
+            long id = 0;
             for (int left = count; left > 0; left--) {
-                StandingQuery query = queries.get(in.getUnsigned());
+                id = in.getUnsigned();
+                StandingQuery query = folds.queries.get(id);
                 if (query != null) {
                     sharers.add(query.fold);
                 }
             }
             Bytes state = in.getBytes();
             if (count == 0) {
-                losses.read(new ByteReader(state), queries);
+                losses.read(new ByteReader(state), folds.queries);
+            } else if (id == SHARED_TILES) {
+                folds.commons.tiles.beginRestore(state);
             }
             sharers.forEach(fold -> action.accept(fold, state));
         }
+        folds.commons.tiles.endRestore();
     }
 
     private static long[] unbox(Collection<Long> values) {

@@ -18,6 +18,9 @@ final class StandingQuery {
     /** Null for an alert, whose rows arrive finished. */
     final @Nullable Projection projection;
 
+    /** The numbers in its HAVING, which the projection has as columns. */
+    final long[] bounds;
+
     /** The alarm that takes this query's rows, until it stops. */
     @Nullable
     StandingAlarm alarm;
@@ -37,9 +40,13 @@ final class StandingQuery {
     /** The end of its oldest open window, and its place among the queries due then. The {@link Schedule} sets both. */
     long nextEnd = IDLE;
 
+    private long nextStart;
+
     int place;
 
-    StandingQuery(RegisteredQuery query, WindowGrid grid, FoldState fold, @Nullable Projection projection) {
+    StandingQuery(
+            RegisteredQuery query, WindowGrid grid, FoldState fold, @Nullable Projection projection, long[] bounds) {
+        this.bounds = bounds;
         id = query.id();
         startsAt = query.startsAt();
         completeFrom = query.completeFrom();
@@ -55,7 +62,12 @@ final class StandingQuery {
 
     /** Of its oldest open window. */
     long nextStart() {
-        return grid.startOf(nextEnd);
+        return nextStart;
+    }
+
+    void openThrough(long end) {
+        nextEnd = end;
+        nextStart = grid.startOf(end);
     }
 
     /** Whether its oldest open window began too early to have all its rows. */
@@ -71,17 +83,5 @@ final class StandingQuery {
     /** The earliest instant that its oldest open window sees. */
     long seesFrom() {
         return Math.max(startsAt, nextStart());
-    }
-
-    /** The first instant after this one at which the query or one of its windows starts. */
-    long paneEnd(long time) {
-        return time < startsAt ? startsAt : grid.firstStartAfter(time);
-    }
-
-    /** The latest instant at or before this one from which one of its open windows sees, if there is any. */
-    long paneStart(long time) {
-        return !isScheduled() || time < seesFrom()
-                ? Long.MIN_VALUE
-                : Math.max(startsAt, grid.lastStartAtOrBefore(time));
     }
 }

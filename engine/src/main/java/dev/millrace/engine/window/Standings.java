@@ -5,72 +5,90 @@ import dev.millrace.engine.expression.Effort;
 import dev.millrace.engine.expression.StrictEvaluator;
 import dev.millrace.engine.expression.TextBlocks;
 import dev.millrace.engine.expression.TextOrder;
+import dev.millrace.engine.group.GroupRecords;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.sql.plan.Ranking;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.booleans.BooleanArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
-import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntHeaps;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongHeaps;
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The groups of one window that passed HAVING, with what ORDER BY sorts them by. */
 final class Standings {
+    private static final SortColumn[] NO_COLUMNS = {};
+
     private final long limit;
-    private final IntComparator byKeys;
+    private final GroupRecords keys;
     private final Effort effort;
-    private List<SortColumn> columns;
-    private IntArrayList groups = new IntArrayList();
-    private final LongHeapPriorityQueue bestScores = new LongHeapPriorityQueue();
+    private final SortColumn[] columns;
+    private int[] groups = IntArrays.EMPTY_ARRAY;
+    private int size;
+
+    /** A heap of the best scores on the first sort key so far, as many as the limit, with the worst on top. */
+    private long[] bestScores = LongArrays.EMPTY_ARRAY;
+
+    private int scoreCount;
 
     /** The characters of the texts that it holds, and how many it may before the beaten entries are let go. */
     private long heldChars;
 
     private long weedAtChars = TextBlocks.BYTES / 2;
 
-    /** No two groups are equal {@code byKeys}, so the order does not depend on how they came. */
-    Standings(@Nullable Ranking ranking, IntComparator byKeys, Effort effort) {
-        this.byKeys = byKeys;
+    /** Ties go by the groups' keys, so the order does not depend on how they came. */
+    Standings(@Nullable Ranking ranking, GroupRecords keys, Effort effort) {
+        this.keys = keys;
         this.effort = effort;
         limit = ranking == null ? Long.MAX_VALUE : ranking.limit();
-        columns = ranking == null
-                ? List.of()
-                : ranking.keys().stream().map(SortColumn::new).toList();
+        columns = ranking == null ? NO_COLUMNS : new SortColumn[ranking.keys().size()];
+        for (int i = 0; ranking != null && i < columns.length; i++) {
+            columns[i] = new SortColumn(ranking.keys().get(i));
+        }
     }
 
     /** Takes in each {@code rows[i]} of a block of group rows, whose groups are given by row. */
     void add(ColumnBatch block, int[] rowGroups, int[] rows, int count, StrictEvaluator evaluator) {
-        IntArrayList kept = IntArrayList.wrap(rows, count);
-        for (int at = 0; at < columns.size(); at++) {
-            SortColumn column = columns.get(at);
+        int[] kept = rows;
+        int keptCount = count;
+        for (int at = 0; at < columns.length; at++) {
+            SortColumn column = columns[at];
             ColumnVector values = evaluator.evaluate(column.key.value(), block, rows, count);
-            if (at == 0 && !column.isText && limit > 0 && limit < groups.size() + count) {
-                kept = contenders(column.key, values, rows, count);
+            if (at == 0 && !column.isText && limit > 0 && limit < size + count) {
+                kept = new int[count];
+                keptCount = findContenders(column, values, rows, count, kept);
             }
-            column.add(values, kept.elements(), kept.size());
+            column.add(values, kept, keptCount, size);
             evaluator.release();
             recount();
         }
-        for (int i = 0; i < kept.size(); i++) {
-            groups.add(rowGroups[kept.getInt(i)]);
+        groups = IntArrays.grow(groups, size + keptCount);
+        for (int i = 0; i < keptCount; i++) {
+            groups[size++] = rowGroups[kept[i]];
         }
-        if (heldChars > weedAtChars && limit < groups.size()) {
-            weed();
+        if (heldChars > weedAtChars && limit < size) {
+            keepBest(true);
+            recount();
+            weedAtChars = Math.max(weedAtChars, heldChars + heldChars / 2);
         }
     }
 
-    private void weed() {
-        int[] best = bestEntries();
-        columns = columns.stream().map(column -> column.only(best)).toList();
-        groups = groupsOf(best);
-        recount();
-        weedAtChars = Math.max(weedAtChars, heldChars + heldChars / 2);
+    /** Puts the {@link #groups} to give in order, and returns how many they are. Nothing is added afterwards. */
+    int choose() {
+        effort.hold(-heldChars);
+        if (size > 1 || limit == 0) {
+            keepBest(false);
+        }
+        return size;
+    }
+
+    int[] groups() {
+        return groups;
     }
 
     private void recount() {
@@ -83,56 +101,51 @@ final class Standings {
         effort.check();
     }
 
-    /** Leaves out the rows that enough others have beaten on the first key alone. */
-    private IntArrayList contenders(Ranking.SortKey key, ColumnVector values, int[] rows, int count) {
-        IntArrayList contenders = new IntArrayList();
-        long flip = key.descending() ? 0 : -1;
-        long scoreOfNull = key.nullsFirst() ? Long.MAX_VALUE : Long.MIN_VALUE;
+    /** Leaves out the rows that enough others have beaten on the first key alone. Returns how many are left. */
+    private int findContenders(SortColumn first, ColumnVector values, int[] rows, int count, int[] contenders) {
+        bestScores = LongArrays.grow(bestScores, (int) Math.min(limit, scoreCount + count));
         for (int i = 0; i < count; i++) {
-            long score = values.isNull(rows[i]) ? scoreOfNull : OrderedLongs.of(values, rows[i]) ^ flip;
-            if (bestScores.size() < limit || score >= bestScores.firstLong()) {
-                contenders.add(rows[i]);
-                bestScores.enqueue(score);
-                if (bestScores.size() > limit) {
-                    bestScores.dequeueLong();
+            long score = first.score(values, rows[i]);
+            if (scoreCount < limit) {
+                bestScores[scoreCount++] = score;
+                LongHeaps.upHeap(bestScores, scoreCount, scoreCount - 1, null);
+            } else if (score > bestScores[0]) {
+                bestScores[0] = score;
+                LongHeaps.downHeap(bestScores, scoreCount, 0, null);
+            }
+        }
+        int found = 0;
+        for (int i = 0; i < count; i++) {
+            contenders[found] = rows[i];
+            found += 1 + OrderedLongs.maskIfLess(first.score(values, rows[i]), bestScores[0]);
+        }
+        return found;
+    }
+
+    /** Keeps as many entries as the limit allows, best first. */
+    private void keepBest(boolean hasMore) {
+        int kept = (int) Math.min(limit, size);
+        int[] best = new int[kept];
+        Arrays.setAll(best, entry -> entry);
+        if (kept > 0 && kept < size) {
+            IntComparator worstFirst = (worse, better) -> compare(better, worse);
+            IntHeaps.makeHeap(best, kept, worstFirst);
+            for (int entry = kept; entry < size; entry++) {
+                if (compare(entry, best[0]) < 0) {
+                    best[0] = entry;
+                    IntHeaps.downHeap(best, kept, 0, worstFirst);
                 }
             }
         }
-        return contenders;
-    }
-
-    /** The groups to give, in order. Nothing is added afterwards. */
-    IntArrayList best() {
-        effort.hold(-heldChars);
-        if (columns.isEmpty() && limit >= groups.size()) {
-            if (groups.size() > 1) {
-                groups.sort(byKeys);
-            }
-            return groups;
+        IntArrays.stableSort(best, this::compare);
+        for (int i = 0; hasMore && i < columns.length; i++) {
+            columns[i] = columns[i].only(best);
         }
-        return groupsOf(bestEntries());
-    }
-
-    private IntArrayList groupsOf(int[] entries) {
-        return IntArrayList.wrap(Arrays.stream(entries).map(groups::getInt).toArray());
-    }
-
-    private int[] bestEntries() {
-        IntComparator order = this::compare;
-        IntHeapPriorityQueue worstFirst = new IntHeapPriorityQueue(order.reversed());
-        for (int entry = 0; limit > 0 && entry < groups.size(); entry++) {
-            if (worstFirst.size() < limit) {
-                worstFirst.enqueue(entry);
-            } else if (order.compare(entry, worstFirst.firstInt()) < 0) {
-                worstFirst.dequeueInt();
-                worstFirst.enqueue(entry);
-            }
+        for (int i = 0; i < kept; i++) {
+            best[i] = groups[best[i]];
         }
-        int[] best = new int[worstFirst.size()];
-        for (int place = best.length - 1; place >= 0; place--) {
-            best[place] = worstFirst.dequeueInt();
-        }
-        return best;
+        groups = best;
+        size = kept;
     }
 
     private int compare(int one, int other) {
@@ -142,16 +155,18 @@ final class Standings {
                 return order;
             }
         }
-        return byKeys.compare(groups.getInt(one), groups.getInt(other));
+        return keys.compareKeys(groups[one], groups[other]);
     }
 
     /** One sort key's value for each entry. */
     private static final class SortColumn {
+        private static final String[] NO_TEXTS = {};
+
         final Ranking.SortKey key;
-        private final boolean isText;
-        private final BitSet nulls = new BitSet();
-        private final LongArrayList numbers = new LongArrayList();
-        private final List<String> texts = new ArrayList<>();
+        final boolean isText;
+        private boolean[] nulls = BooleanArrays.EMPTY_ARRAY;
+        private long[] numbers = LongArrays.EMPTY_ARRAY;
+        private String[] texts = NO_TEXTS;
         long chars;
 
         SortColumn(Ranking.SortKey key) {
@@ -159,44 +174,63 @@ final class Standings {
             isText = key.value().type() == ColumnType.VARCHAR;
         }
 
-        void add(ColumnVector values, int[] rows, int count) {
+        /** For a number. The better of two rows never has the lower one. */
+        long score(ColumnVector values, int row) {
+            if (values.isNull(row)) {
+                return key.nullsFirst() ? Long.MAX_VALUE : Long.MIN_VALUE;
+            }
+            return OrderedLongs.of(values, row) ^ (key.descending() ? 0 : -1);
+        }
+
+        /** As the entries from {@code first} on. */
+        void add(ColumnVector values, int[] rows, int count, int first) {
+            makeRoom(first + count);
             for (int i = 0; i < count; i++) {
-                nulls.set(numbers.size() + texts.size(), values.isNull(rows[i]));
+                nulls[first + i] = values.isNull(rows[i]);
                 if (isText) {
-                    addText(values.isNull(rows[i]) ? "" : values.texts[rows[i]]);
+                    setText(first + i, values.isNull(rows[i]) ? "" : values.texts[rows[i]]);
                 } else {
-                    numbers.add(OrderedLongs.of(values, rows[i]));
+                    numbers[first + i] = OrderedLongs.of(values, rows[i]);
                 }
             }
         }
 
         SortColumn only(int[] entries) {
             SortColumn kept = new SortColumn(key);
+            kept.makeRoom(entries.length);
             for (int at = 0; at < entries.length; at++) {
-                kept.nulls.set(at, nulls.get(entries[at]));
+                kept.nulls[at] = nulls[entries[at]];
                 if (isText) {
-                    kept.addText(texts.get(entries[at]));
+                    kept.setText(at, texts[entries[at]]);
                 } else {
-                    kept.numbers.add(numbers.getLong(entries[at]));
+                    kept.numbers[at] = numbers[entries[at]];
                 }
             }
             return kept;
         }
 
-        private void addText(String text) {
-            texts.add(text);
-            chars += text.length();
-        }
-
         int compare(int one, int other) {
-            if (nulls.get(one) || nulls.get(other)) {
-                int nullsLast = Boolean.compare(nulls.get(one), nulls.get(other));
+            if (nulls[one] || nulls[other]) {
+                int nullsLast = Boolean.compare(nulls[one], nulls[other]);
                 return key.nullsFirst() ? -nullsLast : nullsLast;
             }
-            int rising = isText
-                    ? TextOrder.compare(texts.get(one), texts.get(other))
-                    : Long.compare(numbers.getLong(one), numbers.getLong(other));
+            int rising =
+                    isText ? TextOrder.compare(texts[one], texts[other]) : Long.compare(numbers[one], numbers[other]);
             return key.descending() ? -rising : rising;
+        }
+
+        private void makeRoom(int entries) {
+            nulls = BooleanArrays.grow(nulls, entries);
+            if (isText) {
+                texts = ObjectArrays.grow(texts, entries);
+            } else {
+                numbers = LongArrays.grow(numbers, entries);
+            }
+        }
+
+        private void setText(int entry, String text) {
+            texts[entry] = text;
+            chars += text.length();
         }
     }
 }

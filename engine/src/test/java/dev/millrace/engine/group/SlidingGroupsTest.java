@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.aggregate.StateKind;
+import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.Aggregate;
+import dev.millrace.sql.plan.Cadence;
+import dev.millrace.sql.plan.Timing;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -62,7 +65,7 @@ class SlidingGroupsTest implements Sliding {
             }
             now++;
             long neededFrom = neededFrom();
-            groups.tidy(neededFrom, true, scratch);
+            groups.tidy(now, true, scratch);
             rows.removeIf(row -> row.time < neededFrom);
             readers.stream()
                     .filter(reader -> now % reader.slide == 0)
@@ -74,17 +77,20 @@ class SlidingGroupsTest implements Sliding {
     }
 
     @Override
-    public long paneStart(long time) {
-        return readers.stream()
-                .filter(reader -> reader.startOfOpenWindow(now) <= time)
-                .mapToLong(reader -> time - Math.floorMod(time + reader.size, reader.slide))
-                .max()
-                .orElse(Long.MIN_VALUE);
+    public Grids grids() {
+        return new Grids(readers.stream()
+                .map(reader -> WindowGrid.of(new Cadence(reader.slide, reader.size, Timing.PLAIN)))
+                .collect(Collectors.toSet()));
     }
 
     @Override
-    public int firstSegment(int tile, int most) {
-        return 1 + tile * 7 % most;
+    public long queryStartBy(long time) {
+        return Long.MIN_VALUE;
+    }
+
+    @Override
+    public long seed() {
+        return 7;
     }
 
     private long neededFrom() {
@@ -96,7 +102,7 @@ class SlidingGroupsTest implements Sliding {
 
     private void add(Row row) {
         rows.add(row);
-        groups.moveTo(now, paneStart(now), neededFrom(), scratch);
+        groups.moveTo(grids().at(now), Long.MIN_VALUE, scratch);
         ByteWriter body = new ByteWriter()
                 .putBytes(new ByteWriter().putBytes(keyOf(row.key)).view());
         new BodyMerger()

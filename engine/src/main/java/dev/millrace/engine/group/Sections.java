@@ -1,4 +1,4 @@
-package dev.millrace.engine.window;
+package dev.millrace.engine.group;
 
 import dev.millrace.records.wire.ByteWriter;
 import java.util.function.Consumer;

@@ -1,0 +1,50 @@
+package dev.millrace.engine.group;
+
+import dev.millrace.engine.aggregate.Cells;
+import dev.millrace.engine.aggregate.Tile;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Every group's total from some time on. */
+final class Suffix extends Cells {
+    long[] filled = new long[1];
+    long start = SlidingGroups.NEVER;
+
+    /** The newest pane is in it too. Its window is closing, so it is not needed again once anything changes. */
+    boolean whole;
+
+    @Nullable
+    Suffix next;
+
+    /** The words after these hold anything. */
+    private int usedWords;
+
+    Suffix() {
+        super(0);
+    }
+
+    @Override
+    public long retainedBytes() {
+        return super.retainedBytes() + (long) Long.BYTES * filled.length;
+    }
+
+    void empty(int groups, int wordCount) {
+        Arrays.fill(filled, 0);
+        detachAll();
+        usedWords = 0;
+        cover(groups, wordCount);
+    }
+
+    /** The totals so far stay. */
+    void cover(int groups, int wordCount) {
+        if (filled.length <= groups / Tile.SLOTS) {
+            filled = LongArrays.grow(filled, 1 + groups / Tile.SLOTS);
+        }
+        if (capacity() < groups * wordCount) {
+            resize((groups + groups / 8) * wordCount);
+        }
+        clear(usedWords, groups * wordCount);
+        usedWords = groups * wordCount;
+    }
+}
