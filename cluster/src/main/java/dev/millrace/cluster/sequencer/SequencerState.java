@@ -334,7 +334,9 @@ public final class SequencerState {
         } else if (submission instanceof Submission.RaiseFloor raise) {
             raiseFloor(raise);
         } else if (submission instanceof Submission.RaiseReaches raise) {
-            raiseReaches(raise.reaches());
+            view.shardMap().raiseReaches(raise.reaches(), this::make);
+        } else if (submission instanceof Submission.RenewLease renewal) {
+            view.shardMap().leases().renew(renewal, this::make);
         } else if (submission instanceof Submission.Unfoldable unfoldable) {
             SplitRule.stopsFor(unfoldable, view).forEach(stop -> registry.stop(stop, this::make));
         } else if (submission instanceof Submission.Recall recall) {
@@ -361,13 +363,6 @@ public final class SequencerState {
         ShardMap map = view.shardMap();
         if (raise.time() > map.floorOf(raise.shard()) && map.mayRaiseFloor(raise.shard(), raise.time())) {
             make(new Change.FloorRaised(raise.shard(), raise.time()));
-        }
-    }
-
-    private void raiseReaches(List<Reach> reaches) {
-        List<Reach> news = reaches.stream().filter(view.shardMap()::isNews).toList();
-        if (!news.isEmpty()) {
-            make(new Change.ReachesRaised(news));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.shards;
 
+import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.storage.SealedFile;
@@ -29,10 +30,15 @@ import org.jspecify.annotations.Nullable;
  * <p>A dropped query still owes its last windows. It becomes a <em>suspect</em> once this node has started several times without
  * getting through them, or a founding shard has stood in one step for long. No replica here runs a suspect. It is split off from any
  * other queries, and its fork stands still until the leader gives it up for being late, unless the other replicas finish it.
+ *
+ * <p>Windows that a node may have given just before it died cannot be given up. They are tried more often, and then their fork stands
+ * still too, so that the status names it as stuck.
  */
 final class DroppedWork {
     /** A node may be killed once or twice in a replay through no fault of a query's. */
     private static final int MOST_TRIES = 3;
+
+    private static final int MOST_TRIES_IN_DOUBT = 8;
 
     private static final long REVIEW_GAP_MS = 250;
 
@@ -145,18 +151,21 @@ final class DroppedWork {
 
     /** The shards here that have yet to work through the query's last records. Work that some replica has done before does not count. */
     private List<ShardId> owing(QueryInfo query, Map<ShardId, Replica> replicas) {
-        if (query.endsAt() <= view.cut().time() || view.catalog().stop(query.id()) != null) {
+        Change.QueryStopped stopped = view.catalog().stop(query.id());
+        long end = stopped == null ? query.endsAt() : stopped.stop().at() - 1;
+        if (end <= view.cut().time() || (stopped != null && end <= query.startsAt())) {
             return List.of();
         }
         return map.at(query, Stay.STILL_THERE).stream()
                 .map(Stay::shard)
                 .filter(shard -> replicas.containsKey(shard)
                         && !map.isFinished(shard)
-                        && map.fitsThrough(shard) < query.endsAt()
+                        && map.fitsThrough(shard) < end
+                        && (stopped == null || end <= map.leases().mayHaveGivenThrough(shard))
                         && shard.lane()
                                         .epochStart(Objects.requireNonNull(replicas.get(shard))
                                                 .resultsThrough())
-                                < query.endsAt())
+                                < end)
                 .toList();
     }
 
@@ -164,14 +173,20 @@ final class DroppedWork {
         Map<ShardId, List<Long>> suspects = new LinkedHashMap<>();
         tries.forEach((id, count) -> {
             QueryInfo query = view.catalog().query(id);
-            if (query != null && count > (triedSinceStart.contains(id) ? MOST_TRIES : MOST_TRIES - 1)) {
-                owing(query, replicas)
+            int failed = triedSinceStart.contains(id) ? count - 1 : count;
+            if (query != null && failed >= MOST_TRIES) {
+                owing(query, replicas).stream()
+                        .filter(shard -> !shard.isForked() || mayBeGivenUp(query) || failed >= MOST_TRIES_IN_DOUBT)
                         .forEach(shard -> suspects.computeIfAbsent(shard, absent -> new ArrayList<>())
                                 .add(id));
             }
         });
         held.clear();
         suspects.forEach(this::hold);
+    }
+
+    private boolean mayBeGivenUp(QueryInfo query) {
+        return view.catalog().stop(query.id()) == null && map.givenThrough(query).orElse(0) < query.endsAt();
     }
 
     /** Where they cannot be parted from the other queries, those must not wait for ever. */

@@ -80,9 +80,10 @@ final class FailedSteps {
     }
 
     private Submission.Outgrown requestFor(long[] queryIds, long bytes, List<Bytes> keyBounds, boolean isAtLimit) {
+        // A step of any size may find no room, so this one may have been given.
         return new Submission.Outgrown(
                 shard,
-                shard.lane().epochEnd(map.fitsThrough(shard)),
+                shard.lane().epochEnd(isAtLimit ? map.leases().mayHaveGivenThrough(shard) : map.fitsThrough(shard)),
                 context.environment().memory().pieceBytes(),
                 0,
                 isAtLimit,

@@ -310,7 +310,7 @@ final class Replica {
         long opensAt = start.time() <= edge() ? edge() : opensLate ? start.time() : 0;
         if (opensAt > 0) {
             // It opens late, and has no earlier results for anyone to wait for.
-            host.results(0, opensAt, ResultBlock.EMPTY, List.of());
+            host.results(0, opensAt, ResultBlock.EMPTY, 0, List.of());
         }
         ShardRun started = new ShardRun(shard, start, inbox, context, leeway, host);
         run = started;
@@ -388,10 +388,10 @@ final class Replica {
 
         /** A run that starts before its edge, or again from its checkpoint, first gives what is not wanted. */
         @Override
-        public void results(long from, long to, ResultBlock block, List<QueryStop> stops) {
+        public void results(long from, long to, ResultBlock block, long stateBytes, List<QueryStop> stops) {
             if (isCurrent()) {
                 noteClosed(block);
-                gate.pass(from == 0 && block.windowCount() == 0 ? 0 : to, block, () -> append(from, to, block, stops));
+                gate.pass(from == 0 && block.windowCount() == 0 ? 0 : to, block, stateBytes, () -> append(from, to, block, stops));
             }
         }
 

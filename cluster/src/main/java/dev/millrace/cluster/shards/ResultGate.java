@@ -12,7 +12,7 @@ import java.util.Deque;
 
 /**
  * Sees to it that no stop is dated before a result that a replica has given. Results wait here until the log has their place, since a
- * replica may die at any moment, and then cannot say how far it had come.
+ * replica may die at any moment, and then cannot say how far it had come. As a rule it has that already, in the node's {@link OwnLease}.
  */
 final class ResultGate {
     private static final int MOST_WAITING = 256;
@@ -32,22 +32,23 @@ final class ResultGate {
         memory = context.share(MemoryUse.RESULTS).newHolding();
     }
 
-    /** Runs the action once the results through this time may be given. */
-    void pass(long through, ResultBlock results, Runnable give) {
+    /** Runs the action once the results through this time may be given. The shard held so many bytes as it made them. */
+    void pass(long through, ResultBlock results, long stateBytes, Runnable give) {
         boolean hasWindows = results.windowCount() > 0;
-        pass(through, hasWindows, hasWindows ? BlockBuilder.bytesOf(results) : 0, give);
+        pass(through, hasWindows, hasWindows ? BlockBuilder.bytesOf(results) : 0, stateBytes, give);
     }
 
     /** The same for windows that are on disk. They count as a whole piece, so that no more are made meanwhile. */
     void passSpilled(long through, Runnable give) {
-        pass(through, true, context.environment().memory().pieceBytes(), give);
+        pass(through, true, context.environment().memory().pieceBytes(), Long.MAX_VALUE, give);
     }
 
-    private void pass(long through, boolean hasWindows, long bytes, Runnable give) {
+    private void pass(long through, boolean hasWindows, long bytes, long stateBytes, Runnable give) {
         long edge = shard.lane().epochStart(through);
         // The other slices' windows go out on a slice's word that it has none.
         boolean isNews = edge > map.fitsThrough(shard)
-                && (hasWindows || !map.keysOf(shard).isAll());
+                && (hasWindows || !map.keysOf(shard).isAll())
+                && !context.lease().tryToGive(shard, edge, stateBytes, bytes);
         if (isNews) {
             context.reaches().raise(new Reach(shard, edge));
         }
@@ -80,6 +81,10 @@ final class ResultGate {
     }
 
     private void enqueue(Waiting last) {
+        if (waiting.isEmpty() && last.needsReach() == 0) {
+            last.then().run();
+            return;
+        }
         waiting.add(last);
         memory.resize(memory.bytes() + last.bytes());
         review();

@@ -100,7 +100,7 @@ final class StepLimits {
 
     Limits limitsAfter(long from, long heldBytes) {
         boolean isFinal = !divisible || leeway.isRelaxed(from) || !map.canSplit(shard, from + 1);
-        if (from < Math.max(1, isFinal ? map.fitsThrough(shard) : map.floorOf(shard))) {
+        if (from < Math.max(1, isFinal ? owedThrough() : map.floorOf(shard))) {
             return limitsOfAReplay();
         }
         MemoryAccount memory = context.environment().memory();
@@ -125,6 +125,10 @@ final class StepLimits {
                 true,
                 false,
                 !alone);
+    }
+
+    private long owedThrough() {
+        return map.leases().owedThrough(shard, context.environment().memory().indivisiblePieceBytes());
     }
 
     /** Some replica has closed these epochs, but perhaps only in short steps. */
@@ -173,7 +177,7 @@ final class StepLimits {
         } else if (lapses.element().mayRetry()) {
             retry(lapses.element());
         } else if (lapses.element().from()
-                < (lapses.element().atLimit() ? map.fitsThrough(shard) : map.floorOf(shard))) {
+                < (lapses.element().atLimit() ? owedThrough() : map.floorOf(shard))) {
             // Another replica got through, so no split can be dated early enough.
             restart.run();
         } else if (!asking && context.view().time() >= askAt && map.hasCheckpoints(shard)) {

@@ -56,7 +56,8 @@ final class Windows {
 
     /** Where a run of a shard sends what it makes. */
     interface Output {
-        void results(long from, long to, ResultBlock results, List<QueryStop> stops);
+        /** {@code stateBytes} is the most that the shard held at either end of the step. */
+        void results(long from, long to, ResultBlock results, long stateBytes, List<QueryStop> stops);
 
         void results(long from, long to, Spill results, List<QueryStop> stops);
 
@@ -75,6 +76,7 @@ final class Windows {
     private record Advanced(
             ResultBlock results,
             @Nullable Spill spill,
+            long stateBytes,
             long nextWindowEnd,
             List<QueryStop> stops,
             List<Long> holdingBack,
@@ -82,7 +84,7 @@ final class Windows {
             List<Outgrowth> outgrown) {
         /** What may be kept, in no account, until the next advance. */
         Advanced withoutResults() {
-            return new Advanced(ResultBlock.EMPTY, null, nextWindowEnd, stops, holdingBack, faults, List.of());
+            return new Advanced(ResultBlock.EMPTY, null, stateBytes, nextWindowEnd, stops, holdingBack, faults, List.of());
         }
     }
 
@@ -126,7 +128,7 @@ final class Windows {
     private boolean wasBusy;
 
     private @Nullable QueryTally tally;
-    private Advanced latest = new Advanced(ResultBlock.EMPTY, null, 0, List.of(), List.of(), Map.of(), List.of());
+    private Advanced latest = new Advanced(ResultBlock.EMPTY, null, 0, 0, List.of(), List.of(), Map.of(), List.of());
 
     Windows(
             ShardId id,
@@ -372,6 +374,7 @@ final class Windows {
                     return new Advanced(
                             spill == null ? results : ResultBlock.EMPTY,
                             spill,
+                            Math.max(closingBytes, settledBytes),
                             shard.nextWindowEnd(),
                             stops.asOf(to),
                             shard.holdingBack(),
@@ -576,7 +579,7 @@ final class Windows {
     private void report(long to, ResultBlock results) {
         long from = reportedThrough;
         reportedThrough = to;
-        output.results(from, to, results, latest.stops());
+        output.results(from, to, results, latest.stateBytes(), latest.stops());
     }
 
     private void step(Runnable step) {

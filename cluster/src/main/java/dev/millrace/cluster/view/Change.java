@@ -81,7 +81,8 @@ public sealed interface Change
                 Change.TimersMarked,
                 Change.AuditFiled,
                 Change.LossToldFrom,
-                Change.DelaysKept {
+                Change.DelaysKept,
+                Change.LeaseRenewed {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -235,6 +236,8 @@ public sealed interface Change
     record FloorRaised(ShardId shard, long time) implements Change {}
 
     record ReachesRaised(List<Reach> reaches) implements Change {}
+
+    record LeaseRenewed(Lease lease) implements Change {}
 
     /** The period that batches and ticks share. */
     record PaceChanged(long periodMs) implements Change {}

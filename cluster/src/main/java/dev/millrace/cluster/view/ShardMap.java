@@ -1,5 +1,6 @@
 package dev.millrace.cluster.view;
 
+import java.util.function.Consumer;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.Twin;
 import dev.millrace.engine.time.Edition;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A shard has a <em>floor</em>: no replica saves a later checkpoint. Every split is dated at its parent's floor, so a child can
  * always start from what is on the parent's disks.
  *
- * <p>It also has a <em>reach</em>: no replica gives later results. No stop is dated before it, so none takes back a window.
+ * <p>It also has a <em>reach</em>: no replica gives later results, but under one of the {@link Leases}. No stop is dated before either, so
+ * none takes back a window.
  */
 public final class ShardMap {
     /** Forks split no further once the cluster has this many that are not retired. */
@@ -36,14 +38,15 @@ public final class ShardMap {
     /** A founding shard that could shed nothing would hold up all its queries. */
     private static final int MORE_FORKS_FOR_BYSTANDERS = 512;
 
-    /** Before the fourth edition a founding shard had no reach. Its replicas had so long after a split to tell what they had given. */
-    private static final long REACH_TOLD_WITHIN_MS = 2000;
+    /** A founding shard's replicas have so long after a split to tell what they had given. */
+    static final long REACH_TOLD_WITHIN_MS = 2000;
 
     private static final int LEAST_SLICES = 8;
     private static final int SLICES_PER_NODE = 2;
     private static final int MORE_SLICES_AT_LIMIT = 4;
 
     private final ClusterView view;
+    private final Leases leases;
     private final TreeMap<Integer, Fork> forks = new TreeMap<>();
     private final Map<Integer, Fork.Stage> stages = new TreeMap<>();
     private final Long2ObjectMap<List<Fork>> forksByQuery = new Long2ObjectOpenHashMap<>();
@@ -57,6 +60,11 @@ public final class ShardMap {
 
     ShardMap(ClusterView view) {
         this.view = view;
+        leases = new Leases(view, this);
+    }
+
+    public Leases leases() {
+        return leases;
     }
 
     /** Those that are not retired, oldest first. */
@@ -143,13 +151,30 @@ public final class ShardMap {
                     && fork.splitAt() > view.time() - REACH_TOLD_WITHIN_MS) {
                 return OptionalLong.empty();
             }
+            if (leases.awaitsWordOn(stay.shard())) {
+                return OptionalLong.empty();
+            }
             if (stay.shard().isForked()) {
-                through = Math.min(through, fitsThrough(stay.shard()));
+                long inDoubt = Math.min(leases.mayHaveGivenThrough(stay.shard()), lastPlaceOf(query));
+                through = Math.min(through, Math.max(fitsThrough(stay.shard()), inDoubt));
             }
         }
         return UpgradeReplay.forbidsStop(query, through, view)
                 ? OptionalLong.empty()
                 : OptionalLong.of(Math.max(through, query.registration().startsAt()));
+    }
+
+    private static long lastPlaceOf(QueryInfo query) {
+        boolean hasPlacesInEpochs = query.hasTwin() || query.registration().isAlarm();
+        return hasPlacesInEpochs ? query.endsAt() : query.shard().lane().epochStart(query.endsAt());
+    }
+
+    /** Makes a change of those that are news. */
+    public void raiseReaches(List<Reach> told, Consumer<Change> make) {
+        List<Reach> news = told.stream().filter(this::isNews).toList();
+        if (!news.isEmpty()) {
+            make.accept(new Change.ReachesRaised(news));
+        }
     }
 
     /** Whether the view would change by it. */
@@ -373,6 +398,7 @@ public final class ShardMap {
         }
         floors.forEach((shard, time) -> changes.add(new Change.FloorRaised(shard, time)));
         reaches.forEach((shard, time) -> changes.add(new Change.ReachesRaised(List.of(new Reach(shard, time)))));
+        leases.snapshot(changes);
         return changes;
     }
 
@@ -383,6 +409,7 @@ public final class ShardMap {
         childrenByParent.clear();
         floors.clear();
         reaches.clear();
+        leases.clear();
         unretired = null;
         changedAt = 0;
     }

@@ -36,7 +36,9 @@ final class ShardPart implements ViewPart {
         changes.on(Change.FloorRaised.class, raised -> map.raiseFloor(raised.shard(), raised.time()));
         changes.on(Change.ReachesRaised.class, raised -> raised.reaches().forEach(map::raise));
         changes.on(Change.QueryStopped.class, stopped -> map.noteChange(stopped.time()));
+        changes.on(Change.LeaseRenewed.class, renewed -> map.leases().put(renewed.lease()));
         changes.on(Change.Cut.class, cut -> map.forgetRetired());
+        changes.on(Change.Cut.class, cut -> map.leases().forgetThrough(cut.time()));
     }
 
     @Override

@@ -32,7 +32,8 @@ public sealed interface Submission
                 Submission.Recall,
                 Submission.LateAsUsual,
                 Submission.Behind,
-                Submission.StampedBatch {
+                Submission.StampedBatch,
+                Submission.RenewLease {
     /** Changes nothing. Its receipt is a tick that was committed after it was made. */
     record Barrier() implements Submission {}
 
@@ -119,6 +120,9 @@ public sealed interface Submission
 
     /** The answer is in the view: see {@link ShardMap#reachOf}. */
     record RaiseReaches(List<Reach> reaches) implements Submission {}
+
+    /** With what was given under earlier leases. For a fork, that is what the founding shard had given when the holder saw the split */
+    record RenewLease(Lease lease, List<Reach> given) implements Submission {}
 
     /**
      * A piece of a shard's work for one epoch has passed its budget. The costliest folds are split off, or a lone one is split by key.
