@@ -1,5 +1,6 @@
 package dev.millrace.cluster.results;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -16,14 +17,9 @@ final class ChunkWriter {
     /** Besides its rows, and with its part of the directories. */
     static final long MOST_BYTES_PER_WINDOW = 64;
 
-    private static final class Run {
-        final ByteWriter windows = new ByteWriter();
-        long lastEnd;
-    }
-
     private final SegmentFile file;
     private final Spans.Span span;
-    private final Long2ObjectMap<Run> runs = new Long2ObjectOpenHashMap<>();
+    private final List<StoredWindow> windows = new ArrayList<>();
     private final ByteWriter note = new ByteWriter();
 
     ChunkWriter(SegmentFile file, Spans.Span span) {
@@ -31,44 +27,47 @@ final class ChunkWriter {
         this.span = span;
     }
 
-    /** Each query's windows must come in order. */
+    /** Each query's windows must come in order. Small ones are not copied until the end. */
     void add(StoredWindow window) {
-        Run run = runs.computeIfAbsent(window.queryId(), queryId -> new Run());
-        run.lastEnd = window.end();
-        Bytes body = window.length() > StoredWindow.LARGE_BYTES
-                ? window.lyingAt(file.appendInBlocks(window.body())).body()
-                : window.body();
-        note.truncate(0);
-        if (window.note() != null) {
-            window.note().write(note);
-        }
-        run.windows
-                .putUnsigned(window.place() - span.from())
-                .putUnsigned(window.rowCount())
-                .putUnsigned(note.size() + body.length())
-                .putRaw(note.view())
-                .putRaw(body);
+        windows.add(window.length() > StoredWindow.LARGE_BYTES ? window.lyingAt(file.appendInBlocks(window.body())) : window);
     }
 
     Chunk finish() {
-        long[] queryIds = runs.keySet().toLongArray();
-        Arrays.sort(queryIds);
+        windows.sort((one, other) -> Long.compare(one.queryId(), other.queryId()));
+        LongArrayList queryIds = new LongArrayList();
+        LongArrayList lastEnds = new LongArrayList();
         List<Chunk.Page> pages = new ArrayList<>();
-        for (int next = 0; next < queryIds.length; ) {
-            long first = queryIds[next];
-            ByteWriter page = new ByteWriter();
-            for (; next < queryIds.length && page.size() < PAGE_BYTES; next++) {
-                page.putUnsigned(queryIds[next])
-                        .putBytes(runs.get(queryIds[next]).windows.view());
+        ByteWriter page = new ByteWriter();
+        ByteWriter run = new ByteWriter();
+        for (int next = 0; next < windows.size(); page.truncate(0)) {
+            long first = windows.get(next).queryId();
+            for (; next < windows.size() && page.size() < PAGE_BYTES; run.truncate(0)) {
+                long queryId = windows.get(next).queryId();
+                while (next < windows.size() && windows.get(next).queryId() == queryId) {
+                    write(windows.get(next++), run);
+                }
+                page.putUnsigned(queryId).putBytes(run.view());
+                queryIds.add(queryId);
+                lastEnds.add(windows.get(next - 1).end());
             }
-            pages.add(new Chunk.Page(first, queryIds[next - 1], file.append(page.view())));
+            pages.add(new Chunk.Page(first, queryIds.topLong(), file.append(page.view())));
         }
-        long[] lastEnds =
-                Arrays.stream(queryIds).map(id -> runs.get(id).lastEnd).toArray();
         return new Chunk(
                 span.from(),
                 span.to(),
                 file.append(Chunk.Directory.class, new Chunk.Directory(pages)),
-                file.append(LastWindows.class, new LastWindows(queryIds, lastEnds)));
+                file.append(LastWindows.class, new LastWindows(queryIds.toLongArray(), lastEnds.toLongArray())));
+    }
+
+    private void write(StoredWindow window, ByteWriter run) {
+        note.truncate(0);
+        if (window.note() != null) {
+            window.note().write(note);
+        }
+        run.putUnsigned(window.place() - span.from())
+                .putUnsigned(window.rowCount())
+                .putUnsigned(note.size() + window.body().length())
+                .putRaw(note.view())
+                .putRaw(window.body());
     }
 }

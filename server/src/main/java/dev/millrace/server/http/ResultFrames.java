@@ -1,5 +1,7 @@
 package dev.millrace.server.http;
 
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.records.WindowFrames;
@@ -11,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a subscription's windows as {@link WindowFrames}, and leaves its other lines to {@link ResultText}. */
 final class ResultFrames {
-    private final Map<Long, Integer> numbers = new HashMap<>();
+    private static final int FEW_BYTES = 1 << 10;
+
+    private final Long2IntMap numbers = new Long2IntOpenHashMap();
     private final ByteWriter head = new ByteWriter();
     private long bytesToCome;
     private @Nullable RawText rows;
@@ -37,8 +41,8 @@ final class ResultFrames {
             return false;
         }
         head.truncate(0);
-        Integer number = numbers.get(window.query().id());
-        if (number == null) {
+        int number = numbers.getOrDefault(window.query().id(), -1);
+        if (number < 0) {
             number = numbers.size();
             numbers.put(window.query().id(), number);
             new WindowFrames.Query(
@@ -48,8 +52,12 @@ final class ResultFrames {
         bytesToCome = window.moreBytes();
         new WindowFrames.Head(number, window.start(), window.end(), window.isPartial(), window.gap(), window.rowCount())
                 .write((int) (window.rows().length() + bytesToCome), head);
+        if (window.rows().length() <= FEW_BYTES) {
+            head.putRaw(window.rows());
+        } else {
+            rows = new RawText(window.rows());
+        }
         RawText.write(head.view(), out);
-        rows = new RawText(window.rows());
         return true;
     }
 }
