@@ -1,15 +1,14 @@
 package dev.millrace.simulator;
 
-import dev.millrace.engine.Lane;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.simulator.fleet.Host;
-import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.cluster.Node;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.view.ShardMap;
-import java.util.List;
+import dev.millrace.engine.Lane;
+import dev.millrace.simulator.fleet.Host;
+import dev.millrace.simulator.fleet.Shape;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,7 +59,9 @@ class LeaseTest {
         scene.await(scene.node(0).acceptLoss());
         scene.world.runFor(30_000);
 
-        assertThat(map(scene, 0).forks()).isNotEmpty().allMatch(fork -> map(scene, 0).isFinished(fork.shard()));
+        assertThat(map(scene, 0).forks())
+                .isNotEmpty()
+                .allMatch(fork -> map(scene, 0).isFinished(fork.shard()));
     }
 
     @Test
@@ -75,12 +76,16 @@ class LeaseTest {
     @Test
     void aStepThatNoLeaseAllowsIsStoppedThoughAHolderHasJustDied() {
         Scene scene = new Scene(Shape.ofNodes(3).withHeap(8 << 20), "SELECT id, RPAD('', 1000) AS t FROM s");
-        int leader = scene.fleet.hosts().stream().map(Host::address).toList().indexOf(status(scene, 0).leader());
+        int leader = scene.fleet.hosts().stream()
+                .map(Host::address)
+                .toList()
+                .indexOf(status(scene, 0).leader());
         scene.subscribe(leader);
         scene.world.runFor(2000);
 
         scene.machine((leader + 1) % 3).kill();
-        long acceptedAt = scene.await(scene.ingest(leader, LongStream.range(0, 4000))).acceptedAt();
+        long acceptedAt =
+                scene.await(scene.ingest(leader, LongStream.range(0, 4000))).acceptedAt();
         scene.world.runUntil(() -> scene.lines.stream().anyMatch(ResultLine.Stopped.class::isInstance), 20_000);
 
         ShardMap map = map(scene, leader);
@@ -95,7 +100,14 @@ class LeaseTest {
         scene.world.runFor(2000);
         // So slow that the query is dropped while its last window is being worked out.
         scene.fleet.hosts().forEach(host -> host.machine().setCpuTaskMicros(60_000));
-        Lane lane = ((Node) scene.node(0)).view().catalog().queries().iterator().next().shard().lane();
+        Lane lane = ((Node) scene.node(0))
+                .view()
+                .catalog()
+                .queries()
+                .iterator()
+                .next()
+                .shard()
+                .lane();
         long end = lane.epochEnd(scene.await(scene.ingest(0, 1, 1)).acceptedAt());
         scene.world.runFor(Math.max(0, end - scene.world.wallMs()));
         scene.sql(0, "DROP QUERY q");
@@ -121,7 +133,8 @@ class LeaseTest {
     }
 
     private static ResultLine.Window awaitWindow(Scene scene) {
-        assertThat(scene.world.runUntil(() -> scene.windows().findAny().isPresent(), 30_000)).isTrue();
+        assertThat(scene.world.runUntil(() -> scene.windows().findAny().isPresent(), 30_000))
+                .isTrue();
         return scene.windows().findAny().orElseThrow();
     }
 
@@ -132,7 +145,8 @@ class LeaseTest {
         assertThat(scene.windows())
                 .singleElement()
                 .matches(window -> window.end() == given.end() && window.rows().equals(given.rows()));
-        assertThat(scene.lines).anyMatch(line -> line instanceof ResultLine.Stopped || line instanceof ResultLine.Ended);
+        assertThat(scene.lines)
+                .anyMatch(line -> line instanceof ResultLine.Stopped || line instanceof ResultLine.Ended);
     }
 
     private static ShardMap map(Scene scene, int node) {

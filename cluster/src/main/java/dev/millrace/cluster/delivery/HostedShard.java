@@ -129,15 +129,15 @@ final class HostedShard implements ShardResults {
     }
 
     void read(ReadResults request, Consumer<ReadReply> reply) {
-        store.read(request, dataLost != null, reply);
+        store.reads().read(request, dataLost != null, reply);
     }
 
     void read(ReadRows request, Consumer<ReadReply> reply) {
-        store.read(request, reply);
+        store.reads().read(request, reply);
     }
 
     void answer(AskLastWindows request, Consumer<AskLastWindows.Reply> reply) {
-        store.answer(request, reply);
+        store.reads().answer(request, reply);
     }
 
     /** Starts from where the follower is if the results since are in memory, and else from the newest. */

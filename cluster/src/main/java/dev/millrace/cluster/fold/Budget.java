@@ -160,7 +160,9 @@ final class Budget {
         } else if (overflow.cause() != Overflow.Cause.WORK && !hadAllRoom) {
             least = isOneFold ? Leeway.ALL_ROOM : least;
             grant(Leeway.ALL_ROOM, outgrew, orders);
-        } else if (requests.stream().allMatch(request -> request.epochEnd() <= map.leases().owedThrough(request.shard(), memory.indivisiblePieceBytes()))) {
+        } else if (requests.stream()
+                .allMatch(request -> request.epochEnd()
+                        <= map.leases().owedThrough(request.shard(), memory.indivisiblePieceBytes()))) {
             // Some replica has closed this epoch, so it can be done.
             grant(Leeway.UNAVOIDABLE, outgrew, orders);
             if (forked && orders.limits().bytes() >= MOST_BYTES) {

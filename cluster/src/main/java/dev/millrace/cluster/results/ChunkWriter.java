@@ -1,12 +1,8 @@
 package dev.millrace.cluster.results;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import dev.millrace.records.wire.ByteWriter;
-import dev.millrace.records.wire.Bytes;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** Sorts windows into a {@link Chunk}. */
@@ -29,7 +25,10 @@ final class ChunkWriter {
 
     /** Each query's windows must come in order. Small ones are not copied until the end. */
     void add(StoredWindow window) {
-        windows.add(window.length() > StoredWindow.LARGE_BYTES ? window.lyingAt(file.appendInBlocks(window.body())) : window);
+        windows.add(
+                window.length() > StoredWindow.LARGE_BYTES
+                        ? window.lyingAt(file.appendInBlocks(window.body()))
+                        : window);
     }
 
     Chunk finish() {

@@ -7,7 +7,6 @@ import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.runtime.DiskAccount;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryUse;
-import dev.millrace.cluster.storage.SealedFile;
 import dev.millrace.cluster.view.RunningTime;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.ResultBlock;
@@ -24,10 +23,8 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
@@ -38,11 +35,6 @@ import org.slf4j.LoggerFactory;
 /** One shard's results on disk. Every call blocks, and all come from one queue. Changes last from {@link #commit}. */
 final class ResultArchive {
     private static final Logger LOG = LoggerFactory.getLogger(ResultArchive.class);
-    /** Format 1 had no stubs, and nothing after the manifest. Format 2 did not say which losses it knew of. Format 3 had no parts. */
-    private static final int FORMAT = 4;
-
-    static final String ROOT = "results";
-    private static final String MANIFEST = "manifest";
     /** Bounds a segment's index, which each save writes again. */
     private static final int CHUNKS_PER_SEGMENT = 256;
     /** A segment spans at most this fraction of its retention, and so outlives its first result by no more. */
@@ -52,14 +44,13 @@ final class ResultArchive {
 
     private final Disk disk;
     private final DiskAccount account;
-    private final String folder;
-    private final SealedFile manifestFile;
+    private final ResultFolder folder;
 
     /** Forgotten at each commit, and so before any segment goes. */
     private final KeptRuns keptRuns;
 
     private final List<Segment> segments = new ArrayList<>();
-    private final ArchiveScrub scrub = new ArchiveScrub(this::open);
+    private final ArchiveScrub scrub;
 
     /** By id, the segments that are past retention and have only results that are still to be read. */
     private Map<Long, LastWindows> overdue = Map.of();
@@ -77,30 +68,12 @@ final class ResultArchive {
         disk = environment.disk();
         account = environment.diskAccount();
         keptRuns = new KeptRuns(environment.memory().share(MemoryUse.RESULTS));
-        folder = ROOT + "/" + name;
-        manifestFile = manifestIn(disk, folder);
-    }
-
-    static SealedFile manifestIn(Disk disk, String folder) {
-        return new SealedFile(disk, folder + "/" + MANIFEST, FORMAT);
-    }
-
-    /** Frees what a save that failed has left in the folder, and writes nothing. */
-    static void dropUncommitted(Disk disk, String folder) {
-        Bytes stored = manifestIn(disk, folder).readIfIntact();
-        List<Segment> committed = stored == null
-                ? List.of()
-                : Codec.of(Manifest.class).read(new ByteReader(stored)).segments();
-        for (Segment segment : committed) {
-            try (SegmentFile file = new SegmentFile(disk, folder, segment.id())) {
-                file.truncateAfter(segment.chunks());
-            }
-        }
-        deleteStrayFiles(disk, folder, committed);
+        folder = new ResultFolder(disk, name);
+        scrub = new ArchiveScrub(folder::open);
     }
 
     void load() {
-        Bytes stored = manifestFile.readIfIntact();
+        Bytes stored = folder.manifest().readIfIntact();
         ByteReader in = new ByteReader(stored == null ? Bytes.EMPTY : stored);
         Manifest manifest =
                 stored == null ? Manifest.EMPTY : Codec.of(Manifest.class).read(in);
@@ -113,7 +86,7 @@ final class ResultArchive {
         deleted = manifest.deleted();
         stops = manifest.stops();
         for (Segment segment : manifest.segments()) {
-            try (SegmentFile file = open(segment.id())) {
+            try (SegmentFile file = folder.open(segment.id())) {
                 if (!file.reaches(segment.chunks())) {
                     dropDamaged(segment.id());
                 }
@@ -185,7 +158,7 @@ final class ResultArchive {
         held = held.plus(span.from(), span.to());
         spill.drafts().forEach((classMs, draft) -> {
             long id = nextSegmentId++;
-            SegmentFile.Extent index = spill.finish(draft, span.to(), folder + "/" + SegmentFile.nameOf(id));
+            SegmentFile.Extent index = spill.finish(draft, span.to(), folder.pathOf(id));
             long expiresAt = span.to() + Math.min(spill.longestRetentionMs(classMs), Long.MAX_VALUE - span.to());
             segments.add(new Segment(
                     id,
@@ -243,7 +216,7 @@ final class ResultArchive {
 
     /** A scan passes over whatever a chunk holds past its end. */
     private void shorten(Segment old, long through) throws DamagedException {
-        try (SegmentFile file = open(old.id())) {
+        try (SegmentFile file = folder.open(old.id())) {
             List<Chunk> chunks = file.read(Chunk.Index.class, old.chunks()).chunks().stream()
                     .filter(chunk -> chunk.from() < through)
                     .map(chunk -> new Chunk(
@@ -290,7 +263,7 @@ final class ResultArchive {
             if (segment.expiresAt() < nowLessSkips && segment.to() < cutTime) {
                 try {
                     LastWindows last = known.get(segment.id());
-                    expire(segment, last != null ? last : lastWindowsIn(segment), readThroughs);
+                    expire(segment, last != null ? last : folder.lastWindowsIn(segment), readThroughs);
                 } catch (DamagedException e) {
                     dropDamaged(e.segmentId());
                 }
@@ -318,13 +291,14 @@ final class ResultArchive {
         keptRuns.clear();
         stops = allStops;
         knownAt = Math.max(knownAt, nowKnownAt);
-        manifestFile.write(
-                Codec.of(Manifest.class).encode(manifest()),
-                new ByteWriter()
-                        .putUnsigned(knownAt)
-                        .putUnsigned(purgedAt)
-                        .putUnsigned(lossesKnownAt)
-                        .view());
+        folder.manifest()
+                .write(
+                        Codec.of(Manifest.class).encode(manifest()),
+                        new ByteWriter()
+                                .putUnsigned(knownAt)
+                                .putUnsigned(purgedAt)
+                                .putUnsigned(lossesKnownAt)
+                                .view());
         if (hasStrayFiles) {
             deleteStrayFiles();
         }
@@ -337,7 +311,7 @@ final class ResultArchive {
             if (gap.from() == request.start()) {
                 return new ReadReply.Missing(gap.to());
             }
-            try (ArchiveScan scan = new ArchiveScan(request, gap.from(), segments, this::open)) {
+            try (ArchiveScan scan = new ArchiveScan(request, gap.from(), segments, folder::open)) {
                 return scan.run(deleted);
             } catch (DamagedException e) {
                 dropDamaged(e.segmentId());
@@ -348,10 +322,10 @@ final class ResultArchive {
     ReadReply read(ReadRows request) {
         ReadResults place =
                 new ReadResults(request.shard(), new long[] {request.queryId()}, new long[] {request.place() - 1}, 0);
-        try (ArchiveScan scan = new ArchiveScan(place, request.place(), segments, this::open)) {
+        try (ArchiveScan scan = new ArchiveScan(place, request.place(), segments, folder::open)) {
             KeptRuns.Found found = keptRuns.find(request);
             found = found != null ? found : scan.find(request, keptRuns);
-            return found == null ? new ReadReply.NotNow() : new ReadReply.Piece(rowsOf(found, request));
+            return found == null ? new ReadReply.NotNow() : new ReadReply.Piece(folder.rowsOf(found, request));
         } catch (DamagedException e) {
             dropDamaged(e.segmentId());
             return new ReadReply.NotNow();
@@ -366,7 +340,7 @@ final class ResultArchive {
                     && segment.from() < request.through()
                     && segment.to() > request.from()) {
                 try {
-                    LastWindows last = lastWindowsIn(segment);
+                    LastWindows last = folder.lastWindowsIn(segment);
                     Arrays.setAll(ends, query -> Math.max(ends[query], last.of(request.queryIds()[query])));
                 } catch (DamagedException e) {
                     dropDamaged(e.segmentId());
@@ -378,26 +352,10 @@ final class ResultArchive {
                 : AskLastWindows.Reply.UNKNOWN;
     }
 
-    /** The manifest goes first, so that a crash leaves nothing that claims to be whole. */
     void deleteAll() {
         keptRuns.clear();
-        if (!disk.list(folder).isEmpty()) {
-            manifestFile.delete();
-            disk.list(folder).forEach(name -> disk.delete(folder + "/" + name));
-            disk.deleteFolder(folder);
+        if (folder.delete()) {
             account.measureFree();
-        }
-    }
-
-    private Bytes rowsOf(KeptRuns.Found found, ReadRows wanted) throws DamagedException {
-        if (!found.window().isStub()) {
-            return Bytes.of(found.window()
-                    .body()
-                    .slice(wanted.offset(), wanted.length())
-                    .toArray());
-        }
-        try (SegmentFile file = open(found.segmentId())) {
-            return file.read(found.window().blocks(), wanted.offset(), wanted.length());
         }
     }
 
@@ -417,18 +375,8 @@ final class ResultArchive {
         }
     }
 
-    private LastWindows lastWindowsIn(Segment segment) throws DamagedException {
-        LastWindows last = LastWindows.NONE;
-        try (SegmentFile file = open(segment.id())) {
-            for (Chunk chunk : file.read(Chunk.Index.class, segment.chunks()).chunks()) {
-                last = last.merge(file.read(LastWindows.class, chunk.lastWindows()));
-            }
-        }
-        return last;
-    }
-
     private boolean purge(Segment old, Map<Long, Long> throughByQuery) throws DamagedException {
-        try (SegmentFile source = open(old.id())) {
+        try (SegmentFile source = folder.open(old.id())) {
             SegmentPurge purge = new SegmentPurge(disk, throughByQuery, source, old);
             if (!purge.isNeeded()) {
                 return true;
@@ -436,7 +384,7 @@ final class ResultArchive {
             // Either the old file or the new one will be.
             hasStrayFiles = true;
             long id = nextSegmentId++;
-            try (SegmentFile target = open(id)) {
+            try (SegmentFile target = folder.open(id)) {
                 List<Chunk> kept = purge.copyTo(target);
                 if (kept == null) {
                     return false;
@@ -468,7 +416,7 @@ final class ResultArchive {
                 .max(Comparator.comparingLong(Segment::to))
                 .orElse(null);
         long id = old == null ? nextSegmentId++ : old.id();
-        try (SegmentFile file = open(id)) {
+        try (SegmentFile file = folder.open(id)) {
             List<Chunk> chunks = new ArrayList<>();
             if (old != null) {
                 chunks.addAll(file.read(Chunk.Index.class, old.chunks()).chunks());
@@ -507,9 +455,8 @@ final class ResultArchive {
                 .findFirst()
                 .orElseThrow();
         LOG.warn(
-                "{}/{} is damaged, so the results from {} to {} must come from another replica",
-                folder,
-                SegmentFile.nameOf(segmentId),
+                "{} is damaged, so the results from {} to {} must come from another replica",
+                folder.pathOf(segmentId),
                 segment.from(),
                 segment.to());
         segments.remove(segment);
@@ -519,21 +466,7 @@ final class ResultArchive {
     }
 
     private void deleteStrayFiles() {
-        deleteStrayFiles(disk, folder, segments);
+        folder.deleteAllBut(segments);
         hasStrayFiles = false;
-    }
-
-    private static void deleteStrayFiles(Disk disk, String folder, List<Segment> segments) {
-        Set<String> wanted = new HashSet<>(Set.of(MANIFEST));
-        segments.forEach(segment -> wanted.add(SegmentFile.nameOf(segment.id())));
-        for (String name : disk.list(folder)) {
-            if (!wanted.contains(name)) {
-                disk.delete(folder + "/" + name);
-            }
-        }
-    }
-
-    private SegmentFile open(long segmentId) {
-        return new SegmentFile(disk, folder, segmentId);
     }
 }

@@ -22,7 +22,7 @@ public final class ResultFiles {
     }
 
     public static SealedFile manifestOf(Disk disk, ShardId shard) {
-        return ResultArchive.manifestIn(disk, folderOf(shard));
+        return new ResultFolder(disk, shard.toString()).manifest();
     }
 
     /** With the manifest, they are all of the shard's stored results. */
@@ -58,6 +58,6 @@ public final class ResultFiles {
     }
 
     private static String folderOf(ShardId shard) {
-        return ResultArchive.ROOT + "/" + shard;
+        return ResultFolder.ROOT + "/" + shard;
     }
 }

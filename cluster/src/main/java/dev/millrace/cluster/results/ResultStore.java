@@ -1,6 +1,5 @@
 package dev.millrace.cluster.results;
 
-import dev.millrace.cluster.control.AskLastWindows;
 import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.runtime.DiskAccount;
 import dev.millrace.cluster.runtime.DiskUse;
@@ -16,7 +15,6 @@ import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.BlockBuilder;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.ResultBlock;
-import dev.millrace.engine.Twin;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -27,7 +25,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -52,7 +49,6 @@ public final class ResultStore {
 
     private static final long EXPIRY_GAP_MS = 10_000;
     private static final long COPIES_REST_MS = 30_000;
-    private static final int QUEUED_READS = 256;
 
     /** What all of a node's stores share. */
     public record Host(
@@ -73,6 +69,7 @@ public final class ResultStore {
     private final SpanCopy.Context copying;
     private final GapFiller filler;
     private final RecentResults recent;
+    private final StoreReads reads;
     /** Kept until the query is forgotten, since a later subscriber must learn why its windows end. */
     private final Map<Long, QueryStop> stops = new TreeMap<>();
 
@@ -109,6 +106,7 @@ public final class ResultStore {
         this.io = io;
         recent = new RecentResults(room);
         archive = new ResultArchive(environment, shard.toString());
+        reads = new StoreReads(this, recent, archive, io, view);
         purger = new Purger(shard, view, this, archive);
         copying = new SpanCopy.Context(shard, this, environment, host.messenger(), view);
         filler = new GapFiller(copying);
@@ -122,7 +120,7 @@ public final class ResultStore {
 
     /** The names of the shards that have results on this disk. It blocks. */
     public static List<String> namesOn(Disk disk) {
-        return disk.folders(ResultArchive.ROOT);
+        return disk.folders(ResultFolder.ROOT);
     }
 
     /** Deletes the results of a shard that has no store. */
@@ -132,7 +130,7 @@ public final class ResultStore {
 
     /** Frees what saves that failed have left. It blocks, and no store may be open. */
     public static void dropUncommitted(Disk disk) {
-        namesOn(disk).forEach(name -> ResultArchive.dropUncommitted(disk, ResultArchive.ROOT + "/" + name));
+        namesOn(disk).forEach(name -> new ResultFolder(disk, name).dropUncommitted());
     }
 
     /**
@@ -334,54 +332,8 @@ public final class ResultStore {
         return after >= recent.from() && recent.to() == head() ? recent.blocksAfter(after) : null;
     }
 
-    /** {@code stuck} says that this replica will compute nothing more, so that what it lacks is missing for good. */
-    public void read(ReadResults request, boolean stuck, Consumer<ReadReply> then) {
-        long start = request.start();
-        if (start >= recent.from() && start < recent.to() && loaded) {
-            then.accept(withStops(request, recent.read(request)));
-        } else if (io.size() >= QUEUED_READS || (loaded && start >= head() && !stuck)) {
-            then.accept(new ReadReply.NotNow());
-        } else {
-            boolean stillToCompute = start >= recent.to() && !stuck;
-            long inMemoryFrom = start < recent.to() ? recent.from() : Long.MAX_VALUE;
-            useDisk(() -> archive.read(request), reply -> {
-                if (reply instanceof ReadReply.Missing missing) {
-                    long until = Math.min(missing.until(), inMemoryFrom);
-                    then.accept(
-                            stillToCompute || until <= start ? new ReadReply.NotNow() : new ReadReply.Missing(until));
-                } else if (reply instanceof ReadReply.Page page) {
-                    markForgotten(request, page.lastDeleted());
-                    then.accept(withStops(request, page));
-                }
-            });
-        }
-    }
-
-    public void answer(AskLastWindows request, Consumer<AskLastWindows.Reply> then) {
-        List<QueryInfo> queries = Arrays.stream(request.queryIds())
-                .mapToObj(view.catalog()::query)
-                .filter(Objects::nonNull)
-                .toList();
-        if (!loaded || queries.size() < request.queryIds().length) {
-            then.accept(AskLastWindows.Reply.UNKNOWN);
-            return;
-        }
-        Set<Long> classesMs = queries.stream()
-                .map(query -> Long.highestOneBit(query.retentionMs()))
-                .collect(Collectors.toSet());
-        // A twin's retention changes as its query's readers come and go.
-        boolean hasTwin = Arrays.stream(request.queryIds()).anyMatch(Twin::isTwin);
-        useDisk(() -> archive.answer(request, classMs -> hasTwin || classesMs.contains(classMs)), then);
-    }
-
-    public void read(ReadRows request, Consumer<ReadReply> then) {
-        if (request.place() > recent.from() && request.place() <= recent.to()) {
-            then.accept(recent.read(request));
-        } else if (io.size() >= QUEUED_READS || (loaded && request.place() > head())) {
-            then.accept(new ReadReply.NotNow());
-        } else {
-            useDisk(() -> archive.read(request), then);
-        }
+    public StoreReads reads() {
+        return reads;
     }
 
     /** A sentence for the operator, if results that should be kept are lost on every replica, or if some cannot expire. */
@@ -419,6 +371,10 @@ public final class ResultStore {
 
     void restFromCopies() {
         copiesRestUntil = view.time() + COPIES_REST_MS;
+    }
+
+    boolean isLoaded() {
+        return loaded;
     }
 
     boolean isDiscarded() {
@@ -549,21 +505,5 @@ public final class ResultStore {
                     .forEach(forgotten::add);
         }
         return forgotten;
-    }
-
-    /** Nothing is known any more of what a forgotten query gave, so all of it counts as deleted. */
-    private void markForgotten(ReadResults request, long[] lastDeleted) {
-        for (int query = 0; query < lastDeleted.length; query++) {
-            // A cursor is never before its query's start, so a view that has passed it has seen the query.
-            if (view.time() > request.afters()[query] && view.catalog().query(request.queryIds()[query]) == null) {
-                lastDeleted[query] = view.time();
-            }
-        }
-    }
-
-    private ReadReply.Page withStops(ReadResults request, ReadReply.Page page) {
-        List<QueryStop> wanted = stopsOf(queryId -> request.indexOf(queryId) >= 0);
-        return new ReadReply.Page(
-                page.results(), page.throughs(), page.partEnds(), page.lastDeleted(), wanted, knownAt());
     }
 }

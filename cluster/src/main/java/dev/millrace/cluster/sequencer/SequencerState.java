@@ -12,7 +12,6 @@ import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.OnBehalf;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.QueryInfo;
-import dev.millrace.cluster.view.Reach;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.ShardMap;
 import dev.millrace.cluster.view.Submission;

@@ -1,10 +1,10 @@
 package dev.millrace.cluster.shards;
 
-import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.storage.SealedFile;
 import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
@@ -186,7 +186,8 @@ final class DroppedWork {
     }
 
     private boolean mayBeGivenUp(QueryInfo query) {
-        return view.catalog().stop(query.id()) == null && map.givenThrough(query).orElse(0) < query.endsAt();
+        return view.catalog().stop(query.id()) == null
+                && map.givenThrough(query).orElse(0) < query.endsAt();
     }
 
     /** Where they cannot be parted from the other queries, those must not wait for ever. */

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.shards;
 
-import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Fork;
@@ -11,6 +10,7 @@ import dev.millrace.cluster.view.Reach;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.ShardMap;
 import dev.millrace.cluster.view.Submission;
+import dev.millrace.cluster.view.Tick;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

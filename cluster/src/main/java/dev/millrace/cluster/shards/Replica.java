@@ -391,7 +391,11 @@ final class Replica {
         public void results(long from, long to, ResultBlock block, long stateBytes, List<QueryStop> stops) {
             if (isCurrent()) {
                 noteClosed(block);
-                gate.pass(from == 0 && block.windowCount() == 0 ? 0 : to, block, stateBytes, () -> append(from, to, block, stops));
+                gate.pass(
+                        from == 0 && block.windowCount() == 0 ? 0 : to,
+                        block,
+                        stateBytes,
+                        () -> append(from, to, block, stops));
             }
         }
 

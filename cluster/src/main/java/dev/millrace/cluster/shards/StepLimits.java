@@ -176,8 +176,7 @@ final class StepLimits {
             restart.run();
         } else if (lapses.element().mayRetry()) {
             retry(lapses.element());
-        } else if (lapses.element().from()
-                < (lapses.element().atLimit() ? owedThrough() : map.floorOf(shard))) {
+        } else if (lapses.element().from() < (lapses.element().atLimit() ? owedThrough() : map.floorOf(shard))) {
             // Another replica got through, so no split can be dated early enough.
             restart.run();
         } else if (!asking && context.view().time() >= askAt && map.hasCheckpoints(shard)) {

@@ -84,7 +84,8 @@ final class Windows {
             List<Outgrowth> outgrown) {
         /** What may be kept, in no account, until the next advance. */
         Advanced withoutResults() {
-            return new Advanced(ResultBlock.EMPTY, null, stateBytes, nextWindowEnd, stops, holdingBack, faults, List.of());
+            return new Advanced(
+                    ResultBlock.EMPTY, null, stateBytes, nextWindowEnd, stops, holdingBack, faults, List.of());
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.view;
 
-import java.util.function.Consumer;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.Twin;
 import dev.millrace.engine.time.Edition;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

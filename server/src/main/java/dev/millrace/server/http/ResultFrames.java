@@ -1,14 +1,12 @@
 package dev.millrace.server.http;
 
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.records.WindowFrames;
 import dev.millrace.records.wire.ByteWriter;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.IOException;
-import java.util.HashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a subscription's windows as {@link WindowFrames}, and leaves its other lines to {@link ResultText}. */
