@@ -84,3 +84,21 @@ test("the editor says that a name was dropped, beside the rows of a SELECT", asy
 
   await sees(page, "#answers .warn", "gone was dropped");
 });
+
+test("statements whose answer is in doubt are sent again, and apply once", async (context) => {
+  const page = await visit(context, "sql");
+  const error = { code: "unavailable", message: "no answer in time", retryable: true, retry_after_ms: 1 };
+  let tries = 0;
+  await page.route("**/v1/sql", async (route) => {
+    if (!route.request().postData().startsWith("CREATE") || ++tries > 1) {
+      return route.continue();
+    }
+    await route.fetch();
+    await route.fulfill({ status: 503, json: { error } });
+  });
+  await page.fill("#statements", "CREATE STREAM once_in (id INT); CREATE QUERY once AS SELECT id FROM once_in");
+  await page.keyboard.press("Control+Enter");
+
+  await sees(page, "#answers", "once sees records");
+  assert.ok(tries > 1);
+});

@@ -37,7 +37,8 @@ class TestbedTest {
             report = testbed.run(settings);
         }
 
-        // A busy machine can stall the node, which must then mark. SimulatedStormTest shows that a healthy run has no marks.
+        // A busy machine can stall the node, which must then mark. SimulatedStormTest shows that a healthy run has no
+        // marks.
         boolean isMarked = !report.marks().isEmpty();
         assertThat(report.marks().keySet()).isSubsetOf("gap", "delayed_notice");
         assertThat(report.failures())
@@ -64,6 +65,7 @@ class TestbedTest {
                 .containsExactlyElementsOf(LaneDelays.STAGES);
         assertThat(json.at("/delay_by_stage/calm/alerts/decoded/samples").asLong())
                 .isPositive();
-        assertThat(ReportText.of(report)).contains("cores, by cause", "released", isMarked ? "Marks " : "Marks     none");
+        assertThat(ReportText.of(report))
+                .contains("cores, by cause", "released", isMarked ? "Marks " : "Marks     none");
     }
 }
