@@ -1,5 +1,18 @@
 package dev.millrace.simulator;
 
+import dev.millrace.cluster.runtime.MemoryAccount;
+import java.util.Arrays;
+import java.util.function.IntFunction;
+
+import dev.millrace.cluster.Node;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.engine.Engine;
+import dev.millrace.records.Schema;
+import dev.millrace.sql.SqlCompiler;
+import dev.millrace.sql.Statement;
+import java.util.List;
+import java.util.function.LongSupplier;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.delivery.ResultLine;
@@ -101,6 +114,41 @@ class TightWindowsTest {
                 .hasSizeBetween(1, 5)
                 .allMatch(stop -> stop.query().startsWith("p"));
         assertThat(status(scene).shards()).allMatch(shard -> shard.lagMs() < 2000);
+    }
+
+    /** One query grows at a time, so no step is large enough to split the shard. */
+    @Test
+    void aCrowdOfSmallQueriesThatOverfillsItsShardSpreadsToOtherNodes() {
+        Scene scene = new Scene(Shape.ofNodes(9).withHeap(8 * HEAP_BYTES), IDLE);
+        Schema schema = ((Node) scene.node(0)).view().catalog().stream(0).schema();
+        IntFunction<String> sql = n -> "CREATE QUERY p" + n + " AS SELECT COUNT(*) AS n, MAX(id + " + n + ") AS a"
+                + " FROM TUMBLE(s, accepted_at, INTERVAL '2' MINUTE) WHERE id >= " + n + " AND id < " + (n + 1000)
+                + " GROUP BY window_end, id HAVING COUNT(*) > 1";
+        int[] firstIds = IntStream.iterate(0, n -> n + 1000)
+                .filter(n -> SqlCompiler.compile(sql.apply(n), name -> schema).get(0)
+                                instanceof Statement.CreateQuery query
+                        && Engine.partitionOf(query.plan(), ClusterView.PARTITIONS) == 0)
+                .limit(750)
+                .toArray();
+        Arrays.stream(firstIds).forEach(n -> scene.sql(0, sql.apply(n)));
+        runToNextMultipleOf(scene, 120_000);
+        for (int at = 0; at < firstIds.length; at++) {
+            int n = firstIds[at];
+            if (at % 25 == 0) {
+                scene.subscribe(1, "p" + n);
+            }
+            scene.await(scene.ingest(0, LongStream.concat(LongStream.of(n), LongStream.range(n, n + 400))));
+            scene.world.runFor(100);
+        }
+        assertThat(status(scene).stoppedQueries()).isEmpty();
+        List<MemoryAccount.Share> rooms = scene.world.machines().stream()
+                .map(machine -> machine.memory().share(MemoryUse.WINDOWS))
+                .toList();
+        assertThat(rooms.stream().mapToLong(MemoryAccount.Share::usedBytes).sum())
+                .isGreaterThan(ClusterView.COPIES * rooms.get(0).limitBytes());
+        scene.world.runFor(45_000);
+
+        assertThat(scene.results()).hasSize(firstIds.length / 25).containsOnly(2L);
     }
 
     private static void send(Scene scene, long firstId, long untilId) {

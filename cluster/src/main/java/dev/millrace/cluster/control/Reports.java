@@ -80,6 +80,12 @@ public final class Reports implements Evidence {
         return report == null ? 0 : report.cores();
     }
 
+    @Override
+    public long backlogMsOf(Member member) {
+        NodeReport report = of(member);
+        return report == null ? 0 : report.health().backlogMs();
+    }
+
     long ageMs(Member member) {
         Received received = byAddress.get(member.address());
         return received == null ? Long.MAX_VALUE : clock.steadyMs() - received.atMs();

@@ -20,6 +20,9 @@ public interface Evidence {
     /** Of the cores that it reported, or 0. */
     int coresOf(Member member);
 
+    /** How long it reported that a record waits in it, or 0. */
+    long backlogMsOf(Member member);
+
     /** What the replicas that are up last said, the furthest first. */
     default List<NodeReport.ShardProgress> standings(ShardId shard, ClusterView view) {
         return view.replicaMembers(shard.partition()).stream()

@@ -14,6 +14,9 @@ final class NodeLoads implements Comparator<Member> {
     /** A replica counts twice, so that in a small cluster being a voter only breaks ties. */
     static final int REPLICA = 2;
 
+    /** Just enough that one replica leaves for a node that has as many. */
+    static final int BACKLOGGED = 2 * REPLICA;
+
     /** More than any number of replicas, so that every other node is preferred. */
     static final int AVOIDED = 10_000;
 

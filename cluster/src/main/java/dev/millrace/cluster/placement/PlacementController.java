@@ -45,6 +45,7 @@ public final class PlacementController {
     private final Predicate<Member> evicted;
     private final long workBudget;
     private final Laggards laggards;
+    private final Backlogs backlogs;
     private final DiskHogs diskHogs;
     private final StuckForks stuck;
 
@@ -56,6 +57,7 @@ public final class PlacementController {
         this.workBudget = workBudget;
         map = view.shardMap();
         laggards = new Laggards(view, evidence);
+        backlogs = new Backlogs(view, evidence);
         diskHogs = new DiskHogs(view, evidence);
         stuck = new StuckForks(view, evidence);
     }
@@ -67,6 +69,7 @@ public final class PlacementController {
      */
     public void review(Orders orders, boolean mayMove) {
         laggards.review();
+        backlogs.review();
         stuck.review();
         long spareForks = spareForks();
         for (ShardId shard : view.shards()) {
@@ -87,7 +90,7 @@ public final class PlacementController {
         rooms.stops().forEach(orders::giveUp);
         diskHogs.review(orders);
         if (mayMove) {
-            ReplicaMoves moves = new ReplicaMoves(view, evidence, evicted);
+            ReplicaMoves moves = new ReplicaMoves(view, evidence, evicted, backlogs);
             moves.ofFoundingShards().forEach(orders::make);
             moves.ofForks(member -> rooms.isCrowded(member) || diskHogs.isAvoided(member))
                     .forEach(orders::make);
@@ -96,7 +99,7 @@ public final class PlacementController {
 
     /** Whether every founding partition has its full number of nodes, and none is about to move. */
     public boolean isSettled() {
-        return new ReplicaMoves(view, evidence, evicted).ofFoundingShards().isEmpty()
+        return new ReplicaMoves(view, evidence, evicted, backlogs).ofFoundingShards().isEmpty()
                 && IntStream.range(0, ClusterView.PARTITIONS)
                         .allMatch(partition -> view.replicas(partition).size() == Redundancy.copies(view));
     }

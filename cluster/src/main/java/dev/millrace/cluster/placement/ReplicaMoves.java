@@ -33,11 +33,12 @@ final class ReplicaMoves {
     private final NodeLoads loads;
     private final List<Change.ReplicasChanged> steps = new ArrayList<>();
 
-    ReplicaMoves(ClusterView view, Evidence evidence, Predicate<Member> evicted) {
+    ReplicaMoves(ClusterView view, Evidence evidence, Predicate<Member> evicted, Backlogs backlogs) {
         this.view = view;
         this.evidence = evidence;
         loads = new NodeLoads(view);
         view.members().stream().filter(evicted).forEach(member -> loads.add(member, NodeLoads.AVOIDED));
+        view.members().stream().filter(backlogs::includes).forEach(member -> loads.add(member, NodeLoads.BACKLOGGED));
     }
 
     /** At most one step for each partition. Call it once, before {@link #ofForks}. */
@@ -58,7 +59,7 @@ final class ReplicaMoves {
         working.stream()
                 .flatMap(this::trailingReplicas)
                 .distinct()
-                .forEach(member -> loads.add(member, 2 * NodeLoads.REPLICA));
+                .forEach(member -> loads.add(member, NodeLoads.BACKLOGGED));
         long moving = working.stream()
                 .filter(fork -> view.replicas(fork.shard().partition()).size() > Redundancy.copies(view))
                 .count();

@@ -52,6 +52,7 @@ class PlacementControllerTest {
     private final List<QueryStop> stops = new ArrayList<>();
     private final List<Long> rejoins = new ArrayList<>();
     private final Map<ShardId, NodeReport.ShardProgress> firstReplicasReports = new HashMap<>();
+    private final Map<Integer, Long> backlogsMs = new HashMap<>();
     private final PlacementController controller = new PlacementController(view, evidence(), member -> false, WORK);
 
     @BeforeEach
@@ -133,6 +134,29 @@ class PlacementControllerTest {
         review();
         assertThat(stops).extracting(QueryStop::queryId).containsExactly(1L);
         assertThat(stops.get(0).at()).isEqualTo(given + 1);
+    }
+
+    @Test
+    void aReplicaLeavesANodeWhoseBacklogLastsAndStandsOut() {
+        IntStream.range(3, 6).forEach(this::join);
+        IntStream.range(4, 8).forEach(partition -> view.apply(new Change.ReplicasChanged(partition, List.of(3, 4, 5))));
+        IntStream.range(0, 6).forEach(id -> backlogsMs.put(id, 500L));
+        assertThat(movingAfter(10_000)).isEmpty();
+
+        backlogsMs.keySet().retainAll(List.of(1));
+        assertThat(movingAfter(3000)).isEmpty();
+        assertThat(movingAfter(1200)).containsExactly(List.of(0, 2, 1, 3));
+    }
+
+    /** In each, the third replica is making way for the fourth. */
+    private List<List<Integer>> movingAfter(long ms) {
+        for (long end = view.time() + ms; view.time() < end; review()) {
+            passTo(view.time() + 200);
+        }
+        return IntStream.range(0, ClusterView.PARTITIONS)
+                .mapToObj(view::replicas)
+                .filter(ids -> ids.size() > 3)
+                .toList();
     }
 
     @Test
@@ -324,6 +348,11 @@ class PlacementControllerTest {
             @Override
             public int coresOf(Member member) {
                 return 4;
+            }
+
+            @Override
+            public long backlogMsOf(Member member) {
+                return backlogsMs.getOrDefault(member.id(), 10L);
             }
         };
     }
