@@ -1,26 +1,23 @@
 package dev.millrace.simulator;
 
-import dev.millrace.cluster.runtime.MemoryAccount;
-import java.util.Arrays;
-import java.util.function.IntFunction;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.Node;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.engine.Engine;
 import dev.millrace.records.Schema;
-import dev.millrace.sql.SqlCompiler;
-import dev.millrace.sql.Statement;
-import java.util.List;
-import java.util.function.LongSupplier;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.millrace.cluster.delivery.ResultLine;
-import dev.millrace.cluster.runtime.MemoryUse;
-import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.simulator.check.Accounted;
 import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.sql.SqlCompiler;
+import dev.millrace.sql.Statement;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -125,9 +122,9 @@ class TightWindowsTest {
                 + " FROM TUMBLE(s, accepted_at, INTERVAL '2' MINUTE) WHERE id >= " + n + " AND id < " + (n + 1000)
                 + " GROUP BY window_end, id HAVING COUNT(*) > 1";
         int[] firstIds = IntStream.iterate(0, n -> n + 1000)
-                .filter(n -> SqlCompiler.compile(sql.apply(n), name -> schema).get(0)
-                                instanceof Statement.CreateQuery query
-                        && Engine.partitionOf(query.plan(), ClusterView.PARTITIONS) == 0)
+                .filter(n ->
+                        SqlCompiler.compile(sql.apply(n), name -> schema).get(0) instanceof Statement.CreateQuery query
+                                && Engine.partitionOf(query.plan(), ClusterView.PARTITIONS) == 0)
                 .limit(750)
                 .toArray();
         Arrays.stream(firstIds).forEach(n -> scene.sql(0, sql.apply(n)));

@@ -35,7 +35,8 @@ final class Backlogs {
         reviewedAt = view.time();
         List<Member> members =
                 view.topology().active().stream().filter(Member::up).toList();
-        long[] sorted = members.stream().mapToLong(evidence::backlogMsOf).sorted().toArray();
+        long[] sorted =
+                members.stream().mapToLong(evidence::backlogMsOf).sorted().toArray();
         for (Member member : members) {
             if (evidence.backlogMsOf(member) <= 3 * sorted[sorted.length / 2] + LONGER_BY_MS) {
                 backloggedForMs.remove(member.id());

@@ -99,7 +99,9 @@ public final class PlacementController {
 
     /** Whether every founding partition has its full number of nodes, and none is about to move. */
     public boolean isSettled() {
-        return new ReplicaMoves(view, evidence, evicted, backlogs).ofFoundingShards().isEmpty()
+        return new ReplicaMoves(view, evidence, evicted, backlogs)
+                        .ofFoundingShards()
+                        .isEmpty()
                 && IntStream.range(0, ClusterView.PARTITIONS)
                         .allMatch(partition -> view.replicas(partition).size() == Redundancy.copies(view));
     }

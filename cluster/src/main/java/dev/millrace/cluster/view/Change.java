@@ -82,7 +82,8 @@ public sealed interface Change
                 Change.AuditFiled,
                 Change.LossToldFrom,
                 Change.DelaysKept,
-                Change.LeaseRenewed {
+                Change.LeaseRenewed,
+                Change.ReducersChosen {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -241,6 +242,9 @@ public sealed interface Change
 
     /** The period that batches and ticks share. */
     record PaceChanged(long periodMs) implements Change {}
+
+    /** For the epochs that begin at or after this time. */
+    record ReducersChosen(long from, ReducerPlan plan) implements Change {}
 
     record AbsencesChanged(List<Absence> absences) implements Change {}
 

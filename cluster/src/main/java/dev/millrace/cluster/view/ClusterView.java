@@ -46,12 +46,14 @@ public final class ClusterView {
     private final ShardPart shards = new ShardPart(this);
     private final TimePart times = new TimePart(this);
     private final Shortfalls shortfalls = new Shortfalls(this);
+    private final ReducerPlans reducers = new ReducerPlans(this);
 
     /**
      * Changes are applied, and snapshots are written, in this order. So a part may read those before it, and a snapshot's accepted
      * loss does not touch the tables that were dropped since.
      */
-    private final List<ViewPart> parts = List.of(log, pace, losses, members, definitions, shards, times, shortfalls);
+    private final List<ViewPart> parts =
+            List.of(log, pace, losses, members, definitions, shards, times, shortfalls, reducers);
 
     private final Cases<Change> changes = Cases.of(Change.class, cases -> {
         LAYOUT.forEach(kind -> cases.on(kind, change -> onLayoutChanged()));
@@ -154,6 +156,10 @@ public final class ClusterView {
                         shards.map.forks().stream().map(Fork::shard))
                 .flatMap(kind -> kind)
                 .toList();
+    }
+
+    public ReducerPlans reducers() {
+        return reducers;
     }
 
     public ShardMap shardMap() {

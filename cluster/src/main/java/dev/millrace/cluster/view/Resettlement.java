@@ -64,6 +64,7 @@ public record Resettlement(List<String> addresses) {
                 || change instanceof Change.DeclaredLost
                 || change instanceof Change.ReturningChanged
                 || change instanceof Change.SlowChanged
+                || change instanceof Change.ReducersChosen
                 || change instanceof Change.AbsencesChanged
                 || change instanceof Change.StrandedChanged
                 || change instanceof Change.SendersChanged;
