@@ -43,6 +43,7 @@ public final class HoldUps {
         final long patienceMs;
         final long stallMs;
         final boolean isDerived;
+        boolean isOver;
 
         Unanswered(@Nullable StreamInfo stream, long sinceMs, long patienceMs, long bodyBytes) {
             stallMs = Patience.STALL_MS + bodyBytes / BYTES_IN_A_MS;
@@ -57,8 +58,8 @@ public final class HoldUps {
     private final Clock clock;
     private final Ticks ticks;
 
-    /** Oldest first. */
-    private final Set<Unanswered> unanswered = new LinkedHashSet<>();
+    /** Oldest first. One that is answered out of turn leaves once it is first, or at the next check. */
+    private final Deque<Unanswered> unanswered = new ArrayDeque<>();
 
     /** How far the sequencer has been asked to wait. Never iterated. */
     private final Map<Topic, Long> toldThroughMs = new HashMap<>();
@@ -108,7 +109,10 @@ public final class HoldUps {
                 bodyBytes);
         unanswered.add(request);
         loop.whenDone(reply, (done, failure) -> {
-            unanswered.remove(request);
+            request.isOver = true;
+            while (!unanswered.isEmpty() && unanswered.element().isOver) {
+                unanswered.remove();
+            }
             Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
             if (cause instanceof MillraceException refusal && isOurDoing(refusal.code())) {
                 onRefusal(request.streamId, refusal);
@@ -128,7 +132,7 @@ public final class HoldUps {
         }
         long sinceMs = Math.min(
                 signsUnderWay.isEmpty() ? Long.MAX_VALUE : signsUnderWay.element(),
-                unanswered.isEmpty() ? Long.MAX_VALUE : unanswered.iterator().next().sinceMs);
+                unanswered.isEmpty() ? Long.MAX_VALUE : unanswered.element().sinceMs);
         return isOutOfTouch && sinceMs <= nowMs ? Math.max(1, nowMs - sinceMs) : 0;
     }
 
@@ -184,6 +188,7 @@ public final class HoldUps {
         }
         promptAtMs = isPromptSince(checkedAtMs, nowMs) ? nowMs : promptAtMs;
         checkedAtMs = nowMs;
+        unanswered.removeIf(request -> request.isOver);
         unanswered.stream()
                 .takeWhile(request -> nowMs - request.sinceMs > Patience.LEAST_MS)
                 .filter(request -> nowMs - request.sinceMs > Math.min(request.patienceMs, request.stallMs))

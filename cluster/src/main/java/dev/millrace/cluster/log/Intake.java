@@ -1,5 +1,8 @@
 package dev.millrace.cluster.log;
 
+import dev.millrace.records.Schema;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.Column;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
@@ -31,7 +34,10 @@ final class Intake {
     /** Bodies up to these sizes take less time to check than to hand to another thread and back. */
     private static final int BINARY_BYTES_ON_LOOP = 16 << 10;
 
-    private static final int TEXT_BYTES_ON_LOOP = 1 << 10;
+    private static final int TEXT_BYTES_ON_LOOP = 8 << 10;
+
+    /** Most columns of plain numbers are checked by their headers alone. */
+    private static final int NUMBER_BYTES_ON_LOOP = 256 << 10;
 
     /** A request that only a hold has saved from being this late shows that a backlog is still landing. */
     private static final long BACKLOG_MS = 2_000;
@@ -146,13 +152,25 @@ final class Intake {
     private void parse(
             StreamInfo stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number, Ticket ticket) {
         long now = ticks.view().time();
-        if (body.length() <= (format == RecordFormat.BINARY ? BINARY_BYTES_ON_LOOP : TEXT_BYTES_ON_LOOP)) {
+        if (body.length() <= bytesOnLoop(stream.schema(), format)) {
             parseNow(stream, format, body, number, ticket, now).run();
             return;
         }
         // Encoded rows are seldom larger than their text.
         ticket.memory.resize(format == RecordFormat.BINARY ? 0 : body.length());
         parsing.submit(body.length(), () -> parseNow(stream, format, body, number, ticket, now));
+    }
+
+    private static int bytesOnLoop(Schema schema, RecordFormat format) {
+        if (format != RecordFormat.BINARY) {
+            return TEXT_BYTES_ON_LOOP;
+        }
+        for (Column column : schema.columns()) {
+            if (column.type() == ColumnType.VARCHAR || column.type() == ColumnType.TIMESTAMP) {
+                return BINARY_BYTES_ON_LOOP;
+            }
+        }
+        return schema.isTable() ? BINARY_BYTES_ON_LOOP : NUMBER_BYTES_ON_LOOP;
     }
 
     /** Safe on any thread. Gives what is left to do on the loop. */

@@ -76,10 +76,12 @@ public final class TimedProducers {
         StreamInfo stream = view.catalog().findStream(streamName);
         if (stream != null) {
             long nowMs = clock.steadyMs();
-            Sender named = new Sender(stream.id(), producer);
-            Sender sender =
-                    habits.containsKey(named) || makeRoom(nowMs) ? named : new Sender(stream.id(), Sender.UNNAMED);
+            Sender sender = new Sender(stream.id(), producer);
             Habit habit = habits.get(sender);
+            if (habit == null && !makeRoom(nowMs)) {
+                sender = new Sender(stream.id(), Sender.UNNAMED);
+                habit = habits.get(sender);
+            }
             habits.putAndMoveToLast(
                     sender, habit == null ? new Habit(nowMs, view.time(), nowMs) : habit.andAt(nowMs, view.time()));
         }

@@ -69,7 +69,9 @@ final class Producers {
         if (producer == null) {
             return null;
         }
-        producer.follows = follows;
+        if (producer.follows != follows) {
+            producer.follows = follows;
+        }
         return producer.elsewhere;
     }
 

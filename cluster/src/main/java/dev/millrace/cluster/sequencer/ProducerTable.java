@@ -27,6 +27,7 @@ final class ProducerTable {
     private static final int FIRST_OFFSET = 4;
     private static final int WATERMARK = 5;
     private static final int WIDTH = 6;
+    private static final int ABSENT = -1;
     private static final int REPLY_BYTES = 400;
 
     /** In place of how many rows were accepted, for a load that had no room. */
@@ -46,7 +47,7 @@ final class ProducerTable {
 
     record SqlReply(long sequence, Outcome reply) {}
 
-    /** The entries are {@code WIDTH} longs each, in order of sequence. */
+    /** The entries are {@code WIDTH} longs each. They form a ring, in order of sequence from wherever the lowest is. */
     record Saved(String id, long lastRequestAt, long forgottenThrough, long[] entries, List<SqlReply> sqlReplies) {}
 
     private static final class Producer {
@@ -57,6 +58,47 @@ final class ProducerTable {
 
         /** A snapshot holds {@code entries}, so the next change must copy it. */
         boolean shared;
+
+        /** Where the entry with the lowest sequence starts. */
+        int first;
+
+        /** Where the entry of this sequence starts, or {@code ABSENT}. Numbers mostly rise, so it looks from the highest. */
+        int find(long sequence) {
+            int at = first;
+            for (int left = entries.length; left > 0; left -= WIDTH) {
+                at = before(at);
+                if (entries[at + SEQUENCE] <= sequence) {
+                    return entries[at + SEQUENCE] == sequence ? at : ABSENT;
+                }
+            }
+            return ABSENT;
+        }
+
+        /** Only if it has entries. */
+        long highest() {
+            return entries[before(first) + SEQUENCE];
+        }
+
+        private int before(int at) {
+            return (at == 0 ? entries.length : at) - WIDTH;
+        }
+
+        /** Copies the entries, with the lowest first. */
+        void straighten(int newLength) {
+            long[] straight = Arrays.copyOfRange(entries, first, first + newLength);
+            System.arraycopy(entries, 0, straight, entries.length - first, first);
+            entries = straight;
+            first = 0;
+            shared = false;
+        }
+
+        void overwrite(int at, long[] entry) {
+            if (shared) {
+                entries = entries.clone();
+                shared = false;
+            }
+            System.arraycopy(entry, 0, entries, at, WIDTH);
+        }
 
         long bytes() {
             return (long) Long.BYTES * entries.length + (long) REPLY_BYTES * sqlReplies.size();
@@ -84,7 +126,8 @@ final class ProducerTable {
             Producer producer = idlest.next();
             if (producer.entries.length > 0) {
                 release(producer);
-                producer.forgottenThrough = producer.entries[producer.entries.length - WIDTH + SEQUENCE];
+                producer.forgottenThrough = producer.highest();
+                producer.first = 0;
                 producer.entries = new long[0];
                 producer.sqlReplies = List.of();
             }
@@ -107,8 +150,8 @@ final class ProducerTable {
         }
         producer.lastRequestAt = time;
         long[] entries = producer.entries;
-        int at = placeOf(number.sequence(), entries);
-        if (at == entries.length || entries[at + SEQUENCE] != number.sequence()) {
+        int at = producer.find(number.sequence());
+        if (at == ABSENT) {
             return number.sequence() > producer.forgottenThrough
                     ? NEW
                     : refusal(
@@ -142,10 +185,8 @@ final class ProducerTable {
         if (producer == null) {
             return false;
         }
-        long[] entries = producer.entries;
-        int at = placeOf(sequence, entries);
-        return sequence <= producer.forgottenThrough
-                || (at < entries.length && entries[at + SEQUENCE] == sequence && entries[at + ACCEPTED] > REFUSED);
+        int at = producer.find(sequence);
+        return sequence <= producer.forgottenThrough || (at != ABSENT && producer.entries[at + ACCEPTED] > REFUSED);
     }
 
     void rememberRecords(
@@ -157,8 +198,7 @@ final class ProducerTable {
     /** So that no copy which was held up is taken after all. Other content may still have the number. */
     void rememberNoRoom(ProducerNumber number, long digest, long time) {
         Producer producer = producer(number, time);
-        int at = placeOf(number.sequence(), producer.entries);
-        boolean isSecond = at < producer.entries.length && producer.entries[at + SEQUENCE] == number.sequence();
+        boolean isSecond = producer.find(number.sequence()) != ABSENT;
         insert(producer, new long[] {number.sequence(), digest, isSecond ? REFUSED_TWICE : REFUSED, 0, 0, 0});
     }
 
@@ -210,6 +250,7 @@ final class ProducerTable {
             producer.lastRequestAt = saved.lastRequestAt();
             producer.forgottenThrough = saved.forgottenThrough();
             producer.entries = saved.entries();
+            producer.first = placeOfLowest(saved.entries());
             producer.shared = true;
             producer.sqlReplies = saved.sqlReplies().stream()
                     .map(sql -> new SqlReply(sql.sequence(), longReplies.file(sql.reply(), 0)))
@@ -262,22 +303,20 @@ final class ProducerTable {
     }
 
     private void place(Producer producer, long[] entry) {
-        int at = placeOf(entry[SEQUENCE], producer.entries);
+        int same = producer.find(entry[SEQUENCE]);
         int length = producer.entries.length;
-        if (at < length
-                && producer.entries[at + SEQUENCE] == entry[SEQUENCE]
-                && producer.entries[at + ACCEPTED] == REFUSED) {
-            producer.entries = producer.entries.clone();
-            System.arraycopy(entry, 0, producer.entries, at, WIDTH);
+        if (same != ABSENT && producer.entries[same + ACCEPTED] == REFUSED) {
+            producer.overwrite(same, entry);
             return;
         }
         if (length < Limits.REMEMBERED_SEQUENCES * WIDTH) {
-            producer.entries = Arrays.copyOf(producer.entries, length + WIDTH);
+            int at = placeOf(entry[SEQUENCE], producer.entries);
+            producer.straighten(length + WIDTH);
             System.arraycopy(producer.entries, at, producer.entries, at + WIDTH, length - at);
-            System.arraycopy(entry, 0, producer.entries, at, WIDTH);
+            producer.overwrite(at, entry);
             return;
         }
-        producer.forgottenThrough = Math.min(entry[SEQUENCE], producer.entries[SEQUENCE]);
+        producer.forgottenThrough = Math.min(entry[SEQUENCE], producer.entries[producer.first + SEQUENCE]);
         if (!producer.sqlReplies.isEmpty()) {
             producer.sqlReplies.stream()
                     .filter(sql -> sql.sequence() <= producer.forgottenThrough)
@@ -286,17 +325,27 @@ final class ProducerTable {
                     .filter(sql -> sql.sequence() > producer.forgottenThrough)
                     .toList();
         }
-        if (at > 0) {
-            if (producer.shared) {
-                producer.entries = producer.entries.clone();
-                producer.shared = false;
-            }
-            System.arraycopy(producer.entries, WIDTH, producer.entries, 0, at - WIDTH);
-            System.arraycopy(entry, 0, producer.entries, at - WIDTH, WIDTH);
+        if (entry[SEQUENCE] > producer.highest()) {
+            producer.overwrite(producer.first, entry);
+            producer.first = (producer.first + WIDTH) % length;
+        } else if (entry[SEQUENCE] > producer.forgottenThrough) {
+            producer.straighten(length);
+            int at = placeOf(entry[SEQUENCE], producer.entries) - WIDTH;
+            System.arraycopy(producer.entries, WIDTH, producer.entries, 0, at);
+            producer.overwrite(at, entry);
         }
     }
 
-    /** Where the first entry with this sequence or a higher one starts. Numbers mostly rise, so it looks from the end. */
+    private static int placeOfLowest(long[] ring) {
+        for (int at = WIDTH; at < ring.length; at += WIDTH) {
+            if (ring[at + SEQUENCE] < ring[at - WIDTH + SEQUENCE]) {
+                return at;
+            }
+        }
+        return 0;
+    }
+
+    /** Where the first entry with this sequence or a higher one starts, among entries that have the lowest first. */
     private static int placeOf(long sequence, long[] entries) {
         int at = entries.length;
         while (at > 0 && entries[at - WIDTH + SEQUENCE] >= sequence) {

@@ -42,6 +42,17 @@ class ProducerTableTest {
     }
 
     @Test
+    void aRestoredTableGoesOnFromAnyTurnOfItsRing() {
+        for (long highest = 0; highest < 3 * WINDOW; highest++) {
+            remember(highest);
+            table.restore(table.snapshot(), List.of());
+            for (long sequence = 0; sequence <= highest; sequence++) {
+                assertThat(verdict(table, sequence)).isEqualTo(highest - sequence < WINDOW ? "repeat" : "SEQUENCE_TOO_OLD");
+            }
+        }
+    }
+
+    @Test
     void inAnyOrderItKnowsTheHighestAndTakesNoNumberTwice() {
         Random random = new Random(1);
         TreeSet<Long> taken = new TreeSet<>();

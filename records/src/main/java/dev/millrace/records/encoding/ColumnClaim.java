@@ -1,5 +1,7 @@
 package dev.millrace.records.encoding;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.millrace.records.Column;
@@ -25,6 +27,11 @@ public final class ColumnClaim {
     private static final int OF_ALL_COLUMNS = 1;
     private static final int OF_TEXT = 2;
     private static final int BYTES = 1 + Integer.BYTES + Long.BYTES;
+
+    private record Passed(Schema schema, Bytes claim) {}
+
+    /** Request after request makes the same claim, and hashing the names would cost more than checking a few rows. */
+    private static volatile @Nullable Passed lastPassed;
 
     private final Bytes encoded;
 
@@ -73,7 +80,17 @@ public final class ColumnClaim {
         if (!isIn(body)) {
             return body;
         }
-        ByteReader in = new ByteReader(body);
+        Bytes claim = body.slice(0, BYTES);
+        Passed known = lastPassed;
+        if (known == null || !known.claim().equals(claim) || !known.schema().equals(schema)) {
+            checkClaim(schema, claim);
+            lastPassed = new Passed(schema, Bytes.of(Arrays.copyOfRange(body.array(), body.offset(), body.offset() + BYTES)));
+        }
+        return body.slice(BYTES, body.length() - BYTES);
+    }
+
+    private static void checkClaim(Schema schema, Bytes claim) {
+        ByteReader in = new ByteReader(claim);
         int kind = in.getByte() & 0xFF;
         int count = in.getInt();
         if (count < 1 || count > Limits.COLUMNS + 1) {
@@ -82,12 +99,11 @@ public final class ColumnClaim {
         List<Column> columns = schema.columns();
         List<Column> claimed =
                 (kind & OF_ALL_COLUMNS) != 0 ? columns : columns.subList(0, Math.min(count, columns.size()));
-        if (count < schema.widthAt(0) || !new ColumnClaim(kind, claimed).encoded.equals(body.slice(0, BYTES))) {
+        if (count < schema.widthAt(0) || !new ColumnClaim(kind, claimed).encoded.equals(claim)) {
             throw new MillraceException(
                     ErrorCode.COLUMNS_CHANGED,
                     "the stream's columns have changed since these rows were encoded; nothing was applied");
         }
-        return body.slice(BYTES, body.length() - BYTES);
     }
 
     /** Whether a parser of text has checked the units of the body's times, while it could still tell a date from a number. */
