@@ -68,6 +68,7 @@ paths:
         - $ref: "#/components/parameters/ProducerId"
         - $ref: "#/components/parameters/ProducerSeq"
         - $ref: "#/components/parameters/ProducerAfter"
+        - $ref: "#/components/parameters/Prefer"
         - name: Sent-Through
           in: header
           description: >-
@@ -112,6 +113,7 @@ paths:
         - $ref: "#/components/parameters/ProducerId"
         - $ref: "#/components/parameters/ProducerSeq"
         - $ref: "#/components/parameters/ProducerAfter"
+        - $ref: "#/components/parameters/Prefer"
       requestBody:
         required: true
         content: {application/x-ndjson: {}, text/csv: {}, application/x-millrace-rows: {}}
@@ -475,6 +477,11 @@ components:
     ProducerId:
       {name: Producer-Id, in: header, description: With Producer-Seq it makes a retry safe, schema: {type: string}}
     ProducerSeq: {name: Producer-Seq, in: header, schema: {type: integer, format: int64, minimum: 0}}
+    Prefer:
+      name: Prefer
+      in: header
+      description: With `wait=1` or more, a busy node keeps the request in line for up to a second before it answers 429
+      schema: {type: string}
     ProducerAfter:
       name: Producer-After
       in: header

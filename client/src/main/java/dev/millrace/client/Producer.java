@@ -21,14 +21,13 @@ import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import io.netty.handler.codec.http.QueryStringEncoder;
 import java.util.Map;
-import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends records to one stream, exactly once, and {@linkplain ProducerOptions#withOrder in order} where that matters. Thread-safe.
+ * Sends records to one stream, exactly once, and {@linkplain ProducerOptions#withOrder in order}. Thread-safe.
  *
  * <p>Futures fail with a {@link MillraceException}, whose code is {@code OUTCOME_UNKNOWN} if the records may have been
  * accepted all the same. They complete on one of the client's threads, so what is chained to them must not block.
@@ -71,8 +70,7 @@ public final class Producer implements AutoCloseable {
                 options.timeout.toMillis(), PARSED_BYTES_PER_MS, options.retriesRefusals, options.spreads);
         String id = options.id != null ? options.id : UUID.randomUUID().toString();
         oneAtATime = options.maxInFlight == 1;
-        sender = new NumberedSender(
-                route, policy, id, options.maxInFlight, Objects.requireNonNullElse(options.keepsOrder, true));
+        sender = new NumberedSender(route, policy, id, options.maxInFlight, options.keepsOrder);
     }
 
     /**
@@ -153,7 +151,7 @@ public final class Producer implements AutoCloseable {
     private synchronized CompletableFuture<Ack> send(
             String url, Bytes body, RecordFormat format, @Nullable SentThrough through) {
         awaitRoom();
-        if (format == RecordFormat.BINARY || (options.keepsOrder == null && bufferedBytes > 0)) {
+        if (format == RecordFormat.BINARY) {
             var unused = askForSchema();
         }
         sendBatch();
@@ -192,12 +190,8 @@ public final class Producer implements AutoCloseable {
         return schema;
     }
 
-    /** Until this is known, requests keep their order. */
     private synchronized Schema onSchema(Schema described) {
         claim = ColumnClaim.ofFirstColumns(described);
-        if (options.keepsOrder == null && !described.isTable() && described.watermark() == null) {
-            sender.stopKeepingOrder();
-        }
         return described;
     }
 

@@ -27,10 +27,7 @@ public final class ProducerOptions {
     @Nullable
     Integer batchRows;
 
-    /** Null leaves it to the stream. */
-    @Nullable
-    Boolean keepsOrder;
-
+    boolean keepsOrder = true;
     int maxInFlight = Limits.REMEMBERED_SEQUENCES;
     long maxBufferedBytes = 32 << 20;
     Duration timeout = Duration.ofMinutes(2);
@@ -92,8 +89,8 @@ public final class ProducerOptions {
     }
 
     /**
-     * Whether requests that are out together enter the log in the order in which they were sent. By default they do for a table, and for a
-     * stream with a watermark.
+     * Whether requests that are out together enter the log in the order in which they were sent. By default they do. Without order,
+     * each takes a connection of its own, and one that is refused delays no other.
      */
     public ProducerOptions withOrder(boolean on) {
         return with(copy -> copy.keepsOrder = on);

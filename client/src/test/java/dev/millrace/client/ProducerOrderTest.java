@@ -7,7 +7,6 @@ import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
-import dev.millrace.testkit.KnownBug;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -54,15 +53,14 @@ class ProducerOrderTest {
     }
 
     @Test
-    void onAnotherStreamTheyNameNone() throws Exception {
+    void onAnotherStreamTheyDoToo() throws Exception {
         try (FakeCluster cluster = new FakeCluster(1)) {
-            assertThat(namesInFourAppends(cluster, 1, "a")).containsOnlyNulls();
+            assertThat(namesInFourAppends(cluster, 1, "a")).containsExactly(null, "0", "1", "2");
         }
     }
 
     /** The test is the sequencer, and has no room for the first request at first. */
     @Test
-    @KnownBug("E82")
     void byDefaultARecoveryDoesNotOvertakeItsSagOnAStreamWithNoWatermark() throws Exception {
         try (FakeCluster cluster = new FakeCluster(1)) {
             Producer producer = cluster.client.producer("s", ProducerOptions.DEFAULTS.withBatchRows(1));

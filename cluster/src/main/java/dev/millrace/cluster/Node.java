@@ -4,6 +4,7 @@ import dev.millrace.cluster.access.Administration;
 import dev.millrace.cluster.access.Backend;
 import dev.millrace.cluster.access.Gate;
 import dev.millrace.cluster.access.TokenGate;
+import dev.millrace.cluster.admission.Client;
 import dev.millrace.cluster.consensus.LeadershipTransfer;
 import dev.millrace.cluster.definitions.KeptResults;
 import dev.millrace.cluster.definitions.LiveNames;
@@ -132,7 +133,7 @@ public final class Node implements Backend {
 
     @Override
     public CompletableFuture<Ack> ingest(
-            String stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number, String client) {
+            String stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number, Client client) {
         CompletableFuture<Ack> reply = new CompletableFuture<>();
         environment.loop().executeSoon(() -> {
             parts.timedProducers.note(stream, number);

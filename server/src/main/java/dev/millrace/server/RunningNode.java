@@ -11,6 +11,7 @@ import dev.millrace.cluster.storage.NewerFormatException;
 import dev.millrace.records.MillraceException;
 import dev.millrace.server.http.HttpLimits;
 import dev.millrace.server.http.HttpServer;
+import dev.millrace.server.http.ProducerThread;
 import dev.millrace.server.http.UnreadRequests;
 import dev.millrace.server.peer.PeerNetwork;
 import dev.millrace.server.runtime.FileDisk;
@@ -36,6 +37,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A node on real threads, sockets and files. */
@@ -68,7 +70,9 @@ public final class RunningNode implements AutoCloseable {
         // Even on one core. The kernel then has them take turns, so no crowd of clients can keep ticks and votes
         // waiting.
         EventLoopGroup httpLoops = own(Sockets.newSpacedLoops("http", Math.min((cores + 1) / 2, 8)));
-        HttpServer http = new HttpServer(config.address(), httpLoops, HttpLimits.within(memory), tls);
+        EventLoopGroup producerLoop = cores <= 2 ? httpLoops : own(Sockets.newSpacedLoops("http-records", 1));
+        ProducerThread producers = new ProducerThread(producerLoop.next(), httpLoops, clock);
+        HttpServer http = new HttpServer(config.address(), httpLoops, producers, HttpLimits.within(memory), tls);
         Environment environment = new Environment(
                 config.address().toString(),
                 clock,
@@ -91,7 +95,9 @@ public final class RunningNode implements AutoCloseable {
             Node made = new Node(environment, config.toOptions(means.shardBudget()));
             made.beReadyOnlyWhen(warm::isDone);
             http.serve(identity == null ? new OpenGate(made) : made.newTokenGate(identity.firstToken()));
-            new UnreadRequests(httpLoops, loop, made::watchStandIn).keepWatch();
+            Stream.of(httpLoops, producerLoop)
+                    .distinct()
+                    .forEach(threads -> new UnreadRequests(threads, loop, made::watchStandIn).keepWatch());
             node.complete(made);
         });
     }

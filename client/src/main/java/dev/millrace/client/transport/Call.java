@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Pursues one request until some node answers it for good. Runs on its route's thread.
  *
- * <p>In a {@link Chain}, it names its predecessor, and goes only to a node at which that one has an attempt open. So a node can put them in
- * order, and when one is sent again, those behind it follow at once.
+ * <p>In a {@link Chain}, it names its predecessor, and goes only to a node at which that one has an attempt open, on the same connection if it can. So they
+ * arrive in order, a producer that is behind opens no more connections, and when one is sent again, those behind it follow at once.
  */
 final class Call {
     /** Not counting those at silent nodes, or a lost rack could hold all of them until they timed out. */
@@ -175,11 +175,11 @@ final class Call {
         // A request that still waits for a connection is held up by this client, and a copy would only add to that.
         boolean mayHelp = allSilent || open.get(open.size() - 1).isSent();
         Node other = mayHelp && atLiveNodes < MOST_AT_ONCE ? route.best(node -> attemptAt(node) != null) : null;
-        awaitsPredecessor = other != null && allSilent && !mayGoTo(other);
+        awaitsPredecessor = other != null && !mayGoTo(other);
         if (other != null
                 && mayGoTo(other)
                 && other.health() != Node.Health.SILENT
-                && (allSilent || (!other.waitsOnOthers() && dispatcher.hedging().trySpend()))) {
+                && (allSilent || (!other.waitsOnOthers() && mayCopyTo(other)))) {
             sendTo(other);
         } else {
             // Checks thin out with age, or their cost alone could keep a backlog from clearing.
@@ -187,8 +187,20 @@ final class Call {
         }
     }
 
+    private boolean mayCopyTo(Node other) {
+        Attempt latest = open.get(open.size() - 1);
+        return dispatcher
+                .hedging()
+                .mayCopy(latest.sentAtMs + allowanceMs, latest.node.service(), other.service(), Dispatcher.nowMs());
+    }
+
     private @Nullable Attempt attemptAt(Node node) {
-        return open.stream().filter(attempt -> attempt.node == node).findAny().orElse(null);
+        for (Attempt attempt : open) {
+            if (attempt.node == node) {
+                return attempt;
+            }
+        }
+        return null;
     }
 
     /** @param lead the predecessor's attempt that the refused one followed */
@@ -280,13 +292,18 @@ final class Call {
         private @Nullable Attempt lead;
 
         Attempt(Node node, Request sent, @Nullable Attempt lead) {
-            super(node, policy.spreads() && route.canFollow() ? sent.following() : sent);
+            super(node, sent.by(new Request.Habits(policy.spreads() && route.canFollow(), policy.retriesRefusals())));
             this.lead = lead;
         }
 
         @Override
         public boolean stillWaiting() {
             return super.stillWaiting() && !reply.isDone();
+        }
+
+        @Override
+        public @Nullable Connection shared() {
+            return lead == null ? null : lead.roomBehind();
         }
 
         @Override
@@ -307,6 +324,9 @@ final class Call {
 
         private void onServed(Bytes replyBody) {
             node.onServed();
+            if (request.number() != null) {
+                node.service().onServed(sentAtMs, Dispatcher.nowMs());
+            }
             if (reply.isDone()) {
                 return;
             }

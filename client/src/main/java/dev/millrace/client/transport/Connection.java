@@ -1,5 +1,6 @@
 package dev.millrace.client.transport;
 
+import dev.millrace.records.Pipelining;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -9,6 +10,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
@@ -19,11 +21,15 @@ import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.security.cert.CertificateException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** One HTTP/1.1 connection, carrying one exchange at a time. Used only on its dispatcher's thread. */
+/** One HTTP/1.1 connection. Replies come in the order of their requests. Used only on its dispatcher's thread. */
 final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     /** Gets a reply's head, content and end in that order, unless a failure cuts them short. */
     interface Receiver {
@@ -41,7 +47,11 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     private final ConnectionPool pool;
     private final @Nullable SslHandler tls;
     private final ChannelFuture connected;
-    private @Nullable Receiver receiver;
+    private final Deque<Receiver> receivers = new ArrayDeque<>(2);
+
+    /** Null once the connection is open. */
+    private @Nullable List<Request> unsent = new ArrayList<>(1);
+
     private boolean reusable;
     private boolean closed;
     private long idleSinceMs;
@@ -63,27 +73,39 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
                     }
                 })
                 .connect(node.url().getHost(), Security.portOf(node.url()));
-        afterConnecting(pool::onConnectEnded);
+        afterConnecting(this::onOpeningEnded);
     }
 
     /** The receiver is never called before this returns. */
     void send(Request request, Receiver replyReceiver) {
-        receiver = replyReceiver;
-        if (opening().isSuccess()) {
+        receivers.add(replyReceiver);
+        if (unsent == null) {
             write(request);
         } else {
-            afterConnecting(() -> write(request));
+            unsent.add(request);
         }
+    }
+
+    boolean isLastInLine(Receiver receiver) {
+        return receiver.equals(receivers.peekLast());
+    }
+
+    private void onOpeningEnded() {
+        List<Request> due = Objects.requireNonNull(unsent);
+        unsent = null;
+        if (opening().isSuccess()) {
+            due.forEach(this::write);
+        } else {
+            fail(opening().cause());
+        }
+        pool.onConnectEnded();
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // A failed write reaches exceptionCaught.
     private void write(Request request) {
-        if (!opening().isSuccess()) {
-            fail(opening().cause());
-        } else if (!closed) {
-            connected
-                    .channel()
-                    .writeAndFlush(request.toHttp(node), connected.channel().voidPromise());
+        if (!closed) {
+            Channel channel = connected.channel();
+            channel.writeAndFlush(request.toHttp(node), channel.voidPromise());
         }
     }
 
@@ -124,10 +146,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         return Dispatcher.nowMs() - idleSinceMs;
     }
 
-    /** Its receiver hears nothing more. */
+    /** Its receivers hear nothing more. */
     @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on how the closing goes.
     void close() {
-        receiver = null;
+        receivers.clear();
         if (!closed) {
             closed = true;
             pool.onClosed(this);
@@ -142,22 +164,25 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         if (message.decoderResult().isFailure()) {
             fail(message.decoderResult().cause());
         }
-        if (receiver != null && message instanceof HttpResponse head) {
+        if (!receivers.isEmpty() && message instanceof HttpResponse head) {
             node.onHeard();
+            if (!node.runsPipelines()
+                    && head.headers().containsValue(HttpHeaderNames.CONNECTION, Pipelining.TOKEN, true)) {
+                node.onRunsPipelines();
+            }
             reusable = HttpUtil.isKeepAlive(head);
-            receiver.onHead(head);
+            receivers.element().onHead(head);
         }
-        if (receiver != null && message instanceof HttpContent content) {
-            receiver.onContent(content.content());
+        if (!receivers.isEmpty() && message instanceof HttpContent content) {
+            receivers.element().onContent(content.content());
         }
-        if (receiver != null && message instanceof LastHttpContent) {
-            Receiver finished = receiver;
-            receiver = null;
-            if (reusable) {
+        if (!receivers.isEmpty() && message instanceof LastHttpContent) {
+            Receiver finished = receivers.remove();
+            if (!reusable) {
+                fail(new IOException("the connection was closed"));
+            } else if (receivers.isEmpty()) {
                 idleSinceMs = Dispatcher.nowMs();
                 pool.onIdle(this);
-            } else {
-                close();
             }
             finished.onEnd();
         }
@@ -173,11 +198,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         fail(cause);
     }
 
-    private void fail(Throwable cause) {
-        Receiver failed = receiver;
+    /** Closes it, and tells all who wait for a reply. */
+    void fail(Throwable cause) {
+        List<Receiver> failed = List.copyOf(receivers);
         close();
-        if (failed != null) {
-            failed.onFailure(cause);
-        }
+        failed.forEach(receiver -> receiver.onFailure(cause));
     }
 }

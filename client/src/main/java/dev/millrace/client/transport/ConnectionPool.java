@@ -2,11 +2,13 @@ package dev.millrace.client.transport;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread's connections to one node.
  *
- * <p>A connection carries one request at a time, and opening one costs far more than a request does. If every request
+ * <p>A connection carries one request at a time, or one producer's that follow each other, and opening one costs far more than a request does. If every request
  * that found none idle opened its own, a client that fell behind would only fall further, until it ran out of sockets. So
  * requests wait their turn here, and the pool grows a few connections at a time.
  */
@@ -14,6 +16,10 @@ final class ConnectionPool {
     /** A request that waits for a connection. */
     interface Waiter {
         boolean stillWaiting();
+
+        /** The connection on which it can follow an earlier request, and so needs none of its own. */
+        @Nullable
+        Connection shared();
 
         void use(Connection connection);
     }
@@ -36,8 +42,13 @@ final class ConnectionPool {
     }
 
     void enqueue(Waiter waiter) {
-        waiters.add(waiter);
-        serveWaiters();
+        Connection shared = waiter.shared();
+        if (shared != null) {
+            waiter.use(shared);
+        } else {
+            waiters.add(waiter);
+            serveWaiters();
+        }
     }
 
     /** Skips the queue and the budget. It takes the connection used last, so that spare ones go idle and are closed. */
@@ -87,10 +98,10 @@ final class ConnectionPool {
     }
 
     private void serveWaiters() {
-        while (!waiters.isEmpty() && (!idle.isEmpty() || mayGrow())) {
+        while (!waiters.isEmpty() && (!idle.isEmpty() || waiters.getFirst().shared() != null || mayGrow())) {
             Waiter next = waiters.removeFirst();
             if (next.stillWaiting()) {
-                next.use(take());
+                next.use(Objects.requireNonNullElseGet(next.shared(), this::take));
             }
         }
     }

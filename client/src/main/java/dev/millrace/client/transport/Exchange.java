@@ -43,18 +43,22 @@ abstract class Exchange implements ConnectionPool.Waiter, Connection.Receiver {
         use(dispatcher.poolFor(node).take());
     }
 
-    /** In place of the timeout that it was started with. */
+    /** In place of the timeout that it was started with. Requests behind it keep theirs, and so the connection. */
     final void giveUpIn(Dispatcher dispatcher, long timeoutMs) {
-        Objects.requireNonNull(timer).cancel(false);
-        startTimer(dispatcher, timeoutMs);
+        if (connection == null || connection.isLastInLine(this)) {
+            Objects.requireNonNull(timer).cancel(false);
+            startTimer(dispatcher, timeoutMs);
+        }
     }
 
     private void startTimer(Dispatcher dispatcher, long timeoutMs) {
         timer = dispatcher.schedule(timeoutMs, () -> {
+            IOException silence = new IOException("no reply in " + timeoutMs + " ms");
             if (connection != null) {
-                connection.close();
+                connection.fail(silence);
+            } else {
+                onFailure(silence);
             }
-            onFailure(new IOException("no reply in " + timeoutMs + " ms"));
         });
     }
 
@@ -70,6 +74,16 @@ abstract class Exchange implements ConnectionPool.Waiter, Connection.Receiver {
     @Override
     public boolean stillWaiting() {
         return !over;
+    }
+
+    @Override
+    public @Nullable Connection shared() {
+        return null;
+    }
+
+    /** Its connection, if a request may follow it there. */
+    final @Nullable Connection roomBehind() {
+        return connection != null && connection.isLastInLine(this) && node.runsPipelines() ? connection : null;
     }
 
     @Override

@@ -20,9 +20,11 @@ final class Node {
 
     private final URI url;
     private final Security security;
+    private final Service service = new Service();
     private final AtomicBoolean probing = new AtomicBoolean();
     private volatile Health health = Health.WELL;
     private volatile boolean everAnswered;
+    private volatile boolean runsPipelines;
     private volatile long heardAtMs = Long.MIN_VALUE / 2;
     private volatile long nextProbeAtMs = Long.MIN_VALUE / 2;
 
@@ -56,6 +58,15 @@ final class Node {
         return everAnswered;
     }
 
+    /** See {@link dev.millrace.records.Pipelining}. */
+    boolean runsPipelines() {
+        return runsPipelines;
+    }
+
+    void onRunsPipelines() {
+        runsPipelines = true;
+    }
+
     long silentForMs() {
         return Dispatcher.nowMs() - heardAtMs;
     }
@@ -63,6 +74,10 @@ final class Node {
     void onHeard() {
         everAnswered = true;
         heardAtMs = Dispatcher.nowMs();
+    }
+
+    Service service() {
+        return service;
     }
 
     void onServed() {

@@ -29,7 +29,7 @@ public final class NumberedSender {
     /** The replies to the numbers from the lowest unanswered one up to the highest sent. */
     private final Deque<CompletableFuture<Bytes>> sent = new ArrayDeque<>();
 
-    private @Nullable Chain chain;
+    private final @Nullable Chain chain;
     private long nextSequence;
 
     /**
@@ -54,11 +54,6 @@ public final class NumberedSender {
             advance();
         });
         return reply;
-    }
-
-    /** For the requests that have yet to leave. */
-    public void stopKeepingOrder() {
-        route.dispatcher().execute(() -> chain = null);
     }
 
     /** Whether the cluster refused a request only because it has no room to remember this producer. */

@@ -1,6 +1,7 @@
 package dev.millrace.client.transport;
 
 import dev.millrace.records.Condition;
+import dev.millrace.records.Pipelining;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.SentThrough;
 import dev.millrace.records.WindowFrames;
@@ -22,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * An HTTP request. It is a GET if it has no content type.
  *
  * @param through what it states of its sender's progress
- * @param follows its sender will go to the node that the reply names
  */
 public record Request(
         String path,
@@ -30,15 +30,25 @@ public record Request(
         Bytes body,
         @Nullable ProducerNumber number,
         @Nullable SentThrough through,
-        boolean follows) {
+        Habits habits) {
+    /**
+     * What a node is told of its sender.
+     *
+     * @param follows it will go to the node that the reply names
+     * @param waits it would send the request again after a 429
+     */
+    record Habits(boolean follows, boolean waits) {
+        static final Habits NONE = new Habits(false, false);
+    }
+
     public static final String SUBSCRIBE_PATH = "/v1/subscribe";
 
     public static Request get(String path) {
-        return new Request(path, null, Bytes.EMPTY, null, null, false);
+        return new Request(path, null, Bytes.EMPTY, null, null, Habits.NONE);
     }
 
     public static Request post(String path, String contentType, Bytes body) {
-        return new Request(path, contentType, body, null, null, false);
+        return new Request(path, contentType, body, null, null, Habits.NONE);
     }
 
     public static String streamPath(String stream) {
@@ -59,7 +69,7 @@ public record Request(
     }
 
     Request numbered(ProducerNumber producerNumber) {
-        return new Request(path, contentType, body, producerNumber, through, follows);
+        return new Request(path, contentType, body, producerNumber, through, habits);
     }
 
     /** Only for a numbered request. */
@@ -71,11 +81,11 @@ public record Request(
     }
 
     public Request stating(@Nullable SentThrough progress) {
-        return new Request(path, contentType, body, number, progress, follows);
+        return new Request(path, contentType, body, number, progress, habits);
     }
 
-    Request following() {
-        return new Request(path, contentType, body, number, through, true);
+    Request by(Habits sender) {
+        return new Request(path, contentType, body, number, through, sender);
     }
 
     FullHttpRequest toHttp(Node node) {
@@ -104,7 +114,13 @@ public record Request(
         if (path.equals(SUBSCRIBE_PATH)) {
             headers.add(HttpHeaderNames.ACCEPT, WindowFrames.MEDIA_TYPE + ", " + RecordFormat.NDJSON.mediaType());
         }
-        if (follows) {
+        if (!node.runsPipelines()) {
+            headers.add(HttpHeaderNames.CONNECTION, Pipelining.TOKEN);
+        }
+        if (habits.waits()) {
+            headers.add("Prefer", "wait=1");
+        }
+        if (habits.follows()) {
             headers.add("Follows-Next-Node", "true");
         }
         return http;

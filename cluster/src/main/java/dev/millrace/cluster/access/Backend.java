@@ -1,5 +1,6 @@
 package dev.millrace.cluster.access;
 
+import dev.millrace.cluster.admission.Client;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.status.Vitals;
 import dev.millrace.cluster.view.Caller;
@@ -20,9 +21,8 @@ import org.jspecify.annotations.Nullable;
 public interface Backend extends NodeApi {
     CompletableFuture<List<StatementResult>> sql(Caller caller, String statements, @Nullable ProducerNumber number);
 
-    /** The client is the address that the request came from, or empty. */
     CompletableFuture<Ack> ingest(
-            String stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number, String client);
+            String stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number, Client client);
 
     CompletableFuture<Void> setStanding(Caller caller, String address, Member.Standing standing);
 
@@ -43,7 +43,7 @@ public interface Backend extends NodeApi {
     @Override
     default CompletableFuture<Ack> ingest(
             String stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number) {
-        return ingest(stream, format, body, number, "");
+        return ingest(stream, format, body, number, Client.UNKNOWN);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.access;
 
+import dev.millrace.cluster.admission.Client;
 import dev.millrace.cluster.definitions.KeptResults;
 import dev.millrace.cluster.definitions.LiveNames;
 import dev.millrace.cluster.delivery.Cursor;
@@ -42,13 +43,13 @@ final class CheckedSession implements Session {
     private final Backend node;
     private final Pass pass;
     private final Caller caller;
-    private final String client;
+    private final Client client;
 
     CheckedSession(Backend node, Pass pass) {
-        this(node, pass, "");
+        this(node, pass, Client.UNKNOWN);
     }
 
-    private CheckedSession(Backend node, Pass pass, String client) {
+    private CheckedSession(Backend node, Pass pass, Client client) {
         this.client = client;
         this.node = node;
         this.pass = pass;
@@ -61,8 +62,8 @@ final class CheckedSession implements Session {
     }
 
     @Override
-    public Session from(String address) {
-        return new CheckedSession(node, pass, address);
+    public Session from(Client sender) {
+        return new CheckedSession(node, pass, sender);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.access;
 
+import dev.millrace.cluster.admission.Client;
 import dev.millrace.cluster.sequencer.AuditEntry;
 import dev.millrace.cluster.sequencer.AuditLog;
 import dev.millrace.cluster.status.Vitals;
@@ -24,8 +25,8 @@ public interface Session extends NodeApi {
 
     Caller caller();
 
-    /** This session, for requests from one address. Producers with no id are told apart by it. */
-    Session from(String client);
+    /** This session, for requests from one client. Producers with no id are told apart by its address. */
+    Session from(Client client);
 
     /** As far as this node knows. A protocol must then give no more of what it has fetched. See {@link Gate#onRevocation}. */
     boolean isRevoked();

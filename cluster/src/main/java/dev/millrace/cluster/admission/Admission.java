@@ -13,6 +13,7 @@ import dev.millrace.records.Priority;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Lets a request start when there is credit for it, and refuses one that has waited too long. */
 public final class Admission implements Ticks.Listener {
@@ -84,7 +85,7 @@ public final class Admission implements Ticks.Listener {
         this.loop = loop;
         this.view = view;
         this.memory = memory;
-        credit = new Credit(memory.limitBytes() / CREDIT_SHARE);
+        credit = new Credit(memory.limitBytes() / CREDIT_SHARE, cores);
         finishedAtMs = clock.steadyMs();
         ranks = Stream.of(Priority.HIGH, Priority.NORMAL, Priority.LOW)
                 .map(priority -> new Rank(priority, new RetryTimes(cores)))
@@ -107,11 +108,12 @@ public final class Admission implements Ticks.Listener {
     @Override
     public void onViewReplaced() {}
 
-    /** Calls exactly one of the two, now or within about a second. Requests with no producer id share the empty one. */
+    /** Calls exactly one of the two, now or within about a second. Requests with no producer id share the empty one. A patient request has all of that second. */
     public void admit(
             String producer,
             Priority priority,
             int bodyBytes,
+            boolean isPatient,
             Consumer<Pass> start,
             Consumer<MillraceException> refuse) {
         long bytes = (long) bodyBytes + REQUEST_OVERHEAD_BYTES;
@@ -124,7 +126,7 @@ public final class Admission implements Ticks.Listener {
         } else if (isProtected || (isNext(rank, producer) && credit.covers(bytes, view.shardsLateMs()))) {
             start.accept(new Pass(bytes, isProtected));
         } else {
-            rank.line.add(new Waiter(producer, bytes, start, refuse));
+            rank.line.add(new Waiter(producer, bytes, isPatient, start, refuse));
             checkLater();
         }
     }
@@ -199,9 +201,7 @@ public final class Admission implements Ticks.Listener {
     private void refuseOverdue() {
         long nowMs = clock.steadyMs();
         for (Rank rank : ranks) {
-            for (Waiter oldest = rank.line.oldest();
-                    oldest != null && isOverdue(oldest, rank, nowMs);
-                    oldest = rank.line.oldest()) {
+            for (Waiter oldest = overdueIn(rank, nowMs); oldest != null; oldest = overdueIn(rank, nowMs)) {
                 rank.line.drop(oldest);
                 memory.giveBack(oldest.bytes);
                 rank.overloadedUntilMs = nowMs + OVERLOAD_LASTS_MS;
@@ -213,11 +213,19 @@ public final class Admission implements Ticks.Listener {
         }
     }
 
+    private @Nullable Waiter overdueIn(Rank rank, long nowMs) {
+        Waiter oldest = rank.line.oldest();
+        if (oldest == null || nowMs - oldest.arrivedAtMs >= LONGEST_WAIT_MS) {
+            return oldest;
+        }
+        Waiter hurried = rank.line.oldestHurried();
+        return hurried != null && isOverdue(hurried, rank, nowMs) ? hurried : null;
+    }
+
     /** In an overload requests finish in clumps, and the gaps between those are no stalls. */
     private boolean isOverdue(Waiter waiter, Rank rank, long nowMs) {
         long periodMs = view.topology().tickPeriodMs();
-        return nowMs - waiter.arrivedAtMs
-                        >= (nowMs < rank.overloadedUntilMs ? periodMs + OVERLOAD_PATIENCE_MS : LONGEST_WAIT_MS)
+        return (nowMs < rank.overloadedUntilMs && nowMs - waiter.arrivedAtMs >= periodMs + OVERLOAD_PATIENCE_MS)
                 || progressMs - waiter.arrivedAtProgressMs > periodMs + PATIENCE_MS;
     }
 
@@ -298,7 +306,7 @@ public final class Admission implements Ticks.Listener {
     private static final class Rank {
         final Priority priority;
         final RetryTimes retries;
-        final Line<Waiter> line = new Line<>(waiter -> waiter.producer);
+        final Line<Waiter> line = new Line<>(waiter -> waiter.producer, waiter -> !waiter.isPatient);
         long overloadedUntilMs = Long.MIN_VALUE;
 
         Rank(Priority priority, RetryTimes retries) {
@@ -310,12 +318,19 @@ public final class Admission implements Ticks.Listener {
     private final class Waiter {
         final String producer;
         final long bytes;
+        final boolean isPatient;
         final Consumer<Pass> start;
         final Consumer<MillraceException> refuse;
         final long arrivedAtMs = clock.steadyMs();
         final long arrivedAtProgressMs = progressNowMs();
 
-        Waiter(String producer, long bytes, Consumer<Pass> start, Consumer<MillraceException> refuse) {
+        Waiter(
+                String producer,
+                long bytes,
+                boolean isPatient,
+                Consumer<Pass> start,
+                Consumer<MillraceException> refuse) {
+            this.isPatient = isPatient;
             this.producer = producer;
             this.bytes = bytes;
             this.start = start;

@@ -5,8 +5,11 @@ package dev.millrace.cluster.admission;
  * while they do not, so it settles where the slowest stage is kept busy by a short queue.
  */
 final class Credit {
-    /** Small, so that a node whose code is cold takes little. Each round of prompt requests multiplies it. */
+    /** Small, so that one core whose code is cold takes little. Each round of prompt requests multiplies it. */
     static final long FIRST_BYTES = 256 << 10;
+
+    /** The first core also has the node's fixed work to do. */
+    private static final long FIRST_BYTES_PER_FURTHER_CORE = 5 * FIRST_BYTES;
 
     /** Refusing a small request costs about as much as taking it, so a node that refused nearly all would not recover. */
     static final long LEAST_BYTES = 32 << 10;
@@ -35,10 +38,13 @@ final class Credit {
     private static final double CPU_WAIT_PER_CPU_MS = 3;
 
     /**
-     * Where a copy takes longer than a fold, the queue is at a link or a disk, and the tick meets it again at each hop. Otherwise a slow
+     * Where a copy takes far longer than a fold, the queue is at a link or a disk, and the tick meets it again at each hop. Otherwise a slow
      * copy is one more sign of busy cores.
      */
     private static final double QUEUES_MET = 4;
+
+    /** A copy passes through about this many times as many threads as a fold, and on busy cores waits for each. */
+    private static final double COPY_WAITS_PER_FOLD_WAIT = 4;
 
     private static final double DEEPEST_CUT = 0.1;
 
@@ -60,6 +66,7 @@ final class Credit {
      */
     record Times(double tookMs, double copyMs, double foldMs, double cpuMs) {}
 
+    private final long firstBytes;
     private final long mostBytes;
     private double limitBytes;
     private double workableBytes = Double.POSITIVE_INFINITY;
@@ -69,9 +76,10 @@ final class Credit {
     /** How long a copy takes that meets no queue. Only such a one can raise it, so a lasting queue does not. */
     private double floorMs = FIRST_FLOOR_MS;
 
-    Credit(long mostBytes) {
+    Credit(long mostBytes, int cores) {
+        firstBytes = FIRST_BYTES + (cores - 1) * FIRST_BYTES_PER_FURTHER_CORE;
         this.mostBytes = Math.max(LEAST_BYTES, mostBytes);
-        limitBytes = (double) Math.min(FIRST_BYTES, this.mostBytes);
+        limitBytes = (double) Math.min(firstBytes, this.mostBytes);
     }
 
     /** Any credit at all covers a request of any size. It is halved again and again as the shards fall behind. */
@@ -111,7 +119,8 @@ final class Credit {
             floorMs = Math.min(times.copyMs(), FLOOR_RISE * floorMs + 1);
         }
         double load = (double) loan.loadBytes();
-        double queuesMs = (times.copyMs() - floorMs) * (times.copyMs() > times.foldMs() ? QUEUES_MET : 1);
+        double queuesMs = (times.copyMs() - floorMs)
+                * (times.copyMs() > COPY_WAITS_PER_FOLD_WAIT * times.foldMs() ? QUEUES_MET : 1);
         double explainedMs = floorMs + queuesMs + paceMs + CPU_WAIT_PER_CPU_MS * times.cpuMs() * load / loan.bytes();
         double allowedMs = Math.max(targetMs(paceMs) + loan.bytes() / BYTES_PER_EXTRA_MS, FLOOR_WEIGHT * times.cpuMs());
         double spare = allowedMs / Math.max(1, Math.min(times.tookMs(), explainedMs));
@@ -132,7 +141,7 @@ final class Credit {
      * before today's queries. A first fold builds indexes, and seems costlier than the next will be, so this never binds a small credit.
      */
     void setWorkRate(double bytesPerMs, double paceMs) {
-        workableBytes = Math.max(FIRST_BYTES, bytesPerMs * targetMs(paceMs));
+        workableBytes = Math.max(firstBytes, bytesPerMs * targetMs(paceMs));
     }
 
     double targetMs(double paceMs) {

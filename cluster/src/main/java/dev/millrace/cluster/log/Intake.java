@@ -1,8 +1,5 @@
 package dev.millrace.cluster.log;
 
-import dev.millrace.records.Schema;
-import dev.millrace.records.ColumnType;
-import dev.millrace.records.Column;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
@@ -14,11 +11,14 @@ import dev.millrace.engine.table.TableSizes;
 import dev.millrace.engine.time.StampSummary;
 import dev.millrace.engine.time.Stamps;
 import dev.millrace.records.Ack;
+import dev.millrace.records.Column;
+import dev.millrace.records.ColumnType;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.Schema;
 import dev.millrace.records.text.DayNumbers;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.text.RejectedRows;

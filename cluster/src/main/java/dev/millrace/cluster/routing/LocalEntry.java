@@ -70,6 +70,7 @@ public final class LocalEntry {
                 number == null ? "" : number.producerId(),
                 priority,
                 bodyBytes,
+                request.client().prefersToWait(),
                 pass -> {
                     loop.whenDone(reply, (ack, failure) -> {
                         if (failure == null) {

@@ -18,7 +18,7 @@ class CreditTest {
 
     private record Steady(double shareOfCapacity, double tookMs) {}
 
-    private final Credit credit = new Credit(1L << 30);
+    private final Credit credit = new Credit(1L << 30, 1);
     private final Deque<UnderWay> underWay = new ArrayDeque<>();
     private double nowMs;
     private double freeAtMs;

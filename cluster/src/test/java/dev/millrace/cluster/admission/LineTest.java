@@ -7,7 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LineTest {
-    private final Line<String> line = new Line<>(request -> request.substring(0, 1));
+    private final Line<String> line = new Line<>(request -> request.substring(0, 1), request -> request.endsWith("!"));
 
     @Test
     void producersTakeTurnsAndOneThatLosesARequestKeepsItsPlace() {

@@ -47,7 +47,8 @@ class ProducerTableTest {
             remember(highest);
             table.restore(table.snapshot(), List.of());
             for (long sequence = 0; sequence <= highest; sequence++) {
-                assertThat(verdict(table, sequence)).isEqualTo(highest - sequence < WINDOW ? "repeat" : "SEQUENCE_TOO_OLD");
+                assertThat(verdict(table, sequence))
+                        .isEqualTo(highest - sequence < WINDOW ? "repeat" : "SEQUENCE_TOO_OLD");
             }
         }
     }

@@ -1,7 +1,5 @@
 package dev.millrace.records.encoding;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.millrace.records.Column;
@@ -13,7 +11,9 @@ import dev.millrace.records.Schema;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The columns for which a binary body was encoded. Its values go by place, so without this they would land in other columns of a
@@ -84,7 +84,8 @@ public final class ColumnClaim {
         Passed known = lastPassed;
         if (known == null || !known.claim().equals(claim) || !known.schema().equals(schema)) {
             checkClaim(schema, claim);
-            lastPassed = new Passed(schema, Bytes.of(Arrays.copyOfRange(body.array(), body.offset(), body.offset() + BYTES)));
+            lastPassed = new Passed(
+                    schema, Bytes.of(Arrays.copyOfRange(body.array(), body.offset(), body.offset() + BYTES)));
         }
         return body.slice(BYTES, body.length() - BYTES);
     }

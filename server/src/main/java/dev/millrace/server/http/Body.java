@@ -30,17 +30,23 @@ final class Body {
     private byte[] array = Bytes.EMPTY.array();
     private int size;
 
-    Body(HttpRequest request, Call call, BodyBudget budget) {
+    /** A length of 0 may stand for an unknown one. */
+    Body(long declaredLength, boolean gzipped, Call call, BodyBudget budget) {
         this.budget = budget;
+        this.declaredLength = declaredLength;
+        this.gzipped = gzipped;
         limit = call.maxBodyBytes();
         wanted = call.wantsBody();
-        declaredLength = HttpUtil.getContentLength(request, 0L);
+        checkLimit(declaredLength, limit);
+    }
+
+    static Body of(HttpRequest request, Call call, BodyBudget budget) {
         String encoding = request.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity");
-        gzipped = encoding.equalsIgnoreCase("gzip");
+        boolean gzipped = encoding.equalsIgnoreCase("gzip");
         if (!gzipped && !encoding.equalsIgnoreCase("identity")) {
             throw Requests.bad("Content-Encoding must be gzip or absent, not '" + encoding + "'");
         }
-        checkLimit(declaredLength, limit);
+        return new Body(HttpUtil.getContentLength(request, 0L), gzipped, call, budget);
     }
 
     void append(ByteBuf part) {

@@ -12,11 +12,11 @@ import java.util.List;
 /** Every endpoint, with the roles that may use it. A test holds {@code docs/openapi.yaml} to this table. */
 final class Endpoints {
     static final List<Route> ROUTES = List.of(
-            post("/v1/streams/{stream}/records", StreamEndpoints::ingest, INGEST),
+            post("/v1/streams/{stream}/records", RecordsEndpoint::ingest, INGEST),
             get("/v1/streams/{stream}/records", StreamEndpoints::readBack, READ),
             get("/v1/streams/{stream}", StreamEndpoints::describe, READ, INGEST, DEFINE),
             get("/v1/streams/{stream}/holds", StreamEndpoints::holds, READ, INGEST, DEFINE),
-            post("/v1/tables/{table}/rows", StreamEndpoints::ingest, INGEST),
+            post("/v1/tables/{table}/rows", RecordsEndpoint::ingest, INGEST),
             get("/v1/tables/{table}/rows", StreamEndpoints::readTable, READ),
             get("/v1/streams/{stream}/next-source", SourceEndpoints::next, INGEST),
             get("/v1/streams/{stream}/sources/{source}", SourceEndpoints::position, INGEST),

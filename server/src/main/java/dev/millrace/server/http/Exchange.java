@@ -8,8 +8,6 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
@@ -20,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One request and its reply. A refusal may give it a reply while its body is still coming. */
 final class Exchange {
-    private final HttpRequest request;
+    private final ReplyForm form;
     private boolean keepsConnection;
     private @Nullable Session session;
     private @Nullable Call call;
@@ -30,15 +28,19 @@ final class Exchange {
     private boolean isWhole;
     private boolean hasRun;
 
-    Exchange(HttpRequest request) {
-        this.request = request;
-        keepsConnection = HttpUtil.isKeepAlive(request);
+    Exchange(ReplyForm form) {
+        this.form = form;
+        keepsConnection = form.keepsConnection();
     }
 
-    void admit(Reception.Admitted admitted, BodyBudget budget) {
+    ReplyForm form() {
+        return form;
+    }
+
+    void admit(Reception.Admitted admitted, Body coming) {
         session = admitted.session();
         bringsRecords = admitted.bringsRecords();
-        body = new Body(request, admitted.call(), budget);
+        body = coming;
         call = admitted.call();
     }
 
@@ -65,7 +67,8 @@ final class Exchange {
     }
 
     boolean hasSmallReply() {
-        return reply instanceof Reply.Whole whole && whole.body().length <= LineStream.CHUNK_BYTES;
+        return reply instanceof AckReply
+                || (reply instanceof Reply.Whole whole && whole.body().length <= LineStream.CHUNK_BYTES);
     }
 
     void onWhole() {
@@ -102,7 +105,7 @@ final class Exchange {
     void answer(Reply answer) {
         releaseBody();
         reply = answer;
-        request.headers().clear();
+        call = null; // It may hold the decoded head.
     }
 
     /** Nobody will read the reply. A request that is running keeps its body until it is answered. */
@@ -136,8 +139,7 @@ final class Exchange {
     }
 
     HttpResponse response(Reply.Whole whole) {
-        ByteBuf content =
-                request.method().equals(HttpMethod.HEAD) ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(whole.body());
+        ByteBuf content = form.wantsBody() ? Unpooled.wrappedBuffer(whole.body()) : Unpooled.EMPTY_BUFFER;
         return describe(
                 whole,
                 new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(whole.status()), content));
@@ -154,14 +156,14 @@ final class Exchange {
                 .set(HttpHeaderNames.CONTENT_TYPE, whole.contentType())
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, whole.body().length);
         whole.headers().forEach(response.headers()::set);
-        InfluxEndpoints.explainRefusal(request, whole, response.headers());
+        InfluxEndpoints.explainRefusal(form.uri(), whole, response.headers());
         return withConnectionHeader(response);
     }
 
     HttpResponse streamHead(CharSequence contentType) {
         HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
         head.headers().set(HttpHeaderNames.CONTENT_TYPE, contentType);
-        if (request.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
+        if (!form.readsChunks()) {
             closeAfterwards();
         } else {
             HttpUtil.setTransferEncodingChunked(head, true);
@@ -169,11 +171,15 @@ final class Exchange {
         return withConnectionHeader(head);
     }
 
+    @Nullable
+    CharSequence connectionHeader() {
+        return keepsConnection ? form.whileOpen() : HttpHeaderValues.CLOSE;
+    }
+
     private HttpResponse withConnectionHeader(HttpResponse response) {
-        if (!keepsConnection) {
-            response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
-        } else if (!request.protocolVersion().isKeepAliveDefault()) {
-            response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+        CharSequence value = connectionHeader();
+        if (value != null) {
+            response.headers().set(HttpHeaderNames.CONNECTION, value);
         }
         return response;
     }

@@ -11,6 +11,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -23,6 +24,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +39,11 @@ import org.slf4j.LoggerFactory;
 final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 
+    /** The request whose head the decoder expects to see again. */
+    private record Model(ReplyForm form, Reception.Admitted admitted) {}
+
     private final Channel channel;
+    private final ProducerThread producers;
     private final Site site;
     private final Reception reception;
     private final HttpLimits limits;
@@ -49,6 +55,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** The request whose body is coming. */
     private @Nullable Exchange receiving;
 
+    private @Nullable Model model;
+    private boolean wasLastRepeated;
+    private boolean isMoving;
     private boolean owesContinue;
     private boolean resumeComing;
     private boolean proceeding;
@@ -57,7 +66,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private long deadlineMs;
     private @Nullable ScheduledFuture<?> timer;
 
-    HttpConnection(Channel channel, Site site) {
+    HttpConnection(Channel channel, Site site, ProducerThread producers) {
+        this.producers = producers;
         this.channel = channel;
         this.site = site;
         reception = new Reception(site, channel);
@@ -74,6 +84,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     public void channelActive(ChannelHandlerContext context) {
         // The handshake and the first head get no longer than a body would.
         allow(limits.bodyMs());
+        startTimer();
+    }
+
+    private void startTimer() {
         long gapMs = limits.bodyMs() / 4;
         timer = channel.eventLoop().scheduleWithFixedDelay(this::checkDeadline, gapMs, gapMs, TimeUnit.MILLISECONDS);
     }
@@ -91,9 +105,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         try {
             if (message instanceof HttpRequest head && takesRequests) {
                 begin(head);
+            } else if (message instanceof HeadPattern.Match head && takesRequests) {
+                beginLike(Objects.requireNonNull(model), head);
             }
-            if (receiving != null) {
-                receive(receiving, (HttpObject) message);
+            if (receiving != null && message instanceof HttpObject part) {
+                receive(receiving, part);
             }
         } finally {
             ReferenceCountUtil.release(message);
@@ -137,6 +153,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private boolean wantsMore() {
+        if (isMoving) {
+            return false;
+        }
         if (receiving != null) {
             return !receiving.awaitsAdmission();
         }
@@ -144,11 +163,28 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 || replies.hasRoom(site.connections().isStranger(channel) ? 1 : HttpLimits.PIPELINED_REQUESTS);
     }
 
-    private void begin(HttpRequest head) {
-        Exchange exchange = new Exchange(head);
+    private Exchange open(ReplyForm form, boolean isRepeated) {
+        Exchange exchange = new Exchange(form);
         replies.add(exchange);
         receiving = exchange;
+        wasLastRepeated = isRepeated;
+        owesContinue = false;
         allow(limits.bodyMs());
+        return exchange;
+    }
+
+    private void beginLike(Model earlier, HeadPattern.Match head) {
+        Exchange exchange = open(earlier.form(), true);
+        Reception.Admitted admitted = earlier.admitted().again(head.number());
+        try {
+            exchange.admit(admitted, new Body(head.bodyBytes(), false, admitted.call(), site.budget()));
+        } catch (MillraceException refusal) {
+            refuse(exchange, refusal);
+        }
+    }
+
+    private void begin(HttpRequest head) {
+        Exchange exchange = open(ReplyForm.of(head), false);
         if (head.decoderResult().isFailure()) {
             return;
         }
@@ -156,10 +192,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         try {
             CompletableFuture<Reception.Admitted> admission = reception.route(head);
             if (admission.isDone()) {
-                admit(exchange, admission);
+                admit(exchange, head, admission);
             } else {
                 admission.whenComplete((admitted, failure) -> {
-                    admit(exchange, admission);
+                    admit(exchange, head, admission);
                     proceed();
                 });
             }
@@ -168,10 +204,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private void admit(Exchange exchange, CompletableFuture<Reception.Admitted> admission) {
+    private void admit(Exchange exchange, HttpRequest head, CompletableFuture<Reception.Admitted> admission) {
         try {
             if (exchange.reply() == null && channel.isActive()) {
-                exchange.admit(Futures.join(admission), site.budget());
+                Reception.Admitted admitted = Futures.join(admission);
+                exchange.admit(admitted, Body.of(head, admitted.call(), site.budget()));
+                if (admitted.call().again() != null && decoder.expectMoreLike(head)) {
+                    model = new Model(exchange.form(), admitted);
+                }
             }
         } catch (MillraceException refusal) {
             refuse(exchange, refusal);
@@ -190,6 +230,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     /** A connection may carry several tokens. It stays open for a 401, unless a reply is cut off. */
     private void onRevocation() {
+        decoder.decodeEveryHead();
         for (Exchange exchange : replies.all()) {
             Session session = exchange.session();
             if (session != null && session.isRevoked() && exchange.reply() == null && !exchange.hasRun()) {
@@ -300,7 +341,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
         proceeding = true;
         try {
-            while (hasNews && channel.isActive()) {
+            while (hasNews && !isMoving && channel.isActive()) {
                 hasNews = false;
                 advance();
             }
@@ -332,6 +373,33 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             ThreadTurns.forReading(channel.eventLoop()).await(resuming);
         }
         Sockets.setReading(channel, !decoder.isHolding());
+        if (wasLastRepeated && takesRequests && replies.isIdle() && decoder.isIdle()) {
+            wasLastRepeated = false;
+            moveTo(producers.placeFor(channel.eventLoop()));
+        }
+    }
+
+    /** Nothing of the connection's may be left to run on the old thread, and nothing begins until it is on the new one. */
+    private void moveTo(EventLoop thread) {
+        if (thread.equals(channel.eventLoop()) || Turnstile.holdsBytesOf(channel)) {
+            return;
+        }
+        isMoving = true;
+        Objects.requireNonNull(timer).cancel(false);
+        Sockets.setReading(channel, false);
+        channel.deregister().addListener(left -> {
+            if (channel.isActive()) {
+                thread.register(channel).addListener(arrived -> onMoved());
+            }
+        });
+    }
+
+    private void onMoved() {
+        if (channel.isActive()) {
+            isMoving = false;
+            startTimer();
+            proceed();
+        }
     }
 
     private void resume() {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The HTTP listener. It binds first and serves later, so that a port in use is found before the node touches its data. */
 public final class HttpServer {
     private final BrowserGuard guard;
+    private final ProducerThread producers;
     private final HttpLimits limits;
     private final @Nullable Tls tls;
     private final Channel listener;
@@ -26,8 +27,10 @@ public final class HttpServer {
     private @Nullable PostgresServer postgres;
 
     /** With TLS, the gate that is served must be one that needs tokens. */
-    public HttpServer(Address address, EventLoopGroup loops, HttpLimits limits, @Nullable Tls tls) {
+    public HttpServer(
+            Address address, EventLoopGroup loops, ProducerThread producers, HttpLimits limits, @Nullable Tls tls) {
         this.tls = tls;
+        this.producers = producers;
         InetSocketAddress socket = address.httpSocket();
         this.limits = limits;
         guard = new BrowserGuard(address.host(), socket.getAddress().isLoopbackAddress(), tls != null);
@@ -55,7 +58,7 @@ public final class HttpServer {
             return;
         }
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        HttpConnection connection = new HttpConnection(channel, served);
+        HttpConnection connection = new HttpConnection(channel, served, producers);
         ChannelPipeline pipeline = channel.pipeline();
         pipeline.addLast(new ProtocolSwitch(() -> postgres(served).accept(channel)));
         if (tls != null) {

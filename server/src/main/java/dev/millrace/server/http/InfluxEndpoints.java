@@ -7,7 +7,6 @@ import dev.millrace.records.text.LineProtocol.Unstamped;
 import dev.millrace.records.text.Precision;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.AsciiString;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
@@ -65,9 +64,8 @@ final class InfluxEndpoints {
     }
 
     /** These clients cannot read the usual error document, but they show this header. */
-    static void explainRefusal(HttpRequest request, Reply.Whole reply, HttpHeaders headers) {
-        if (reply.status() >= 400
-                && (request.uri().startsWith(V2_PATH) || request.uri().startsWith(V1_PATH))) {
+    static void explainRefusal(String uri, Reply.Whole reply, HttpHeaders headers) {
+        if (reply.status() >= 400 && (uri.startsWith(V2_PATH) || uri.startsWith(V1_PATH))) {
             String document = new String(
                     reply.body(), 0, Math.min(reply.body().length, MOST_SHOWN_BYTES), StandardCharsets.UTF_8);
             headers.set(ERROR, document.strip().replaceAll("[^ -~]", "?"));

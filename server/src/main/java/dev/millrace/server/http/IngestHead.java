@@ -25,6 +25,11 @@ record IngestHead(@Nullable ProducerNumber number, Supplier<RecordFormat> format
         return headers.contains(PRODUCER_AFTER) ? head.after(headers.getAll(PRODUCER_AFTER)) : head;
     }
 
+    /** Whether it neither moves a position nor states progress. */
+    static boolean statesOnlyNumbers(HttpHeaders headers, QueryStringDecoder url) {
+        return url.rawQuery().isEmpty() && !headers.contains(SENT_THROUGH);
+    }
+
     /** For the requests that take a producer's number, but keep no order. */
     static void refuseOrder(HttpHeaders headers) {
         if (headers.contains(PRODUCER_AFTER)) {

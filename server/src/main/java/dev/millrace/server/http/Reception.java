@@ -1,36 +1,54 @@
 package dev.millrace.server.http;
 
 import dev.millrace.cluster.access.Session;
+import dev.millrace.cluster.admission.Client;
 import dev.millrace.cluster.view.Role;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Futures;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.ProducerNumber;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.util.AsciiString;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the route and the caller of each request on one connection. */
 final class Reception {
+    private static final AsciiString PREFER = AsciiString.cached("Prefer");
+    private static final Pattern SOME_WAIT = Pattern.compile("(?i)(^|,) *wait *= *\"?0*[1-9]");
+
     /** A request that may go ahead. It has no session if its route needs no token. */
-    record Admitted(Call call, @Nullable Session session, boolean bringsRecords) {}
+    record Admitted(Call call, @Nullable Session session, boolean bringsRecords) {
+        /** Only if its call can be repeated. The session checks its token at each use. */
+        Admitted again(@Nullable ProducerNumber number) {
+            return new Admitted(Objects.requireNonNull(call.again()).apply(number), session, bringsRecords);
+        }
+    }
 
     private final Site site;
     private final Channel channel;
-    private final String client;
+    private final String address;
+
+    /** The connection may move to another between its requests. */
+    private final Executor thread;
 
     Reception(Site site, Channel channel) {
         this.site = site;
         this.channel = channel;
-        client = channel.remoteAddress() instanceof InetSocketAddress remote ? remote.getHostString() : "";
+        thread = task -> channel.eventLoop().execute(task);
+        address = channel.remoteAddress() instanceof InetSocketAddress remote ? remote.getHostString() : "";
     }
 
     /**
@@ -44,7 +62,7 @@ final class Reception {
         for (Route route : Endpoints.ROUTES) {
             List<String> names = route.match(head.method(), parts);
             if (names != null) {
-                Request request = new Request(head.headers(), url, names, channel.eventLoop(), site, null);
+                Request request = new Request(head.headers(), url, names, thread, site, null);
                 return route.roles().isEmpty()
                         ? CompletableFuture.completedFuture(
                                 new Admitted(route.handler().apply(request), null, false))
@@ -56,6 +74,7 @@ final class Reception {
     }
 
     private CompletableFuture<Admitted> admit(Route route, Request request) {
+        Client client = new Client(address, prefersToWait(request.headers()));
         String secret = secretIn(request.headers());
         CompletableFuture<Session> admission = bringsRecords(route)
                 ? site.gate().admitProducer(secret)
@@ -77,6 +96,12 @@ final class Reception {
 
     private static boolean bringsRecords(Route route) {
         return route.roles().equals(List.of(Role.INGEST));
+    }
+
+    /** RFC 7240 gives the wait in whole seconds, and no request is kept in line for more than one. */
+    private static boolean prefersToWait(HttpHeaders headers) {
+        return headers.getAll(PREFER).stream()
+                .anyMatch(value -> SOME_WAIT.matcher(value).find());
     }
 
     /** InfluxDB's clients say {@code Token}, or give the token as the password of any user. */

@@ -14,7 +14,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to one request. */
-sealed interface Reply {
+sealed interface Reply permits Reply.Whole, Reply.Streamed, AckReply {
     /** What it keeps in memory now, that is in no other account. */
     long heldBytes();
 

@@ -5,6 +5,8 @@ import dev.millrace.records.wire.Bytes;
 import dev.millrace.server.runtime.ReplyBudget;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
@@ -27,6 +29,7 @@ final class ReplyQueue {
     private final Outlet outlet;
     private final LongSupplier undecodedBytes;
     private final Runnable onProgress;
+    private @Nullable ChannelHandlerContext encoder;
     private @Nullable LineStream stream;
     private ReplyBudget.@Nullable Pin pin;
 
@@ -45,6 +48,10 @@ final class ReplyQueue {
 
     Queue<Exchange> all() {
         return unanswered;
+    }
+
+    boolean isIdle() {
+        return unanswered.isEmpty() && !outlet.isBlocked();
     }
 
     /** The request whose reply could be written now. */
@@ -107,14 +114,27 @@ final class ReplyQueue {
         ChannelFuture last;
         do {
             Exchange first = unanswered.remove();
-            Reply.Whole whole = (Reply.Whole) Objects.requireNonNull(first.reply());
-            counts.count(whole.status());
-            last = channel.write(first.response(whole));
-            bytes += BYTES_PER_EXCHANGE + whole.body().length;
+            bytes += BYTES_PER_EXCHANGE;
+            if (first.reply() instanceof AckReply ack) {
+                counts.count(HttpResponseStatus.OK.code());
+                last = pastEncoder().write(ack.toBytes(first.connectionHeader(), channel.alloc()));
+            } else {
+                Reply.Whole whole = (Reply.Whole) Objects.requireNonNull(first.reply());
+                counts.count(whole.status());
+                last = channel.write(first.response(whole));
+                bytes += whole.body().length;
+            }
         } while (bytes < outlet.batchBytes()
                 && !unanswered.isEmpty()
                 && unanswered.element().hasSmallReply());
         var unused = outlet.flush(last, bytes, onProgress);
+    }
+
+    private ChannelHandlerContext pastEncoder() {
+        if (encoder == null) {
+            encoder = channel.pipeline().context(HttpResponseEncoder.class);
+        }
+        return encoder;
     }
 
     private void startStream(Exchange exchange) {

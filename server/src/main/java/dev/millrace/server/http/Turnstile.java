@@ -2,6 +2,7 @@ package dev.millrace.server.http;
 
 import dev.millrace.server.runtime.Sockets;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -28,6 +29,12 @@ final class Turnstile extends ChannelDuplexHandler {
 
     Turnstile(BooleanSupplier isStranger) {
         this.isStranger = isStranger;
+    }
+
+    /** Whether any wait for a turn on its thread. */
+    static boolean holdsBytesOf(Channel channel) {
+        Turnstile turnstile = channel.pipeline().get(Turnstile.class);
+        return turnstile != null && !turnstile.waiting.isEmpty();
     }
 
     @Override

@@ -20,7 +20,7 @@ class EndpointsTest extends HttpFixture {
                 "k\n1\n", CSV + "; charset=utf-8", "Producer-Id: p", "Producer-Seq: 7");
         FakeNode.Ingest ingest = node.ingests.take();
         assertThat(ingest.stream()).isEqualTo("a/b+é");
-        assertThat(node.client).isEqualTo("127.0.0.1");
+        assertThat(node.client.address()).isEqualTo("127.0.0.1");
         assertThat(ingest.format()).isEqualTo(RecordFormat.CSV);
         assertThat(ingest.number()).isEqualTo(new ProducerNumber("p", 7));
         assertThat(ingest.body().toArray()).asString().isEqualTo("k\n1\n");

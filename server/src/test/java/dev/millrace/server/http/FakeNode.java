@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.millrace.cluster.access.Gate;
 import dev.millrace.cluster.access.Session;
+import dev.millrace.cluster.admission.Client;
 import dev.millrace.cluster.definitions.KeptResults;
 import dev.millrace.cluster.definitions.LiveNames;
 import dev.millrace.cluster.delivery.Cursor;
@@ -50,7 +51,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A node with one stream, which records what it is asked and lets the test choose when and how it answers. */
 final class FakeNode implements Session, Gate {
-    volatile String client = "";
+    volatile Client client = Client.UNKNOWN;
 
     final List<String> refusedStreams = new CopyOnWriteArrayList<>();
     static final Schema SCHEMA = new Schema(
@@ -294,8 +295,8 @@ final class FakeNode implements Session, Gate {
     }
 
     @Override
-    public Session from(String address) {
-        client = address;
+    public Session from(Client sender) {
+        client = sender;
         return this;
     }
 

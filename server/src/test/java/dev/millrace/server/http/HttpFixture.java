@@ -7,6 +7,7 @@ import dev.millrace.records.Ack;
 import dev.millrace.server.runtime.Address;
 import dev.millrace.server.runtime.FreePorts;
 import dev.millrace.server.runtime.Sockets;
+import dev.millrace.server.runtime.SystemClock;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ abstract class HttpFixture {
     RawClient client;
 
     private final EventLoopGroup threads = Sockets.newSpacedLoops("http", 1);
+    private final EventLoopGroup producerThread = Sockets.newSpacedLoops("http-records", 1);
     private final List<RawClient> clients = new ArrayList<>();
     private Address address;
 
@@ -41,6 +43,7 @@ abstract class HttpFixture {
         for (RawClient open : clients) {
             open.close();
         }
+        producerThread.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
         threads.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
     }
 
@@ -50,7 +53,13 @@ abstract class HttpFixture {
 
     void serve(HttpLimits limits) throws IOException {
         address = FreePorts.address();
-        new HttpServer(address, threads, limits, null).serve(node);
+        new HttpServer(
+                        address,
+                        threads,
+                        new ProducerThread(producerThread.next(), threads, new SystemClock()),
+                        limits,
+                        null)
+                .serve(node);
         client = connect();
     }
 

@@ -26,6 +26,7 @@ final class RawClient implements AutoCloseable {
 
     RawClient(Address server) throws IOException {
         socket = new Socket(server.host(), server.port());
+        socket.setTcpNoDelay(true);
         socket.setSoTimeout(60_000);
         in = new BufferedInputStream(socket.getInputStream());
     }

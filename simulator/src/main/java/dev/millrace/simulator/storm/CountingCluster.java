@@ -2,7 +2,7 @@ package dev.millrace.simulator.storm;
 
 import dev.millrace.cluster.Node;
 import dev.millrace.cluster.NodeOptions;
-import dev.millrace.cluster.access.NodeApi;
+import dev.millrace.cluster.access.Backend;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.routing.Ingest;
@@ -50,7 +50,7 @@ public final class CountingCluster {
 
     private final World world;
     private final List<CostlySteps> pools = new ArrayList<>();
-    private final List<NodeApi> nodes = new ArrayList<>();
+    private final List<Backend> nodes = new ArrayList<>();
     private final Map<WindowName, Long> acknowledged = new HashMap<>();
     private final Map<WindowName, Long> counted = new HashMap<>();
     private final Map<Long, Long> latenessByEnd = new HashMap<>();
@@ -115,7 +115,7 @@ public final class CountingCluster {
         return world;
     }
 
-    public List<NodeApi> nodes() {
+    public List<Backend> nodes() {
         return List.copyOf(nodes);
     }
 
@@ -143,7 +143,7 @@ public final class CountingCluster {
     public void send(int node, Ingest request, int rows, long dueAt, Consumer<@Nullable MillraceException> then) {
         unanswered++;
         nodes.get(node)
-                .ingest(request.stream(), request.format(), request.body(), request.number())
+                .ingest(request.stream(), request.format(), request.body(), request.number(), request.client())
                 .whenComplete((ack, failure) -> world.after(0, () -> {
                     unanswered--;
                     MillraceException error = (MillraceException) failure;

@@ -1,5 +1,6 @@
 package dev.millrace.simulator.storm;
 
+import dev.millrace.cluster.admission.Client;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
@@ -21,6 +22,8 @@ final class ModelCall {
     private static final int BYTES_PER_MS = 10_000;
     private static final long ATTEMPT_TIMEOUT_MS = 10_000;
     private static final long LEAST_RECHECK_MS = 20;
+
+    private static final Client PATIENT = new Client("", true);
 
     private record Attempt(ModelClient.Contact contact, long sentAtMs) {}
 
@@ -72,14 +75,18 @@ final class ModelCall {
         long live =
                 open.stream().filter(attempt -> !attempt.contact().isSilent()).count();
         ModelClient.Contact other = live < MOST_AT_ONCE ? route.best(this::isOpenAt) : null;
-        if (other != null
-                && !other.isSilent()
-                && (live == 0 || (!other.waitsOnOthers() && client.hedging.trySpend()))) {
+        if (other != null && !other.isSilent() && (live == 0 || (!other.waitsOnOthers() && mayCopyTo(other)))) {
             client.countHedge();
             sendTo(other);
         } else {
             wakeIn(Math.max(LEAST_RECHECK_MS, (world.nowMs() - open.get(0).sentAtMs()) / 2));
         }
+    }
+
+    private boolean mayCopyTo(ModelClient.Contact other) {
+        Attempt latest = open.get(open.size() - 1);
+        return client.hedging.mayCopy(
+                latest.sentAtMs() + allowanceMs, latest.contact().service, other.service, world.nowMs());
     }
 
     private boolean isOpenAt(ModelClient.Contact contact) {
@@ -96,7 +103,7 @@ final class ModelCall {
         world.after(node.machine().refusesConnections() ? 1 : ATTEMPT_TIMEOUT_MS, () -> onNoReply(attempt));
         node.request(
                 HEAD_BYTES + rows.length(),
-                api -> api.ingest(SimulatedStorm.STREAM, RecordFormat.BINARY, rows, number)
+                api -> api.ingest(SimulatedStorm.STREAM, RecordFormat.BINARY, rows, number, PATIENT)
                         .whenComplete((ack, failure) -> {
                             String next = api.nextNode(number, true);
                             node.reply(() -> onReply(attempt, ack, next, (MillraceException) failure));
@@ -116,7 +123,7 @@ final class ModelCall {
         }
         attempt.contact().onHeard();
         if (error == null) {
-            attempt.contact().onServed();
+            attempt.contact().onServed(attempt.sentAtMs());
         }
         if (done) {
             return;

@@ -1,6 +1,7 @@
 package dev.millrace.simulator.storm;
 
 import dev.millrace.client.transport.Hedging;
+import dev.millrace.client.transport.Service;
 import dev.millrace.client.transport.Turns;
 import dev.millrace.simulator.world.World;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ final class ModelClient {
     /** What the client knows of a node. */
     final class Contact {
         final StormNode node;
+        final Service service = new Service();
         private Health health = Health.WELL;
         private long heardAtMs = LONG_AGO_MS;
         private long nextProbeAtMs = LONG_AGO_MS;
@@ -56,7 +58,8 @@ final class ModelClient {
             heardAtMs = world.nowMs();
         }
 
-        void onServed() {
+        void onServed(long sentAtMs) {
+            service.onServed(sentAtMs, world.nowMs());
             nextProbeAtMs = LONG_AGO_MS;
             health = Health.WELL;
         }

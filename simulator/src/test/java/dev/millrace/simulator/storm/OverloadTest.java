@@ -2,6 +2,7 @@ package dev.millrace.simulator.storm;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.admission.Client;
 import dev.millrace.cluster.routing.Ingest;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ErrorCode;
@@ -34,6 +35,7 @@ class OverloadTest {
     private final List<Long> acksMs = new ArrayList<>();
     private Bytes body = BODY;
     private RecordFormat format = RecordFormat.BINARY;
+    private Client client = Client.UNKNOWN;
     private int sent;
 
     @Test
@@ -83,6 +85,24 @@ class OverloadTest {
     }
 
     @Test
+    void producersThatPreferToWaitAreRefusedOnlyInALastingOverload() {
+        client = new Client("", true);
+        world.machines().forEach(machine -> machine.disk().setBandwidth((long) CAPACITY * BODY.length()));
+        offer(CAPACITY / 2, 1000);
+        offer(2 * CAPACITY, 450);
+        offer(CAPACITY / 4, 1000);
+        assertThat(errors).isEmpty();
+        assertThat(Collections.max(acksMs)).isGreaterThan(350);
+        acksMs.clear();
+        offer(CAPACITY / 2, 500);
+        assertThat(Collections.max(acksMs)).isLessThan(100);
+
+        offer(2 * CAPACITY, 3000);
+        cluster.settleAndCheck();
+        assertThat(errors).isNotEmpty().allMatch(error -> error.code() == ErrorCode.OVERLOADED);
+    }
+
+    @Test
     void aFloodOfLargeBodiesIsRefusedPastTheMemoryForThem() {
         Ingest large = new Ingest(CountingCluster.streamName(0), RecordFormat.BINARY, noise(100_000), null);
         IntStream.range(0, 40).forEach(count -> cluster.send(0, large, 100_000, world.wallMs(), errors::add));
@@ -125,7 +145,7 @@ class OverloadTest {
                 long dueAt = world.wallMs();
                 cluster.send(
                         producer % 3,
-                        new Ingest(CountingCluster.streamName(0), format, body, number),
+                        new Ingest(CountingCluster.streamName(0), format, body, number, client),
                         ROWS,
                         dueAt,
                         error -> {

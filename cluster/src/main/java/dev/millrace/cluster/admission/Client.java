@@ -1,0 +1,11 @@
+package dev.millrace.cluster.admission;
+
+/**
+ * Whoever sent a request.
+ *
+ * @param address where it came from, with no port, or empty if that is not known
+ * @param prefersToWait it would only send a refused request again, so keeping that in line is both quicker and cheaper
+ */
+public record Client(String address, boolean prefersToWait) {
+    public static final Client UNKNOWN = new Client("", false);
+}
