@@ -35,6 +35,8 @@ class HedgingTest {
     }
 
     private long copies() {
-        return IntStream.range(0, OVERDUE).filter(request -> hedging.mayCopy(SENT_AT_MS, own, other, NOW_MS)).count();
+        return IntStream.range(0, OVERDUE)
+                .filter(request -> hedging.mayCopy(SENT_AT_MS, own, other, NOW_MS))
+                .count();
     }
 }

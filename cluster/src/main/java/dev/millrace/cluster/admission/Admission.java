@@ -74,6 +74,8 @@ public final class Admission implements Ticks.Listener {
     private long progressMs;
 
     private long finishedAtMs;
+    private long promptAtMs;
+    private long refusedAtMs = Long.MIN_VALUE / 2;
     private long protectedBytes;
     private boolean serving;
     private boolean checking;
@@ -86,7 +88,7 @@ public final class Admission implements Ticks.Listener {
         this.view = view;
         this.memory = memory;
         credit = new Credit(memory.limitBytes() / CREDIT_SHARE, cores);
-        finishedAtMs = clock.steadyMs();
+        finishedAtMs = promptAtMs = clock.steadyMs();
         ranks = Stream.of(Priority.HIGH, Priority.NORMAL, Priority.LOW)
                 .map(priority -> new Rank(priority, new RetryTimes(cores)))
                 .toList();
@@ -129,6 +131,11 @@ public final class Admission implements Ticks.Listener {
             rank.line.add(new Waiter(producer, bytes, isPatient, start, refuse));
             checkLater();
         }
+    }
+
+    /** Whether it is far smaller than the requests under way. */
+    public boolean isSmallHere(int bodyBytes) {
+        return credit.isUnderHalfOfMeanLoan((long) bodyBytes + REQUEST_OVERHEAD_BYTES);
     }
 
     /** How long the oldest request has waited for credit. */
@@ -241,6 +248,11 @@ public final class Admission implements Ticks.Listener {
         }
     }
 
+    /** Requests are slow, but have not been for long. Less credit after a pause or a whole second's burst would only slow the catching up. */
+    private boolean isHiccupAt(long nowMs) {
+        return nowMs > promptAtMs && nowMs - promptAtMs < LONGEST_WAIT_MS && nowMs - refusedAtMs >= OVERLOAD_LASTS_MS;
+    }
+
     private long progressNowMs() {
         return progressMs + Math.min(USUAL_GAP_MS, clock.steadyMs() - finishedAtMs);
     }
@@ -257,6 +269,7 @@ public final class Admission implements Ticks.Listener {
 
     private MillraceException refusal(Rank rank, String why, long retryAfterMs) {
         requestsRefused++;
+        refusedAtMs = clock.steadyMs();
         return new MillraceException(
                 ErrorCode.OVERLOADED,
                 rank.priority == Priority.LOW ? why + ", and this stream has low priority" : why,
@@ -282,11 +295,14 @@ public final class Admission implements Ticks.Listener {
             double tookMs = (clock.steadyNanos() - startedNanos) / 1e6;
             spentCpuMs.add(cpuMs, nowMs);
             double blame = blame();
-            credit.learn(
-                    loan,
-                    new Credit.Times(tookMs, copyMs, foldMs, blame * blame * cpuMs),
-                    (double) paceMs(),
-                    clusterIsSlack);
+            promptAtMs = tookMs <= credit.targetMs((double) paceMs()) ? nowMs : promptAtMs;
+            if (!isHiccupAt(nowMs)) {
+                credit.learn(
+                        loan,
+                        new Credit.Times(tookMs, copyMs, foldMs, blame * blame * cpuMs),
+                        (double) paceMs(),
+                        clusterIsSlack);
+            }
             finishedBytes.add((double) loan.bytes(), nowMs);
             credit.setWorkRate(cores * finishedBytes.at(nowMs) / spentCpuMs.at(nowMs), (double) paceMs());
             progressMs = progressNowMs();

@@ -94,6 +94,10 @@ final class Credit {
         return Math.min(lentBytes, loans * bytes);
     }
 
+    boolean isUnderHalfOfMeanLoan(long bytes) {
+        return 2 * aheadOf(bytes) < lentBytes;
+    }
+
     Loan lend(long bytes) {
         Loan loan = new Loan(bytes, aheadOf(bytes) + bytes);
         lentBytes += bytes;
@@ -141,7 +145,7 @@ final class Credit {
      * before today's queries. A first fold builds indexes, and seems costlier than the next will be, so this never binds a small credit.
      */
     void setWorkRate(double bytesPerMs, double paceMs) {
-        workableBytes = Math.max(firstBytes, bytesPerMs * targetMs(paceMs));
+        workableBytes = Math.max((double) firstBytes, bytesPerMs * targetMs(paceMs));
     }
 
     double targetMs(double paceMs) {

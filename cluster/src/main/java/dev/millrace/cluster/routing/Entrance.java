@@ -101,7 +101,7 @@ public final class Entrance {
         if (leg.reason() == Reason.SPILL) {
             peers.onSpillFrom(leg.sender(), leg.senderDelayMs());
         }
-        Arrival arrival = new Arrival(leg, request.number(), reply);
+        Arrival arrival = new Arrival(leg, request, reply);
         arrival.begin(request);
         return arrival;
     }
@@ -123,7 +123,8 @@ public final class Entrance {
         private final Router.Job job;
         private @Nullable Advice heard;
 
-        Arrival(Leg leg, @Nullable ProducerNumber number, CompletableFuture<Ack> reply) {
+        Arrival(Leg leg, Ingest request, CompletableFuture<Ack> reply) {
+            ProducerNumber number = request.number();
             this.leg = leg;
             this.reply = reply;
             producer = producers.of(number);
@@ -134,7 +135,11 @@ public final class Entrance {
                 producer.hearTag(leg.tag());
             }
             job = new Router.Job(
-                    producer == null ? leg.tag() : producer.tag(), leg.hops(), local.delayMs(), local.blame());
+                    producer == null ? leg.tag() : producer.tag(),
+                    leg.hops(),
+                    local.delayMs(),
+                    local.blame(),
+                    local.isSlight(request));
         }
 
         @Override
@@ -338,15 +343,18 @@ public final class Entrance {
                     request,
                     priority,
                     place == null ? Turn.NOW : place,
-                    producer == null ? rows -> {} : settleIn(producer),
+                    producer == null
+                            ? rows -> {}
+                            : settleIn(producer, request.body().length()),
                     reply);
         }
 
         /** Gives what to do with the request's rows. */
-        private Consumer<Bytes> settleIn(Producer taken) {
+        private Consumer<Bytes> settleIn(Producer taken, int bodyBytes) {
             if (leg.reason() == Reason.SPILL || !taken.isOnItsWayOut()) {
                 taken.moveTo(null);
             }
+            taken.weigh(bodyBytes);
             if (!taken.takeReview()) {
                 return taken.isUnread() ? taken::readTag : rows -> {};
             }

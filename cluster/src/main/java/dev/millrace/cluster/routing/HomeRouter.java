@@ -76,7 +76,7 @@ public final class HomeRouter implements Router {
         }
         // A delay is seen only once it has lasted that long.
         slowSinceMs = Math.min(slowSinceMs, known.nowMs() - (long) job.ownDelayMs());
-        if (job.ownDelayMs() <= STUCK_MS - job.blame() * (STUCK_MS - QUICK_MS)) {
+        if (job.isSlight() || job.ownDelayMs() <= STUCK_MS - job.blame() * (STUCK_MS - QUICK_MS)) {
             return null;
         }
         Member best = null;

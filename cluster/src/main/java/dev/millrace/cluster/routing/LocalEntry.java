@@ -44,6 +44,11 @@ public final class LocalEntry {
         return log.isDiskFull();
     }
 
+    /** See {@link Router.Job}. A small request passes the large ones in line, and its acknowledgment does not wait for their folds. */
+    boolean isSlight(Ingest request) {
+        return admission.isSmallHere(request.body().length()) && log.copyDelayMs() <= HomeRouter.STUCK_MS;
+    }
+
     double blame() {
         return admission.blame();
     }

@@ -26,6 +26,11 @@ final class Producers {
 
     private static final int UNSEEN = -1;
 
+    /** A producer is heavy once it has sent this much in about the last {@link #WEIGHED_OVER_MS}, and until it sends half of that. */
+    private static final long HEAVY_BYTES = 200_000;
+
+    private static final long WEIGHED_OVER_MS = 100;
+
     private final Environment environment;
     private final MemoryAccount.Share.Holding memory;
     private final long mostProducers;
@@ -52,7 +57,7 @@ final class Producers {
         }
         Producer producer = byId.get(number.producerId());
         if (producer == null && byId.size() < mostProducers) {
-            producer = new Producer();
+            producer = new Producer(number.producerId());
             byId.put(number.producerId(), producer);
             memory.resize((long) byId.size() * ENTRY_BYTES);
         }
@@ -85,13 +90,18 @@ final class Producers {
 
         private volatile @Nullable String elsewhere;
         private final Pipeline pipeline = new Pipeline(environment.clock(), environment.loop());
+        private final int ownTag;
         private int tag = Homes.NO_TAG;
+        private boolean isHeavy;
+        private long recentBytes;
+        private long weighedAtMs = nowMs();
         private int lastTagRead = UNSEEN;
         private long seenAtMs;
         private long movedAtMs;
         private long reviewAtMs;
 
-        private Producer() {
+        private Producer(String id) {
+            ownTag = Homes.tagOf((int) ProducerNumber.hashOf(id));
             postponeReview();
         }
 
@@ -124,10 +134,20 @@ final class Producers {
             return lastTagRead == UNSEEN;
         }
 
-        /** A tag that changes from request to request is none. */
+        /** One that has just turned heavy is reviewed at once, since it can still move before a queue forms. */
+        void weigh(int bodyBytes) {
+            long nowMs = nowMs();
+            recentBytes = recentBytes * WEIGHED_OVER_MS / (WEIGHED_OVER_MS + nowMs - weighedAtMs) + bodyBytes;
+            weighedAtMs = nowMs;
+            boolean wasHeavy = isHeavy;
+            isHeavy = recentBytes >= (wasHeavy ? HEAVY_BYTES / 2 : HEAVY_BYTES);
+            reviewAtMs = isHeavy && !wasHeavy && tag != ownTag && !isUnread() ? nowMs : reviewAtMs;
+        }
+
+        /** A tag that changes from request to request is none. A heavy producer has one of its own, so a hot key's producers spread. */
         void readTag(Bytes rows) {
             int read = Homes.tagOf(ConstantColumns.hashOf(rows));
-            tag = isUnread() || read == lastTagRead ? read : Homes.NO_TAG;
+            tag = isHeavy ? ownTag : isUnread() || read == lastTagRead ? read : Homes.NO_TAG;
             lastTagRead = read;
         }
 

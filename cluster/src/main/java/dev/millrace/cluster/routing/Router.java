@@ -39,8 +39,13 @@ public interface Router {
      * @param hops how often it has been passed on
      * @param ownDelayMs how long this node expects to take over it, apart from waiting for ticks
      * @param blame from 0 to 1, how far that can be put down to the requests that it takes
+     * @param isSlight passing it on would neither relieve this node nor get it acknowledged much sooner
      */
-    record Job(int tag, int hops, double ownDelayMs, double blame) {}
+    record Job(int tag, int hops, double ownDelayMs, double blame, boolean isSlight) {
+        public Job(int tag, int hops, double ownDelayMs, double blame) {
+            this(tag, hops, ownDelayMs, blame, false);
+        }
+    }
 
     /** What a rule may use of its node. */
     record Context(

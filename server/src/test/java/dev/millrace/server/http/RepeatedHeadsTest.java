@@ -25,9 +25,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A head that repeats an earlier one is not decoded, and must mean just what it would have. */
 class RepeatedHeadsTest extends HttpFixture {
-    private static final String HEAD =
-            "POST /v1/streams/s/records HTTP/1.1\r\nHost: localhost\r\nContent-Length: 12\r\n"
-                    + "Content-Type: text/csv\r\nProducer-Id: p-1\r\nProducer-Seq: 71\r\nProducer-After: 70\r\nX: y\r\n\r\n";
+    private static final String HEAD = """
+            POST /v1/streams/s/records HTTP/1.1\r
+            Host: localhost\r
+            Content-Length: 12\r
+            Content-Type: text/csv\r
+            Producer-Id: p-1\r
+            Producer-Seq: 71\r
+            Producer-After: 70\r
+            X: y\r
+            \r
+            """;
 
     @Test
     void whateverMatchesIsDecodedAlike() {

@@ -5,8 +5,8 @@ import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.ON_DATA;
 import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.count;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.cluster.admission.Client;
 import dev.millrace.cluster.access.Backend;
+import dev.millrace.cluster.admission.Client;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.records.Notice;
@@ -712,7 +712,8 @@ final class BacklogsTest {
                     () -> desk.fleet.call(
                             "ingest",
                             entry,
-                            node -> ((Backend) node).ingest("s", RecordFormat.NDJSON, rows, numbered, new Client(address, false)),
+                            node -> ((Backend) node)
+                                    .ingest("s", RecordFormat.NDJSON, rows, numbered, new Client(address, false)),
                             ack -> send(number + 1),
                             error -> send(number, rows, 100 + roundTripMs)));
         }

@@ -8,7 +8,9 @@ import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.world.Machine;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -29,6 +31,7 @@ class HomesTest {
     private final List<MillraceException> errors = new ArrayList<>();
     private final List<Long> acksMs = new ArrayList<>();
     private long sequence;
+    private boolean isHot;
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
@@ -51,6 +54,21 @@ class HomesTest {
 
         assertThat(IntStream.range(0, PRODUCERS)).allMatch(producer -> entries[producer] == entries[producer % 8]);
         assertThat(IntStream.of(entries).distinct().count()).isGreaterThan(3);
+    }
+
+    @Test
+    void aRegionThatTurnsHotSpreadsAtOnceAndGathersAgainAfterwards() {
+        offer(4500, true, producer -> 7);
+        int home = entries[0];
+        isHot = true;
+        offer(200, true, producer -> 7);
+        assertThat(IntStream.of(entries).distinct().count()).isGreaterThan(NODES / 2);
+        isHot = false;
+        offer(6000, true, producer -> 7);
+
+        assertThat(entries).containsOnly(home);
+        cluster.settleAndCheck();
+        assertThat(errors).isEmpty();
     }
 
     @Test
@@ -102,8 +120,8 @@ class HomesTest {
                 ProducerNumber number = new ProducerNumber("p" + producer, sequence);
                 Ingest request = new Ingest(
                         CountingCluster.streamName(0),
-                        RecordFormat.BINARY,
-                        CountingCluster.rowsOf(regions.applyAsInt(producer), ROWS),
+                        isHot ? RecordFormat.CSV : RecordFormat.BINARY,
+                        bodyOf(regions.applyAsInt(producer)),
                         number);
                 long dueAt = cluster.world().wallMs() + 2L * producer;
                 cluster.world()
@@ -120,6 +138,13 @@ class HomesTest {
             }
             cluster.world().runFor(100);
         }
+    }
+
+    private Bytes bodyOf(int region) {
+        return isHot
+                ? Bytes.of(("k\n" + (region + "\n").repeat(ROWS) + "\n".repeat(250_000))
+                        .getBytes(StandardCharsets.US_ASCII))
+                : CountingCluster.rowsOf(region, ROWS);
     }
 
     private List<Integer> busySince(long[] before) {
