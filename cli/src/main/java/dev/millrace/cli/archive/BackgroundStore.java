@@ -11,13 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes a store's changes a few at a time, so that a backup need not wait for each sync or upload. After one has failed, every call fails. */
 final class BackgroundStore implements ArchiveStore {
-    private static final int AT_ONCE = 8;
-
-    private final ArchiveStore store;
-    private final Semaphore places = new Semaphore(AT_ONCE);
-    private final ExecutorService threads =
-            Executors.newFixedThreadPool(AT_ONCE, new DefaultThreadFactory("archive", true));
-    private volatile @Nullable RuntimeException failure;
+private final ArchiveStore store;
+private final Workers workers = new Workers();
 
     BackgroundStore(ArchiveStore store) {
         this.store = store;
@@ -30,7 +25,7 @@ final class BackgroundStore implements ArchiveStore {
 
     @Override
     public void put(String name, Bytes content) {
-        begin(() -> store.put(name, content));
+        workers.begin(() -> store.put(name, content));
     }
 
     @Override
@@ -45,45 +40,18 @@ final class BackgroundStore implements ArchiveStore {
 
     @Override
     public void delete(String name) {
-        begin(() -> store.delete(name));
+        workers.begin(() -> store.delete(name));
     }
 
     @Override
     public void flush() {
-        awaitAll();
-        throwIfFailed();
+        workers.finish();
     }
 
     @Override
     public void close() {
-        awaitAll();
-        threads.shutdown();
+        workers.close();
         store.close();
     }
 
-    private void begin(Runnable change) {
-        throwIfFailed();
-        places.acquireUninterruptibly();
-        threads.execute(() -> {
-            try {
-                change.run();
-            } catch (RuntimeException | Error e) {
-                failure = e instanceof RuntimeException expected ? expected : new IllegalStateException(e);
-            } finally {
-                places.release();
-            }
-        });
-    }
-
-    private void awaitAll() {
-        places.acquireUninterruptibly(AT_ONCE);
-        places.release(AT_ONCE);
-    }
-
-    private void throwIfFailed() {
-        RuntimeException first = failure;
-        if (first != null) {
-            throw first;
-        }
-    }
 }

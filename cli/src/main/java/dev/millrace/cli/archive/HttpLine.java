@@ -9,18 +9,13 @@ import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.server.runtime.IoErrors;
-import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.security.cert.CertificateException;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
-import org.jspecify.annotations.Nullable;
 
 /** Reaches each node at its own address, by the scheme of the URLs that the command was given. */
 public final class HttpLine implements NodeLine {
@@ -46,17 +41,12 @@ public final class HttpLine implements NodeLine {
         URI node = URI.create(given.get(0).getScheme() + "://" + address);
         try {
             HttpURLConnection call = http.open(node.resolve(path), Math.toIntExact(timeoutMs));
-            call.setDoOutput(true);
             call.setRequestProperty("Content-Type", "application/octet-stream");
-            try (OutputStream out = call.getOutputStream()) {
-                out.write(request.array(), request.offset(), request.length());
+            Bytes reply = Bytes.of(DirectHttp.exchange(call, request));
+            if (call.getResponseCode() != HttpURLConnection.HTTP_OK) {
+                throw Refusal.of(node, call.getResponseCode(), reply).error();
             }
-            int status = call.getResponseCode();
-            if (status != HttpURLConnection.HTTP_OK) {
-                throw Refusal.of(node, status, bodyOf(call, call.getErrorStream()))
-                        .error();
-            }
-            return bodyOf(call, call.getInputStream());
+            return reply;
         } catch (IOException e) {
             boolean isDistrusted = e instanceof SSLException && e.getCause() instanceof CertificateException;
             throw new MillraceException(
@@ -78,17 +68,6 @@ public final class HttpLine implements NodeLine {
             Thread.sleep(ms);
         } catch (InterruptedException e) {
             throw Transport.interrupted();
-        }
-    }
-
-    private static Bytes bodyOf(HttpURLConnection call, @Nullable InputStream stream) throws IOException {
-        try (InputStream in = Objects.requireNonNullElse(stream, InputStream.nullInputStream())) {
-            if (call.getContentLength() < 0) {
-                return Bytes.of(in.readAllBytes());
-            }
-            byte[] body = new byte[call.getContentLength()];
-            new DataInputStream(in).readFully(body);
-            return Bytes.of(body);
         }
     }
 }

@@ -39,7 +39,11 @@ public final class BackupCommand extends ClientCommand {
     @Mixin
     private Reporter reporter = new Reporter();
 
-    @Option(names = "--to", required = true, paramLabel = "DIR", description = "The archive. It is made if need be.")
+    @Option(
+            names = "--to",
+            required = true,
+            paramLabel = "DIR",
+            description = "The archive: a folder, which is made if need be, or s3://BUCKET/PREFIX.")
     private String place = "";
 
     /**

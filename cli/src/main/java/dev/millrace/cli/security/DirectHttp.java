@@ -1,26 +1,35 @@
 package dev.millrace.cli.security;
 
 import dev.millrace.client.Credentials;
+import dev.millrace.records.wire.Bytes;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.Objects;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
-/** Opens requests to one node, with a command's credentials. */
+/** Opens requests to one server, with a command's credentials. */
 public final class DirectHttp {
     private final @Nullable String token;
     private final @Nullable SSLSocketFactory tls;
 
     public DirectHttp(Credentials credentials) throws IOException {
-        token = credentials.token();
-        tls = credentials.authority() == null ? null : trusting(credentials.authority());
+        this(credentials.token(), credentials.authority());
+    }
+
+    public DirectHttp(@Nullable String token, @Nullable Path authority) throws IOException {
+        this.token = token;
+        tls = authority == null ? null : trusting(authority);
     }
 
     /** The token is sent only over TLS. */
@@ -40,11 +49,36 @@ public final class DirectHttp {
         return call;
     }
 
+    /** Sends any body, and gives the whole of the reply's, whatever its status. */
+    public static byte[] exchange(HttpURLConnection call, @Nullable Bytes body) throws IOException {
+        if (body != null) {
+            call.setDoOutput(true);
+            try (OutputStream out = call.getOutputStream()) {
+                out.write(body.array(), body.offset(), body.length());
+            }
+        }
+        InputStream stream = call.getResponseCode() < HttpURLConnection.HTTP_BAD_REQUEST
+                ? call.getInputStream()
+                : call.getErrorStream();
+        try (InputStream in = Objects.requireNonNullElse(stream, InputStream.nullInputStream())) {
+            if (call.getContentLength() < 0) {
+                return in.readAllBytes();
+            }
+            byte[] reply = new byte[call.getContentLength()];
+            new DataInputStream(in).readFully(reply);
+            return reply;
+        }
+    }
+
     private static SSLSocketFactory trusting(Path authority) throws IOException {
-        JdkSslContext context = (JdkSslContext) SslContextBuilder.forClient()
-                .sslProvider(SslProvider.JDK)
-                .trustManager(authority.toFile())
-                .build();
-        return context.context().getSocketFactory();
+        try {
+            JdkSslContext context = (JdkSslContext) SslContextBuilder.forClient()
+                    .sslProvider(SslProvider.JDK)
+                    .trustManager(authority.toFile())
+                    .build();
+            return context.context().getSocketFactory();
+        } catch (IllegalArgumentException e) {
+            throw new IOException("cannot read a certificate from " + authority, e);
+        }
     }
 }

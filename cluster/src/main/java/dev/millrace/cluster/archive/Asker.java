@@ -1,5 +1,6 @@
 package dev.millrace.cluster.archive;
 
+import java.util.concurrent.ConcurrentHashMap;
 import dev.millrace.cluster.backup.Dialect;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
@@ -14,7 +15,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/** Asks whichever of some nodes will answer, and tries again for as long as the work as a whole makes progress. */
+/** Asks whichever of some nodes will answer, and tries again for as long as the work as a whole makes progress. Safe from any thread. */
 final class Asker {
     /** Short, since a standby falls behind meanwhile. It doubles for a node that needs longer. */
     private static final long FIRST_TIMEOUT_MS = 1500;
@@ -26,8 +27,8 @@ final class Asker {
 
     private final NodeLine line;
     private final long patienceMs;
-    private final Map<String, Long> failedAtMs = new HashMap<>();
-    private final Map<Errand, Long> timeoutsMs = new HashMap<>();
+    private final Map<String, Long> failedAtMs = new ConcurrentHashMap<>();
+    private final Map<Errand, Long> timeoutsMs = new ConcurrentHashMap<>();
 
     Asker(NodeLine line, long patienceMs) {
         this.line = line;

@@ -34,15 +34,20 @@ public final class Restorer {
     /** Small enough for the memory that the smallest node has for requests. */
     private static final int REQUEST_BYTES = 1 << 20;
 
-    private final ArchiveStore store;
+    /** Runs jobs in any order, perhaps several at once. It returns when all have ended, and throws what the first to fail threw. */
+public interface Crew { void run(List<Runnable> jobs); }
+
+private final ArchiveStore store; private final Crew crew;
     private final ArchiveReader archive;
     private final ArchivedState state;
     private final long sourceId;
     private final AtomicLong readBytes = new AtomicLong();
 
-    /** Sees that the archive is whole, and reads its definitions. It calls no node. */
-    public Restorer(ArchiveStore store) {
-        this.store = store;
+    /** One that does everything on the caller's thread. */
+public Restorer(ArchiveStore store) { this(store, jobs -> jobs.forEach(Runnable::run)); }
+
+/** Sees that the archive is whole, and reads its definitions. It calls no node. */
+    public Restorer(ArchiveStore store, Crew crew) { this.store = store; this.crew = crew;
         Manifest manifest = Manifest.in(store);
         if (manifest == null) {
             throw ArchiveReader.refusal(store, "has no " + Manifest.NAME + ", so it holds no backup");
@@ -122,22 +127,19 @@ public final class Restorer {
         return nodes;
     }
 
-    /** The units go first, since they are what a standby that is still running replaces soonest. */
+    /** The batches go last, since a standby that is still running replaces the rest sooner. */
     private void deal(Resettlement places, BiConsumer<Integer, RestoreRequest> send) {
-        for (Entry.UnitCopy copy : archive.units()) {
+        List<Runnable> jobs = new ArrayList<>(); jobs.add(() -> dealTicks(places, send)); for (Entry.UnitCopy copy : archive.units()) {
             if (!copy.unit().equals(Unit.SEQUENCER)) {
                 List<Integer> members = copy.unit() instanceof Unit.OfShard of
                         ? places.replicasOf(of.shard().partition())
                         : everyoneIn(places);
                 copy.files()
-                        .forEach(file ->
-                                dealFile(file, request -> members.forEach(member -> send.accept(member, request))));
+                        .forEach(file -> jobs.add(() -> dealFile(file, request -> members.forEach(member -> send.accept(member, request)))));
             }
         }
-        dealTicks(places, send);
         for (Entry.Pack pack : archive.packs(Entry.Pack.Kind.BATCHES)) {
-            inRuns(pack, Codec.of(LoggedBatch.class)::read, run -> dealBatches(run, places, send));
-        }
+            jobs.add(() -> inRuns(pack, Codec.of(LoggedBatch.class)::read, run -> dealBatches(run, places, send))); } crew.run(jobs);
     }
 
     private void dealFile(Entry.FileCopy copy, Consumer<RestoreRequest> send) {
