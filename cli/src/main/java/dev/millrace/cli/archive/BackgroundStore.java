@@ -2,17 +2,13 @@ package dev.millrace.cli.archive;
 
 import dev.millrace.cluster.archive.ArchiveStore;
 import dev.millrace.records.wire.Bytes;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Map;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a store's changes a few at a time, so that a backup need not wait for each sync or upload. After one has failed, every call fails. */
 final class BackgroundStore implements ArchiveStore {
-private final ArchiveStore store;
-private final Workers workers = new Workers();
+    private final ArchiveStore store;
+    private final Workers workers = new Workers();
 
     BackgroundStore(ArchiveStore store) {
         this.store = store;
@@ -53,5 +49,4 @@ private final Workers workers = new Workers();
         workers.close();
         store.close();
     }
-
 }

@@ -21,7 +21,12 @@ public final class Restoration implements AutoCloseable {
     public Restoration(ArchiveStore store, PrintWriter err) {
         this.store = store;
         this.err = err;
-        restorer = new Restorer(store, jobs -> { try (Workers workers = new Workers()) { jobs.forEach(workers::begin); workers.finish(); } });
+        restorer = new Restorer(store, jobs -> {
+            try (Workers workers = new Workers()) {
+                jobs.forEach(workers::begin);
+                workers.finish();
+            }
+        });
     }
 
     public void run(HttpLine line, Duration patience) {

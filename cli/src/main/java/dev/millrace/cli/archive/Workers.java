@@ -1,17 +1,19 @@
 package dev.millrace.cli.archive;
 
-import java.util.concurrent.atomic.AtomicReference;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
 /** Does a few jobs at a time, each of which mostly waits for a disk or a server. After one has failed, every call but {@link #close} fails. */
 final class Workers implements AutoCloseable {
     private static final int AT_ONCE = 8;
 
     private final Semaphore places = new Semaphore(AT_ONCE);
-    private final ExecutorService threads = Executors.newFixedThreadPool(AT_ONCE, new DefaultThreadFactory("archive", true));
+    private final ExecutorService threads =
+            Executors.newFixedThreadPool(AT_ONCE, new DefaultThreadFactory("archive", true));
     private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
 
     /** Waits until there is room for the job. */
@@ -22,7 +24,8 @@ final class Workers implements AutoCloseable {
             try {
                 job.run();
             } catch (RuntimeException | Error e) {
-                failure.compareAndSet(null, e instanceof RuntimeException expected ? expected : new IllegalStateException(e));
+                failure.compareAndSet(
+                        null, e instanceof RuntimeException expected ? expected : new IllegalStateException(e));
             } finally {
                 places.release();
             }

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.archive;
 
-import java.util.concurrent.ConcurrentHashMap;
 import dev.millrace.cluster.backup.Dialect;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
@@ -8,9 +7,9 @@ import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
 import dev.millrace.records.wire.MalformedBytesException;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;

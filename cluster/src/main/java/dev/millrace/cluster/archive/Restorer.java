@@ -35,19 +35,26 @@ public final class Restorer {
     private static final int REQUEST_BYTES = 1 << 20;
 
     /** Runs jobs in any order, perhaps several at once. It returns when all have ended, and throws what the first to fail threw. */
-public interface Crew { void run(List<Runnable> jobs); }
+    public interface Crew {
+        void run(List<Runnable> jobs);
+    }
 
-private final ArchiveStore store; private final Crew crew;
+    private final ArchiveStore store;
+    private final Crew crew;
     private final ArchiveReader archive;
     private final ArchivedState state;
     private final long sourceId;
     private final AtomicLong readBytes = new AtomicLong();
 
     /** One that does everything on the caller's thread. */
-public Restorer(ArchiveStore store) { this(store, jobs -> jobs.forEach(Runnable::run)); }
+    public Restorer(ArchiveStore store) {
+        this(store, jobs -> jobs.forEach(Runnable::run));
+    }
 
-/** Sees that the archive is whole, and reads its definitions. It calls no node. */
-    public Restorer(ArchiveStore store, Crew crew) { this.store = store; this.crew = crew;
+    /** Sees that the archive is whole, and reads its definitions. It calls no node. */
+    public Restorer(ArchiveStore store, Crew crew) {
+        this.store = store;
+        this.crew = crew;
         Manifest manifest = Manifest.in(store);
         if (manifest == null) {
             throw ArchiveReader.refusal(store, "has no " + Manifest.NAME + ", so it holds no backup");
@@ -129,17 +136,22 @@ public Restorer(ArchiveStore store) { this(store, jobs -> jobs.forEach(Runnable:
 
     /** The batches go last, since a standby that is still running replaces the rest sooner. */
     private void deal(Resettlement places, BiConsumer<Integer, RestoreRequest> send) {
-        List<Runnable> jobs = new ArrayList<>(); jobs.add(() -> dealTicks(places, send)); for (Entry.UnitCopy copy : archive.units()) {
+        List<Runnable> jobs = new ArrayList<>();
+        jobs.add(() -> dealTicks(places, send));
+        for (Entry.UnitCopy copy : archive.units()) {
             if (!copy.unit().equals(Unit.SEQUENCER)) {
                 List<Integer> members = copy.unit() instanceof Unit.OfShard of
                         ? places.replicasOf(of.shard().partition())
                         : everyoneIn(places);
                 copy.files()
-                        .forEach(file -> jobs.add(() -> dealFile(file, request -> members.forEach(member -> send.accept(member, request)))));
+                        .forEach(file -> jobs.add(() ->
+                                dealFile(file, request -> members.forEach(member -> send.accept(member, request)))));
             }
         }
         for (Entry.Pack pack : archive.packs(Entry.Pack.Kind.BATCHES)) {
-            jobs.add(() -> inRuns(pack, Codec.of(LoggedBatch.class)::read, run -> dealBatches(run, places, send))); } crew.run(jobs);
+            jobs.add(() -> inRuns(pack, Codec.of(LoggedBatch.class)::read, run -> dealBatches(run, places, send)));
+        }
+        crew.run(jobs);
     }
 
     private void dealFile(Entry.FileCopy copy, Consumer<RestoreRequest> send) {

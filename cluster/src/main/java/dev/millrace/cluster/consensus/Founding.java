@@ -158,7 +158,11 @@ final class Founding {
     }
 
     private void warnOfOtherList(String from, RaftGreeting greeting) {
-        if (!warned && reservation == null && greeting.standing() == null && isFounder() && founders.contains(from)) {
+        if (!warned
+                && !greeting.founders().isEmpty()
+                && greeting.standing() == null
+                && isFounder()
+                && founders.contains(from)) {
             warned = true;
             LOG.warn(
                     "No cluster can be founded: {} expects the founders {}, and this node {}",

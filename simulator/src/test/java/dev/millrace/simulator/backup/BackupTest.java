@@ -237,7 +237,9 @@ class BackupTest {
         boolean[] producing = {true};
         world.every(100, () -> {
             if (producing[0]) {
-                source.sendToAny(node -> { var unused = node.ingest("s", RecordFormat.NDJSON, rowsOf(LongStream.of(7)), null); });
+                source.sendToAny(node -> {
+                    var unused = node.ingest("s", RecordFormat.NDJSON, rowsOf(LongStream.of(7)), null);
+                });
             }
         });
         Archiver standby = source.archiverTo(store);

@@ -33,7 +33,9 @@ class StandbySimulationTest {
     void whatIsRestoredIsWhatTheClusterHad(long seed) {
         Fleet fleet = Simulation.runBeside(this::follow, seed, line -> {});
         Site source = Site.of(fleet);
-        if (!unlessDiverged(() -> source.backUp(store))) { source.backUp(store); }
+        if (!unlessDiverged(() -> source.backUp(store))) {
+            source.backUp(store);
+        }
         long calmThrough = fleet.world().wallMs() + 10_000;
         fleet.world().runFor(fleet.dice().between(0, 5000));
         restore(fleet, store, "calm").check(calmThrough);
