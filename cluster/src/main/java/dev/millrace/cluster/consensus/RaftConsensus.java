@@ -3,8 +3,8 @@ package dev.millrace.cluster.consensus;
 import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.Piece;
 import dev.millrace.cluster.runtime.WorkQueue;
-import dev.millrace.cluster.storage.FileFetch;
 import dev.millrace.cluster.storage.SealedFile;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
@@ -83,9 +83,9 @@ public final class RaftConsensus implements Consensus {
         host = new Voter.Host(environment, messenger, peers, lost, blockedElection, diskQueue, state, tuning);
         messenger.on(RaftGreeting.class, this::onGreeting);
         messenger.on(RaftEnvelope.class, this::onEnvelope);
-        messenger.answer(SnapshotFetcher.SnapshotRequest.class, FileFetch.Reply.class, (from, request, reply) -> {
+        messenger.answer(SnapshotFetcher.SnapshotRequest.class, Piece.class, (from, request, reply) -> {
             if (voter == null) {
-                reply.accept(FileFetch.Reply.NONE);
+                reply.accept(Piece.NONE);
             } else {
                 voter.serveSnapshot(request, reply);
             }

@@ -2,6 +2,7 @@ package dev.millrace.cluster.consensus;
 
 import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.runtime.DiskAccount;
+import dev.millrace.cluster.runtime.Piece;
 import dev.millrace.cluster.storage.MirroredFile;
 import dev.millrace.cluster.storage.MirroredLog;
 import dev.millrace.cluster.storage.SealedFile;
@@ -170,16 +171,16 @@ final class RaftFiles {
         return snapshotIndex;
     }
 
-    /** Null unless the saved snapshot is the one that is asked for. */
-    synchronized SealedFile.@Nullable Piece snapshotPiece(SnapshotFetcher.SnapshotRequest request) {
+    /** None unless the saved snapshot is the one that is asked for. */
+    synchronized Piece snapshotPiece(SnapshotFetcher.SnapshotRequest request) {
         if (closed || request.index() != snapshotIndex) {
-            return null;
+            return Piece.NONE;
         }
         try {
-            return snapshotFile.first().pieceAt(request.offset());
+            return snapshotFile.first().piece(request.wanted());
         } catch (UncheckedIOException unreadable) {
             snapshotFile.scrub(account);
-            return null;
+            return Piece.NONE;
         }
     }
 

@@ -29,14 +29,18 @@ import java.util.function.Supplier;
  */
 final class RaftOutbox implements Transport {
     private static final int MAX_APPEND_BYTES = 4 << 20;
-    private static final int SLOWEST_BYTES_PER_MS = 20_000;
+    /** Each time that the same entries go unanswered, the link is taken to be a quarter as fast. */
+    private static final long FIRST_BYTES_PER_MS = 20_000;
+
+    private static final long LEAST_BYTES_PER_MS = 100;
+    private static final long LONGEST_WAIT_MS = 2000;
     private static final long SILENT_MS = 500;
 
     /** The library announces every commit. Followers get their ticks through the tree, so that can wait for the next append. */
     private static final long LEAST_EMPTY_GAP_MS = 15;
 
     /** The last entries sent to a follower. */
-    private record Shipment(long toStart, long firstIndex, long lastIndex, long dueAtMs) {}
+    private record Shipment(long toStart, long firstIndex, long lastIndex, long bytesPerMs, long dueAtMs) {}
 
     private final Voter.Host host;
     private final LoopExecutor executor;
@@ -159,8 +163,14 @@ final class RaftOutbox implements Transport {
     }
 
     private void noteShipment(Seat to, long firstIndex, long lastIndex, long bytes) {
-        long dueAtMs = host.environment().clock().steadyMs() + bytes / SLOWEST_BYTES_PER_MS;
-        shipments.put(to.address(), new Shipment(host.peers().startOf(to.address()), firstIndex, lastIndex, dueAtMs));
+        Shipment last = shipments.get(to.address());
+        long bytesPerMs = last != null && last.firstIndex() == firstIndex
+                ? Math.max(LEAST_BYTES_PER_MS, last.bytesPerMs() / 4)
+                : FIRST_BYTES_PER_MS;
+        long dueAtMs = host.environment().clock().steadyMs() + Math.min(LONGEST_WAIT_MS, bytes / bytesPerMs);
+        shipments.put(
+                to.address(),
+                new Shipment(host.peers().startOf(to.address()), firstIndex, lastIndex, bytesPerMs, dueAtMs));
     }
 
     private RaftEnvelope.Body promise(RaftMessage message) {

@@ -3,10 +3,9 @@ package dev.millrace.cluster.consensus;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.cluster.runtime.Piece;
 import dev.millrace.cluster.runtime.WorkQueue;
-import dev.millrace.cluster.storage.FileFetch;
 import dev.millrace.cluster.storage.SealedFile;
-import dev.millrace.records.wire.Bytes;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;
@@ -150,13 +149,13 @@ final class RaftStorage implements RaftStore {
     }
 
     /** The pieces go unchecked, so the files are scrubbed after the last, in case the asker has to try again. */
-    void serveSnapshot(SnapshotFetcher.SnapshotRequest request, Consumer<FileFetch.Reply> then) {
+    void serveSnapshot(SnapshotFetcher.SnapshotRequest request, Consumer<Piece> then) {
         if (snapshotQueue.size() > MOST_WAITING_FOR_SNAPSHOT) {
             return;
         }
-        snapshotQueue.<SealedFile.@Nullable Piece>submit(() -> files.snapshotPiece(request), piece -> {
-            then.accept(new FileFetch.Reply(piece, Bytes.EMPTY));
-            if (piece == null || request.offset() + piece.bytes().length() == piece.fileBytes()) {
+        snapshotQueue.submit(() -> files.snapshotPiece(request), piece -> {
+            then.accept(piece);
+            if (piece.isNone() || request.wanted().offset() + piece.bytes().length() == piece.wholeBytes()) {
                 scrubSnapshot(check -> {});
             }
         });

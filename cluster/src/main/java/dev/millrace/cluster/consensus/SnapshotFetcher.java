@@ -1,5 +1,6 @@
 package dev.millrace.cluster.consensus;
 
+import dev.millrace.cluster.runtime.Piece;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.storage.FileFetch;
 import java.util.Objects;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotFetcher {
     private static final long REST_MS = 50;
 
-    record SnapshotRequest(long index, long offset) {}
+    record SnapshotRequest(long index, Piece.Wanted wanted) {}
 
     /** As the leader last made it. */
     record Offer(Seat from, int term, RaftEnvelope.SnapshotOffer body) {}
@@ -38,7 +39,7 @@ final class SnapshotFetcher {
                     new FileFetch.Order<>(
                             RaftFiles.spool(host.environment().disk()),
                             io,
-                            offset -> new SnapshotRequest(index, offset),
+                            wanted -> new SnapshotRequest(index, wanted),
                             (in, note) -> LoadedSnapshot.read(in, host.state()),
                             () -> !closed),
                     this::onDone);

@@ -2,8 +2,8 @@ package dev.millrace.cluster.consensus;
 
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.Piece;
 import dev.millrace.cluster.runtime.WorkQueue;
-import dev.millrace.cluster.storage.FileFetch;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
@@ -276,7 +276,7 @@ final class Voter {
         }
     }
 
-    void serveSnapshot(SnapshotFetcher.SnapshotRequest request, Consumer<FileFetch.Reply> reply) {
+    void serveSnapshot(SnapshotFetcher.SnapshotRequest request, Consumer<Piece> reply) {
         storage.serveSnapshot(request, reply);
     }
 

@@ -123,12 +123,26 @@ final class Housekeeping {
             return view.cut().time();
         }
         List<Member> up = replicas.stream().filter(Member::up).toList();
+        if (view.time() - view.cut().time() < patienceMs
+                && up.stream().anyMatch(member -> isCatchingUp(member, shard))) {
+            return view.cut().time();
+        }
         return safeThrough(
                 Math.min(2, view.topology().active().size()),
                 reports.of(shard, replicas).stream().mapToLong(NodeReport.ShardProgress::savedThrough),
                 reports.of(shard, up).stream().mapToLong(NodeReport.ShardProgress::savedThrough),
                 view.cut().time(),
                 view.time() - patienceMs);
+    }
+
+    /** It has to fetch a checkpoint, which would be useless if the cut passed it on its way. */
+    private boolean isCatchingUp(Member member, ShardId shard) {
+        NodeReport report = reports.of(member);
+        NodeReport.ShardProgress progress = reports.progressOf(member, shard);
+        return report != null
+                && !report.health().ready()
+                && progress != null
+                && progress.savedThrough() < view.cut().time();
     }
 
     /** It is down, or has yet to read its disk. Until it is back or replaced, its checkpoint may become the only one. */

@@ -1,8 +1,10 @@
 package dev.millrace.cluster.log;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,18 @@ record Label(List<Span> spans, long latestTime) {
     static Label around(List<Label> labels) {
         long latestTime = labels.stream().mapToLong(Label::latestTime).max().orElse(0);
         return around(labels.stream().flatMap(label -> label.spans.stream()), latestTime);
+    }
+
+    /** Two labels that between them take in all these: one for each side of the widest gap in their times. */
+    static List<Label> aroundOldAndNew(List<Label> labels) {
+        List<Label> sorted = labels.stream()
+                .sorted(Comparator.comparingLong(Label::latestTime))
+                .toList();
+        int split = IntStream.range(1, sorted.size())
+                .boxed()
+                .max(Comparator.comparingLong(at -> sorted.get(at).latestTime - sorted.get(at - 1).latestTime))
+                .orElse(0);
+        return List.of(around(sorted.subList(0, split)), around(sorted.subList(split, sorted.size())));
     }
 
     boolean overlaps(int key, long first, long last) {

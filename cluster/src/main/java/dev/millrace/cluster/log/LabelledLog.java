@@ -7,6 +7,8 @@ import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -142,6 +144,7 @@ final class LabelledLog {
 
     // The reader's own.
     private final Int2ObjectLinkedOpenHashMap<List<Entry>> loaded = new Int2ObjectLinkedOpenHashMap<>();
+    private final Int2ObjectMap<List<Label>> halves = new Int2ObjectOpenHashMap<>();
     private final LongSet spoiled = new LongOpenHashSet();
     private long scrubbedThrough;
 
@@ -254,7 +257,7 @@ final class LabelledLog {
         do {
             known = rewrites;
             wentThrough = visit(
-                    summary -> matches.test(summary.label()),
+                    summary -> matches.test(summary.label()) && mayHold(summary, matches),
                     entry -> !matches.test(entry.label()) || visitor.test(entry));
         } while (wentThrough && known != rewrites);
     }
@@ -316,11 +319,31 @@ final class LabelledLog {
         if (entries == null) {
             entries = readIndex(summary);
             loaded.put(summary.segment(), entries);
+            noteHalves(summary, entries);
             if (loaded.size() > LOADED_INDEXES) {
                 loaded.removeFirst();
             }
         }
         return entries;
+    }
+
+    private boolean mayHold(Summary summary, Predicate<Label> matches) {
+        List<Label> known = halves.get(summary.segment());
+        return known == null || known.stream().anyMatch(matches);
+    }
+
+    /** Repair mixes old records with new, and a segment's label then takes in all that lies between. */
+    private void noteHalves(Summary summary, List<Entry> entries) {
+        if (!halves.containsKey(summary.segment())) {
+            halves.put(
+                    summary.segment(),
+                    Label.aroundOldAndNew(entries.stream().map(Entry::label).toList()));
+        }
+        synchronized (this) {
+            if (halves.size() > 2 * sealed.size()) {
+                halves.keySet().retainAll(sealed.stream().map(Summary::segment).collect(Collectors.toSet()));
+            }
+        }
     }
 
     private List<Entry> readIndex(Summary summary) {

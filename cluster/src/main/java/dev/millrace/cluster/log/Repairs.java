@@ -2,6 +2,7 @@ package dev.millrace.cluster.log;
 
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.cluster.runtime.Pace;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Redundancy;
 import java.util.ArrayDeque;
@@ -14,7 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Fetches and stores the batches that this node lacks, a few megabytes a round. While records are coming in, it rests
+ * Fetches and stores the batches that this node lacks, as many in a round as its {@link Pace} allows. While records are coming in, it rests
  * after each round for as long as the round took, so it slows down by itself when the nodes are busy.
  */
 final class Repairs {
@@ -30,7 +31,7 @@ final class Repairs {
     private final ClusterView view;
     private final BatchStore store;
     private final BatchSource source;
-    private final long roundBytes;
+    private final Pace pace;
     private final Runnable onRoom;
 
     /** In order of tick. */
@@ -60,8 +61,8 @@ final class Repairs {
         this.view = view;
         this.store = store;
         this.source = source;
-        this.roundBytes =
-                Math.min(environment.memory().share(MemoryUse.LOG_READS).limitBytes(), 8 << 20);
+        pace = new Pace(
+                (int) Math.min(environment.memory().share(MemoryUse.LOG_READS).limitBytes(), 8 << 20));
         this.onRoom = onRoom;
     }
 
@@ -144,7 +145,7 @@ final class Repairs {
         inRound = true;
         roundStartMs = environment.clock().steadyMs();
         long bytes = 0;
-        while (!toFetch.isEmpty() && awaited < ROUND_BATCHES && bytes < roundBytes) {
+        while (!toFetch.isEmpty() && awaited < ROUND_BATCHES && bytes < pace.bytes()) {
             Duty duty = toFetch.remove();
             awaited++;
             bytes += bytesPerRow * duty.batch().rowCount();
@@ -192,6 +193,7 @@ final class Repairs {
             firstSetAsideTick = Math.min(firstSetAsideTick, duty.tickIndex());
         }
         if (--awaited == 0) {
+            pace.onAnswer(nowMs - roundStartMs);
             environment.loop().schedule(liveLoad ? Math.min(MAX_REST_MS, nowMs - roundStartMs) : 0, () -> {
                 inRound = false;
                 startRound();

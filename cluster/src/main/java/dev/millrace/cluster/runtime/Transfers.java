@@ -2,27 +2,34 @@ package dev.millrace.cluster.runtime;
 
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Copies large values from one node to another, a chunk at a time so that live messages can pass. */
+/**
+ * Copies values that are in memory, each by a {@link Fetch}. Beyond their first pieces, those from one node come one after another, so they
+ * never crowd its link. The giver keeps them for as long as the taker is asking for any.
+ */
 public final class Transfers {
-    private static final int CHUNK_BYTES = 1 << 20;
-    private static final long FIRST_CHUNK_WITHIN_MS = 2000;
-    private static final long CHUNK_WITHIN_MS = 1000;
-    private static final long KEEP_OFFER_MS = 3000;
+    /** If a giver falls silent, those that wait for it need not each find that out. */
+    private static final long SILENT_MS = 900;
 
-    record ChunkRequest(long offerId, int offset) {}
+    /** Asks for the first piece of a value. */
+    public interface Request {
+        Piece.Wanted wanted();
 
-    sealed interface ChunkReply permits ChunkReply.Chunk, ChunkReply.None {
-        record Chunk(long offerId, int totalBytes, Bytes bytes) implements ChunkReply, Bulk {}
-
-        record None() implements ChunkReply {}
+        /** A node fetches only one value of a subject at a time. */
+        String subject();
     }
+
+    record NextPiece(Piece.Wanted wanted) {}
 
     /** What came of asking some nodes. */
     public sealed interface Search permits Search.Found, Search.NotFound {
@@ -31,89 +38,139 @@ public final class Transfers {
         record NotFound(boolean allAnswered) implements Search {}
     }
 
-    private record Offer(Bytes value, Loop.Timer expiry) {}
+    /** The end of a value, which takes in all that its taker may still lack. */
+    private record Offer(String taker, String subject, int wholeBytes, Bytes end) {}
 
     private final Environment environment;
     private final Messenger messenger;
     private final Map<Long, Offer> offers = new HashMap<>();
+    private final Map<String, Long> askedAtMs = new HashMap<>();
+
+    /** By giver. The first is being fetched. */
+    private final Map<String, Deque<Gatherer>> queues = new HashMap<>();
 
     public Transfers(Environment environment, Messenger messenger) {
         this.environment = environment;
         this.messenger = messenger;
-        messenger.answer(ChunkRequest.class, ChunkReply.class, (from, request, reply) -> {
-            Offer offer = offers.remove(request.offerId());
-            if (offer != null) {
-                offer.expiry().cancel();
-                reply.accept(chunk(request.offerId(), offer.value(), request.offset()));
-            }
-        });
+        messenger.answer(
+                NextPiece.class, Piece.class, (from, request, reply) -> reply.accept(next(from, request.wanted())));
     }
 
-    /** The source gives the value that a request of this type asks for, or null. */
-    public <Q extends Record> void serve(Class<Q> type, BiConsumer<Q, Consumer<@Nullable Bytes>> source) {
+    /** The source gives the value that a request of this type asks for, or null. No value is empty. */
+    public <Q extends Record & Request> void serve(Class<Q> type, BiConsumer<Q, Consumer<@Nullable Bytes>> source) {
         messenger.answer(
                 type,
-                ChunkReply.class,
+                Piece.class,
                 (from, request, reply) -> source.accept(
-                        request,
-                        value -> reply.accept(
-                                value == null
-                                        ? new ChunkReply.None()
-                                        : chunk(environment.random().nextLong(), value, 0))));
+                        request, value -> reply.accept(value == null ? Piece.NONE : first(from, request, value))));
     }
 
     /** Asks the nodes in turn. */
-    public void search(List<String> nodes, Record request, Consumer<Search> then) {
-        search(nodes, request, true, then);
+    public void search(List<String> nodes, Function<Piece.Wanted, Record> first, Consumer<Search> then) {
+        search(nodes, wanted -> wanted.offset() == 0 ? first.apply(wanted) : new NextPiece(wanted), true, then);
     }
 
-    private void search(List<String> nodes, Record request, boolean allAnswered, Consumer<Search> then) {
+    private void search(
+            List<String> nodes, Function<Piece.Wanted, Record> requestFor, boolean allAnswered, Consumer<Search> then) {
         if (nodes.isEmpty()) {
             then.accept(new Search.NotFound(allAnswered));
             return;
         }
-        List<String> rest = nodes.subList(1, nodes.size());
-        receive(nodes.get(0), request, null, outcome -> {
+        Gatherer gatherer = new Gatherer(nodes.get(0), outcome -> {
             if (outcome instanceof Search.NotFound notFound) {
-                search(rest, request, allAnswered && notFound.allAnswered(), then);
+                search(nodes.subList(1, nodes.size()), requestFor, allAnswered && notFound.allAnswered(), then);
             } else {
                 then.accept(outcome);
             }
         });
+        new Fetch(environment.clock(), messenger, nodes.get(0), requestFor, gatherer).begin();
     }
 
-    private void receive(String from, Record request, @Nullable ByteWriter begun, Consumer<Search> then) {
-        messenger.ask(
-                from,
-                request,
-                ChunkReply.class,
-                begun == null ? FIRST_CHUNK_WITHIN_MS : CHUNK_WITHIN_MS,
-                reply -> {
-                    if (!(reply instanceof ChunkReply.Chunk chunk)) {
-                        then.accept(new Search.NotFound(true));
-                        return;
-                    }
-                    ByteWriter received = begun != null
-                            ? begun
-                            : LargeArrays.tryToMake("a copy from " + from, () -> new ByteWriter(chunk.totalBytes()));
-                    if (received == null) {
-                        then.accept(new Search.NotFound(false));
-                    } else if (received.putRaw(chunk.bytes()).size() < chunk.totalBytes()) {
-                        receive(from, new ChunkRequest(chunk.offerId(), received.size()), received, then);
-                    } else {
-                        then.accept(new Search.Found(received.view()));
-                    }
-                },
-                () -> then.accept(new Search.NotFound(false)));
-    }
-
-    private ChunkReply chunk(long offerId, Bytes value, int offset) {
-        int length = Math.min(CHUNK_BYTES, value.length() - offset);
-        if (offset + length < value.length()) {
-            offers.put(
-                    offerId,
-                    new Offer(value, environment.loop().schedule(KEEP_OFFER_MS, () -> offers.remove(offerId))));
+    private Piece first(String taker, Request request, Bytes value) {
+        long version = environment.random().nextLong();
+        if (value.length() > request.wanted().mostBytes()) {
+            String subject = request.subject();
+            offers.values()
+                    .removeIf(old -> old.taker().equals(taker) && old.subject().equals(subject));
+            offers.put(version, new Offer(taker, subject, value.length(), value));
+            expireOnceIdle(taker, version);
         }
-        return new ChunkReply.Chunk(offerId, value.length(), value.slice(offset, length));
+        return Piece.of(version, value.length(), value, request.wanted());
+    }
+
+    private Piece next(String taker, Piece.Wanted wanted) {
+        askedAtMs.put(taker, environment.clock().steadyMs());
+        Offer offer = offers.get(wanted.version());
+        if (offer == null || offer.wholeBytes() - wanted.offset() > offer.end().length()) {
+            return Piece.NONE;
+        }
+        int lacking = (int) (offer.wholeBytes() - wanted.offset());
+        Bytes rest = offer.end().slice(offer.end().length() - lacking, lacking);
+        if (lacking <= wanted.mostBytes()) {
+            // The last piece may be lost too. Keeping a copy of it lets go of the rest at once.
+            offers.put(
+                    wanted.version(), new Offer(taker, offer.subject(), offer.wholeBytes(), Bytes.of(rest.toArray())));
+        }
+        return Piece.of(wanted.version(), offer.wholeBytes(), rest, wanted);
+    }
+
+    private void expireOnceIdle(String taker, long version) {
+        long sinceMs = environment.clock().steadyMs();
+        environment.loop().schedule(Fetch.LONGEST_PAUSE_MS, () -> {
+            if (askedAtMs.getOrDefault(taker, sinceMs) > sinceMs) {
+                expireOnceIdle(taker, version);
+            } else {
+                offers.remove(version);
+            }
+        });
+    }
+
+    private final class Gatherer implements Fetch.Receiver {
+        private final String from;
+        private final Consumer<Search> then;
+        private final Deque<Gatherer> queue;
+        private @Nullable ByteWriter received;
+        private Consumer<Boolean> onTurn = goesOn -> {};
+
+        Gatherer(String from, Consumer<Search> then) {
+            this.from = from;
+            this.then = then;
+            queue = queues.computeIfAbsent(from, unused -> new ArrayDeque<>());
+        }
+
+        @Override
+        public void take(Piece piece, long offset, Consumer<Boolean> goOn) {
+            if (offset == 0 && piece.bytes().length() < piece.wholeBytes()) {
+                queue.add(this);
+                if (queue.size() > 1) {
+                    onTurn = goesOn -> goOn.accept(goesOn && keep(piece));
+                    return;
+                }
+            }
+            goOn.accept(keep(piece));
+        }
+
+        private boolean keep(Piece piece) {
+            if (received == null) {
+                received = LargeArrays.tryToMake("a copy from " + from, () -> new ByteWriter((int) piece.wholeBytes()));
+            }
+            if (received != null) {
+                received.putRaw(piece.bytes());
+            }
+            return received != null;
+        }
+
+        @Override
+        public void onEnd(Fetch.End end) {
+            if (queue.remove(this) && !queue.isEmpty()) {
+                Gatherer next = queue.getFirst();
+                boolean isWorthAsking = end == Fetch.End.WHOLE || messenger.silenceMs(from) < SILENT_MS;
+                environment.loop().execute(() -> next.onTurn.accept(isWorthAsking));
+            }
+            then.accept(
+                    end == Fetch.End.WHOLE
+                            ? new Search.Found(Objects.requireNonNull(received).view())
+                            : new Search.NotFound(end == Fetch.End.DENIED));
+        }
     }
 }

@@ -62,6 +62,7 @@ final class CheckpointSearch {
     private boolean loaded;
     private boolean searching;
     private boolean closed;
+    private long lastFetchMs;
     private long searchAtMs = Long.MIN_VALUE;
 
     CheckpointSearch(
@@ -214,9 +215,7 @@ final class CheckpointSearch {
         List<Member> replicas = otherReplicas(born.parent());
         List<String> up =
                 replicas.stream().filter(Member::up).map(Member::address).toList();
-        CheckpointTransfer.ParentRequest request =
-                new CheckpointTransfer.ParentRequest(born.parent(), view.cut().time(), born.edge());
-        context.transfer().searchParent(up, request, outcome -> {
+        context.transfer().searchParent(up, shard, born.parent(), view.cut().time(), born.edge(), outcome -> {
             Checkpoint theirs =
                     outcome instanceof Transfers.Search.Found found ? Checkpoint.CODEC.decode(found.value()) : null;
             if (theirs != null && theirs.isSoundFor(born.parent(), view) && theirs.isSoundFor(shard, view)) {
@@ -231,14 +230,15 @@ final class CheckpointSearch {
         ShardRun run = host.run();
         long have = run != null ? run.advancedTo() : own != null ? own.time() : 0;
         boolean wouldGiveUp = givingUp.isPrepared();
-        long worthMs = wouldGiveUp ? 0 : shard.isForked() ? WORTH_A_FORKS_JUMP_MS : WORTH_A_JUMP_MS;
+        long worthMs = wouldGiveUp ? 0 : worthAJumpMs();
         long laterThan = have >= view.cut().time() && have > 0
                 ? have + worthMs
                 : Math.max(have, view.cut().time() - 1);
         List<Member> others = otherReplicas(shard);
         List<String> up =
                 others.stream().filter(Member::up).map(Member::address).toList();
-        context.transfer().search(up, new CheckpointTransfer.CheckpointRequest(shard, laterThan), outcome -> {
+        long beganAt = view.time();
+        context.transfer().search(up, shard, laterThan, outcome -> {
             searching = false;
             restFor(isRunning() ? FAR_BEHIND_MS : SEARCH_GAP_MS);
             if (closed) {
@@ -252,11 +252,17 @@ final class CheckpointSearch {
                 givingUp.conclude(nobodyHasOne);
             }
             if (outcome instanceof Transfers.Search.Found found) {
+                lastFetchMs = view.time() - beganAt;
                 jumpWhenReady(Checkpoint.CODEC.decode(found.value()));
             } else if (!isRunning()) {
                 startOnOwn(noneElsewhere && nobodyHasOne);
             }
         });
+    }
+
+    /** A checkpoint arrives as far behind as it took to fetch, and so would the next. */
+    private long worthAJumpMs() {
+        return Math.max(shard.isForked() ? WORTH_A_FORKS_JUMP_MS : WORTH_A_JUMP_MS, 2 * lastFetchMs);
     }
 
     private static boolean allSaidNo(Transfers.Search outcome) {

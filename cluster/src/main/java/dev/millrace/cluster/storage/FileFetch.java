@@ -1,69 +1,47 @@
 package dev.millrace.cluster.storage;
 
-import dev.millrace.cluster.runtime.Bulk;
 import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Fetch;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.Piece;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Brings another node's {@link SealedFile} to this disk, checks it, and reads it. Neither node holds more than a piece at a time, and
  * the other keeps nothing between two requests.
  */
-public final class FileFetch<T> {
-    private static final long FIRST_PIECE_WITHIN_MS = 2000;
-    private static final long PIECE_WITHIN_MS = 1000;
-
-    /** Once the copy is under way, a lost message is not worth starting again for. */
-    private static final int TRIES_PER_PIECE = 4;
-
-    /**
-     * The answer to a request for a piece.
-     *
-     * @param piece null if the node has no such file
-     * @param note what else the reader of the file must know; only the first piece's counts
-     */
-    public record Reply(SealedFile.@Nullable Piece piece, Bytes note) implements Bulk {
-        public static final Reply NONE = new Reply(null, Bytes.EMPTY);
-    }
-
+public final class FileFetch<T> implements Fetch.Receiver {
     /**
      * What to fetch, and how to read it.
      *
      * @param spool where the copy is kept until it has been read
      * @param io for everything that touches the spool
-     * @param requestAt the request for the piece at an offset
+     * @param requestFor the request for a piece
      * @param reader takes the content and the note, on {@code io}
      * @param isWanted once it says no, the fetch ends without a word
      */
     public record Order<T>(
             SealedFile spool,
             WorkQueue io,
-            LongFunction<Record> requestAt,
+            Function<Piece.Wanted, Record> requestFor,
             BiFunction<ByteReader, Bytes, T> reader,
             BooleanSupplier isWanted) {}
 
     private final Environment environment;
-    private final Messenger messenger;
-    private final String from;
     private final Order<T> order;
     private final Consumer<@Nullable T> then;
     private Bytes note = Bytes.EMPTY;
-    private int checksum;
-    private long offset;
 
-    private FileFetch(
-            Environment environment, Messenger messenger, String from, Order<T> order, Consumer<@Nullable T> then) {
+    private FileFetch(Environment environment, Order<T> order, Consumer<@Nullable T> then) {
         this.environment = environment;
-        this.messenger = messenger;
-        this.from = from;
         this.order = order;
         this.then = then;
     }
@@ -71,48 +49,25 @@ public final class FileFetch<T> {
     /** Gives null if the node is silent, lacks the file, has a damaged one or rewrites it meanwhile, or if this disk has no room. */
     public static <T> void fetch(
             Environment environment, Messenger messenger, String from, Order<T> order, Consumer<@Nullable T> then) {
-        new FileFetch<>(environment, messenger, from, order, then).ask(1);
+        new Fetch(environment.clock(), messenger, from, order.requestFor(), new FileFetch<>(environment, order, then))
+                .begin();
     }
 
-    private void ask(int tries) {
-        messenger.ask(
-                from,
-                order.requestAt().apply(offset),
-                Reply.class,
-                offset == 0 ? FIRST_PIECE_WITHIN_MS : PIECE_WITHIN_MS,
-                this::take,
-                () -> {
-                    if (tries > 1) {
-                        ask(tries - 1);
-                    } else {
-                        take(Reply.NONE);
-                    }
-                });
-    }
-
-    private void take(Reply reply) {
-        SealedFile.Piece piece = reply.piece();
-        if (offset == 0 && piece != null) {
-            note = reply.note();
-            checksum = piece.checksum();
+    @Override
+    public void take(Piece piece, long offset, Consumer<Boolean> goOn) {
+        if (offset == 0) {
+            note = piece.note();
         }
-        if (piece == null || piece.checksum() != checksum || !order.isWanted().getAsBoolean()) {
-            finish(false);
-            return;
+        if (order.isWanted().getAsBoolean()) {
+            order.io().submit(() -> store(piece, offset), goOn);
+        } else {
+            goOn.accept(false);
         }
-        order.io().submit(() -> store(piece), stored -> {
-            offset += piece.bytes().length();
-            if (stored && offset < piece.fileBytes()) {
-                ask(TRIES_PER_PIECE);
-            } else {
-                finish(stored);
-            }
-        });
     }
 
     /** The rest must fit twice, which leaves room for the disk's other writers. */
-    private boolean store(SealedFile.Piece piece) {
-        if (environment.disk().freeBytes() < 2 * (piece.fileBytes() - offset)) {
+    private boolean store(Piece piece, long offset) {
+        if (environment.disk().freeBytes() < 2 * (piece.wholeBytes() - offset)) {
             return false;
         }
         try (Disk.File file = environment.disk().open(order.spool().path())) {
@@ -124,8 +79,9 @@ public final class FileFetch<T> {
         return true;
     }
 
-    private void finish(boolean isWhole) {
-        order.io().<@Nullable T>submit(() -> readAndDelete(isWhole), value -> {
+    @Override
+    public void onEnd(Fetch.End end) {
+        order.io().<@Nullable T>submit(() -> readAndDelete(end == Fetch.End.WHOLE), value -> {
             if (order.isWanted().getAsBoolean()) {
                 then.accept(value);
             }

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.storage;
 
 import dev.millrace.cluster.runtime.Disk;
+import dev.millrace.cluster.runtime.Piece;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
@@ -46,9 +47,6 @@ public record SealedFile(Disk disk, String path, int version) {
             return health == Health.INTACT;
         }
     }
-
-    /** Some of the file as it is on disk, unchecked. The checksum tells whether it has been rewritten since another piece was read. */
-    public record Piece(long fileBytes, int checksum, Bytes bytes) {}
 
     /** A write that has yet to touch the disk. */
     public record Write(long fileBytes, Runnable action) {}
@@ -170,19 +168,19 @@ public record SealedFile(Disk disk, String path, int version) {
         }
     }
 
-    /** Null if the file has nothing there. */
-    public @Nullable Piece pieceAt(long offset) {
+    /** Some of the file as it is on disk, unchecked. Its version is the file's checksum. */
+    public Piece piece(Piece.Wanted wanted) {
         if (!exists()) {
-            return null;
+            return Piece.NONE;
         }
         try (Disk.File file = disk.open(path)) {
             long size = file.size();
-            return size < HEADER_BYTES || offset < 0 || offset >= size
-                    ? null
-                    : new Piece(
-                            size,
-                            new ByteReader(Bytes.of(file.read(0, Integer.BYTES))).getInt(),
-                            Bytes.of(file.read(offset, (int) Math.min(PIECE_BYTES, size - offset))));
+            if (size < HEADER_BYTES || wanted.offset() >= size) {
+                return Piece.NONE;
+            }
+            int checksum = new ByteReader(Bytes.of(file.read(0, Integer.BYTES))).getInt();
+            byte[] read = file.read(wanted.offset(), (int) Math.min(wanted.mostBytes(), size - wanted.offset()));
+            return Piece.of(checksum, size, Bytes.of(read), wanted);
         }
     }
 

@@ -1,7 +1,7 @@
 package dev.millrace.cluster.tables;
 
 import dev.millrace.cluster.runtime.Disk;
-import dev.millrace.cluster.storage.FileFetch;
+import dev.millrace.cluster.runtime.Piece;
 import dev.millrace.cluster.storage.SealedFile;
 import dev.millrace.engine.table.Table;
 import dev.millrace.records.Schema;
@@ -60,18 +60,18 @@ final class TableFiles {
     }
 
     /** The asker checks the file, and is spared one that does not reach far enough. */
-    FileFetch.Reply serve(TableReplica.TableRequest request) {
-        SealedFile.Piece piece = rows.pieceAt(request.offset());
-        if (piece == null || request.offset() > 0) {
-            return new FileFetch.Reply(piece, Bytes.EMPTY);
+    Piece serve(TableReplica.TableRequest request) {
+        Piece piece = rows.piece(request.wanted());
+        if (piece.isNone() || request.wanted().offset() > 0) {
+            return piece;
         }
         Bytes markBytes = readMark();
         try {
             return rows.readWith(in -> readHead(in, markBytes)).time() < request.through()
-                    ? FileFetch.Reply.NONE
-                    : new FileFetch.Reply(piece, markBytes);
+                    ? Piece.NONE
+                    : piece.withNote(markBytes);
         } catch (MalformedBytesException damaged) {
-            return FileFetch.Reply.NONE;
+            return Piece.NONE;
         }
     }
 
@@ -91,7 +91,7 @@ final class TableFiles {
     Stored stored() {
         return new Stored(
                 rows.readWith(Codec.of(Position.class)::read).tickIndex(),
-                Objects.requireNonNull(rows.pieceAt(0)).fileBytes());
+                rows.piece(new Piece.Wanted(0, 0, 1)).wholeBytes());
     }
 
     /** A second copy of a table might not fit in memory, so it is encoded as it is written. */

@@ -8,7 +8,7 @@ import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
-import dev.millrace.cluster.storage.FileFetch;
+import dev.millrace.cluster.runtime.Piece;
 import dev.millrace.cluster.storage.SealedFile;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
@@ -54,10 +54,10 @@ public final class TableHost implements Ticks.Listener, TableSource {
             measure();
             List.copyOf(listeners).forEach(Runnable::run);
         });
-        messenger.answer(TableReplica.TableRequest.class, FileFetch.Reply.class, (from, request, reply) -> {
+        messenger.answer(TableReplica.TableRequest.class, Piece.class, (from, request, reply) -> {
             TableReplica replica = replicas.get(request.tableId());
             if (replica == null) {
-                reply.accept(FileFetch.Reply.NONE);
+                reply.accept(Piece.NONE);
             } else {
                 replica.serve(request, reply);
             }

@@ -7,6 +7,7 @@ import dev.millrace.cluster.runtime.LargeArrays;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.Piece;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.storage.FileFetch;
 import dev.millrace.cluster.ticks.Ticks;
@@ -47,7 +48,7 @@ final class TableReplica {
     private static final int MOST_TICKS_IN_STEP = 1024;
 
     /** Asks for a piece of a saved copy that reaches this time. */
-    record TableRequest(int tableId, long through, long offset) {}
+    record TableRequest(int tableId, long through, Piece.Wanted wanted) {}
 
     /** What all the replicas of a node share. {@code onProgress} is told when one has moved on other than with a tick. */
     record Context(
@@ -158,7 +159,7 @@ final class TableReplica {
                         + " up to date: no node that answers has a saved copy, or its changes";
     }
 
-    void serve(TableRequest request, Consumer<FileFetch.Reply> then) {
+    void serve(TableRequest request, Consumer<Piece> then) {
         saver.serve(request, then);
     }
 
@@ -212,7 +213,7 @@ final class TableReplica {
                 node.messenger(),
                 peers.get(0),
                 saver.orderFor(
-                        stream.schema(), offset -> new TableRequest(stream.id(), cutTime, offset), () -> !stopped),
+                        stream.schema(), wanted -> new TableRequest(stream.id(), cutTime, wanted), () -> !stopped),
                 saved -> {
                     if (saved == null) {
                         ask(peers.subList(1, peers.size()), cutTime);

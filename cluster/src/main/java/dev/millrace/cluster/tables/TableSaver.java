@@ -3,6 +3,7 @@ package dev.millrace.cluster.tables;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.DiskAccount;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Piece;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.storage.FileFetch;
 import dev.millrace.cluster.storage.SealedFile;
@@ -10,7 +11,7 @@ import dev.millrace.engine.table.Table;
 import dev.millrace.records.Schema;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when one table is saved, and knows how far the disk has it. */
@@ -77,7 +78,7 @@ final class TableSaver {
     }
 
     /** Beside the saves, since one may take minutes. */
-    void serve(TableReplica.TableRequest request, Consumer<FileFetch.Reply> then) {
+    void serve(TableReplica.TableRequest request, Consumer<Piece> then) {
         if (serving.size() < MOST_ASKERS) {
             serving.submit(() -> files.serve(request), then);
         }
@@ -85,9 +86,9 @@ final class TableSaver {
 
     /** For a copy from another node, which comes by way of this disk. */
     FileFetch.Order<TableFiles.SavedTable> orderFor(
-            Schema schema, LongFunction<Record> requestAt, BooleanSupplier isWanted) {
+            Schema schema, Function<Piece.Wanted, Record> requestFor, BooleanSupplier isWanted) {
         return new FileFetch.Order<>(
-                files.spool(), io, requestAt, (in, mark) -> TableFiles.decode(schema, in, mark), isWanted);
+                files.spool(), io, requestFor, (in, mark) -> TableFiles.decode(schema, in, mark), isWanted);
     }
 
     /** Call when the table has changed, or was replaced by another node's. */

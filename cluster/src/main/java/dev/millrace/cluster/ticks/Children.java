@@ -3,10 +3,10 @@ package dev.millrace.cluster.ticks;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.Piece;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.ticks.TreeMessages.FollowTicks;
 import dev.millrace.cluster.ticks.TreeMessages.TickRun;
-import dev.millrace.cluster.ticks.TreeMessages.ViewPiece;
 import dev.millrace.cluster.ticks.TreeMessages.ViewPieceWanted;
 import dev.millrace.cluster.ticks.TreeMessages.WholeView;
 import dev.millrace.cluster.view.ClusterView;
@@ -65,15 +65,10 @@ final class Children {
         this.recent = recent;
         this.leader = leader;
         encoder = environment.newCpuQueue();
-        messenger.answer(ViewPieceWanted.class, ViewPiece.class, (from, wanted, reply) -> {
-            if (wholeView != null
-                    && wholeView.tickIndex() == wanted.tickIndex()
-                    && wanted.number() > 0
-                    && wanted.number() < viewPieces.size()) {
-                keepWholeView();
-                reply.accept(new ViewPiece(viewPieces.get(wanted.number())));
-            }
-        });
+        messenger.answer(
+                ViewPieceWanted.class,
+                Piece.class,
+                (from, request, reply) -> reply.accept(viewPiece(request.wanted())));
     }
 
     void onFollow(String address, FollowTicks follow) {
@@ -198,6 +193,22 @@ final class Children {
             }
         });
         return pieces;
+    }
+
+    private Piece viewPiece(Piece.Wanted wanted) {
+        if (wholeView == null || wholeView.tickIndex() != wanted.version()) {
+            return Piece.NONE;
+        }
+        keepWholeView();
+        long skipped = wanted.offset();
+        for (Bytes piece : viewPieces) {
+            if (skipped < piece.length()) {
+                Bytes rest = piece.slice((int) skipped, piece.length() - (int) skipped);
+                return Piece.of(wanted.version(), wholeView.length(), rest, wanted);
+            }
+            skipped -= piece.length();
+        }
+        return Piece.NONE;
     }
 
     /** It stays for as long as a child is asking for its pieces. */

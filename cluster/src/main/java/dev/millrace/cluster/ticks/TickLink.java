@@ -67,7 +67,7 @@ public final class TickLink implements Ticks {
         ParentChoice choice = new ParentChoice(environment.address(), seeds, root, view, environment.clock());
         parent = new ParentLink(environment, messenger, this, choice, children, submissions);
         uplink = new Uplink(environment, messenger, root, view.topology(), parent::address);
-        download = new ViewDownload(messenger, parent::onServed, this::onDownloaded);
+        download = new ViewDownload(environment.clock(), messenger, parent::onServed, this::onDownloaded);
         messenger.on(Upward.class, (from, message) -> passUp(message));
         messenger.on(FollowTicks.class, this::onFollow);
         messenger.on(OtherLog.class, (from, other) -> {

@@ -1,6 +1,6 @@
 package dev.millrace.cluster.ticks;
 
-import dev.millrace.cluster.runtime.Bulk;
+import dev.millrace.cluster.runtime.Piece;
 import dev.millrace.cluster.runtime.Urgent;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.records.wire.Bytes;
@@ -36,9 +36,8 @@ final class TreeMessages {
     /** The first piece of an encoded {@link ClusterView.Snapshot}, for a child that is too far behind for ticks. It asks for the rest. */
     record WholeView(long tickIndex, long length, Bytes firstPiece) implements Urgent {}
 
-    record ViewPieceWanted(long tickIndex, int number) implements Urgent {}
-
-    record ViewPiece(Bytes bytes) implements Bulk {}
+    /** A view's version is its tick's index. */
+    record ViewPieceWanted(Piece.Wanted wanted) implements Urgent {}
 
     /** The count of hops stops a message from circling between nodes that each take the other for the leader. */
     record Upward(int hops, List<Envelope> envelopes, List<NodeReport> reports, List<Vouch> vouches)

@@ -1,7 +1,9 @@
 package dev.millrace.cluster.ticks;
 
+import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.runtime.Fetch;
 import dev.millrace.cluster.runtime.Messenger;
-import dev.millrace.cluster.ticks.TreeMessages.ViewPiece;
+import dev.millrace.cluster.runtime.Piece;
 import dev.millrace.cluster.ticks.TreeMessages.ViewPieceWanted;
 import dev.millrace.cluster.ticks.TreeMessages.WholeView;
 import dev.millrace.cluster.view.ClusterView;
@@ -12,16 +14,16 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
 
-/** Gets the rest of one whole view at a time. If a piece does not come, the view is offered again. */
-final class ViewDownload {
-    private static final long PIECE_WITHIN_MS = 1000;
-
+/** Gets the rest of one whole view at a time. If that fails, the view is offered again. */
+final class ViewDownload implements Fetch.Receiver {
+    private final Clock clock;
     private final Messenger messenger;
     private final Runnable onPiece;
     private final Consumer<ClusterView.Snapshot> onView;
     private final Deque<Bytes> pieces = new ArrayDeque<>();
 
-    ViewDownload(Messenger messenger, Runnable onPiece, Consumer<ClusterView.Snapshot> onView) {
+    ViewDownload(Clock clock, Messenger messenger, Runnable onPiece, Consumer<ClusterView.Snapshot> onView) {
+        this.clock = clock;
         this.messenger = messenger;
         this.onPiece = onPiece;
         this.onView = onView;
@@ -30,25 +32,25 @@ final class ViewDownload {
     /** Does nothing while another is under way. */
     void begin(String from, WholeView whole) {
         if (pieces.isEmpty()) {
-            take(from, whole, whole.firstPiece(), 0);
+            new Fetch(clock, messenger, from, ViewPieceWanted::new, this)
+                    .beginWith(new Piece(whole.tickIndex(), whole.length(), whole.firstPiece(), Bytes.EMPTY));
         }
     }
 
-    private void take(String from, WholeView whole, Bytes piece, long bytesBefore) {
-        pieces.add(piece);
+    @Override
+    public void take(Piece piece, long offset, Consumer<Boolean> goOn) {
+        pieces.add(piece.bytes());
         onPiece.run();
-        long bytes = bytesBefore + piece.length();
-        if (bytes == whole.length()) {
+        goOn.accept(true);
+    }
+
+    @Override
+    public void onEnd(Fetch.End end) {
+        if (end == Fetch.End.WHOLE) {
+            long bytes = pieces.stream().mapToLong(Bytes::length).sum();
             onView.accept(Codec.of(ClusterView.Snapshot.class).decodeRest(new ByteReader(bytes, this::next)));
-            return;
         }
-        messenger.ask(
-                from,
-                new ViewPieceWanted(whole.tickIndex(), pieces.size()),
-                ViewPiece.class,
-                PIECE_WITHIN_MS,
-                reply -> take(from, whole, reply.bytes(), bytes),
-                pieces::clear);
+        pieces.clear();
     }
 
     /** Each piece is let go of once it has been read. */

@@ -42,6 +42,25 @@ class LabelledLogTest {
     }
 
     @Test
+    void aSearchBetweenTheOldAndNewRecordsOfSegmentsDoesNotReadThemAgain() {
+        for (int round = 0; round < 8; round++) {
+            for (int number : List.of(100 + round, 900 + round)) {
+                archive.append(new Label(List.of(new Label.Span(0, number, number)), number), contentOf(number));
+            }
+            archive.commit();
+            archive.sealIfFirst(label -> true);
+        }
+        List<LabelledLog.Entry> found = new ArrayList<>();
+        archive.search(label -> label.overlaps(0, 107, 900), found::add);
+        assertThat(found).hasSize(2);
+
+        disk.list("archive").forEach(name -> machine.disk().makeUnreadable("archive/" + name));
+        archive.search(label -> label.overlaps(0, 500, 500), found::add);
+        assertThat(found).hasSize(2);
+        assertThat(damageReports).isZero();
+    }
+
+    @Test
     void doesWithoutItsSummaries() {
         machine.disk().corrupt("archive/summaries");
         archive = open();
