@@ -33,8 +33,10 @@ final class AlertTable extends FoldTable {
     }
 
     @Override
-    void accumulate(RowBlock block, int[] rows, int[] entries, int count, FoldWorkspace work) {
-        ColumnVector[] columns = evaluateColumns(block, rows, entries, count, work);
+    void accumulate(RowBlock block, int[] rows, int[] slots, int count, FoldWorkspace work) {
+        int[] entries = work.cells;
+        findEntries(slots, count, entries);
+        ColumnVector[] columns = evaluateColumns(block, rows, slots, count, work);
         ByteWriter values = work.item;
         long room = work.effort.isSpent() ? -1 : work.effort.roomBytes();
         long added = 0;
@@ -82,9 +84,8 @@ final class AlertTable extends FoldTable {
     }
 
     @Override
-    long clear(long roomBytes) {
+    void clear() {
         bodies.clear();
         rowBytes = 0;
-        return 0;
     }
 }

@@ -45,10 +45,11 @@ final class BandPlan {
             firstOutside = first + (cuts.length + 2) * wordCount;
         }
 
-        static int stepOf(long[] steps, long value) {
+        /** Among so many steps, from one place on. */
+        static int stepOf(long[] steps, int from, int count, long value) {
             int step = 0;
-            for (int left = steps.length; left > 1; left -= left / 2) {
-                step += (left / 2) & ~OrderedLongs.maskIfLess(value, steps[step + left / 2]);
+            for (int left = count; left > 1; left -= left >> 1) {
+                step += (left >> 1) & ~OrderedLongs.maskIfLess(value, steps[from + step + (left >> 1)]);
             }
             return step;
         }
@@ -122,8 +123,8 @@ final class BandPlan {
     }
 
     private static List<Run> runsOf(Part part, long low, long high, boolean hasOutside) {
-        int first = Part.stepOf(part.steps, low);
-        int last = Part.stepOf(part.steps, high);
+        int first = Part.stepOf(part.steps, 0, part.steps.length, low);
+        int last = Part.stepOf(part.steps, 0, part.steps.length, high);
         Run inside = new Run(part.firstInside, first, last);
         if (!hasOutside) {
             return List.of(inside);

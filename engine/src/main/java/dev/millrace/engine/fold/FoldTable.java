@@ -40,6 +40,10 @@ abstract class FoldTable {
     final KeyRange keys;
 
     private long bytes;
+
+    /** That of the rows in hand. */
+    private long acceptedAt;
+
     private int[] entryOfSlot = IntArrays.EMPTY_ARRAY;
     private int entryCount;
     private int[] slots = IntArrays.EMPTY_ARRAY;
@@ -62,11 +66,17 @@ abstract class FoldTable {
         this.template = template;
     }
 
+    /** Comes before each partial, with the cells that its tables share. */
+    void begin(CellArena cells) {}
+
+    /** Hears that the slot's entry takes no more rows. */
+    void close(int slot) {}
+
     /** Hears of each new entry, before its first row. */
     abstract void open(int entry, int slot);
 
-    /** Takes in each {@code rows[i]} for the entry {@code entries[i]}. */
-    abstract void accumulate(RowBlock block, int[] rows, int[] entries, int count, FoldWorkspace work);
+    /** Takes in each {@code rows[i]} for the fold in {@code foldSlots[i]}. */
+    abstract void accumulate(RowBlock block, int[] rows, int[] foldSlots, int count, FoldWorkspace work);
 
     /**
      * The entry's body, which is empty if it took no rows, and need only last until the next call.
@@ -78,8 +88,8 @@ abstract class FoldTable {
     /** About what the entry holds. It may be asked after any other call, but the table is then of no more use. */
     abstract long bytesOf(int entry, FoldWorkspace work);
 
-    /** Returns the bytes that it has set aside for the keys that it expects next, which are no more than these. */
-    abstract long clear(long roomBytes);
+    /** Forgets the rows, and keeps their room. */
+    abstract void clear();
 
     /** What it keeps while it is empty. */
     long retainedBytes() {
@@ -96,62 +106,78 @@ abstract class FoldTable {
         return !work.effort.isSpent();
     }
 
-    /** Overwrites the slots with their entries. */
+    /** Comes before any use of the table for rows that were accepted at this time. */
+    final void moveTo(long time) {
+        acceptedAt = time;
+        int known = entryOfSlot.length;
+        if (known < template.folds.limit()) {
+            entryOfSlot = IntArrays.grow(entryOfSlot, template.folds.limit());
+            Arrays.fill(entryOfSlot, known, entryOfSlot.length, NO_ENTRY);
+        }
+        if (ladderVersion != template.ladderVersion()) {
+            ladderVersion = template.ladderVersion();
+            closeMislinkedEntries();
+        }
+    }
+
     final void add(RowBlock block, int[] rows, int[] foldSlots, int count, FoldWorkspace work) {
         if (work.effort.isAbandoned()) {
             return;
         }
-        int[] entries = entriesOfSlots();
-        int[] firstMatches = work.cells;
-        int firstMatchCount = 0;
-        for (int i = 0; i < count; i++) {
-            int entry = entries[foldSlots[i]];
-            if (entry == NO_ENTRY) {
-                firstMatches[firstMatchCount++] = i;
-            } else {
-                foldSlots[i] = entry;
-            }
-        }
-        // Asked in a loop of its own, so that the cache misses overlap.
-        for (int i = 0; i < firstMatchCount; i++) {
-            work.longs[i] = template.newestQueries.id(foldSlots[firstMatches[i]]);
-        }
-        for (int i = 0; i < firstMatchCount; i++) {
-            foldSlots[firstMatches[i]] = openEntry(foldSlots[firstMatches[i]], block.acceptedAt);
-        }
         work.effort.add(count * template.workOfMatch);
         accumulate(block, rows, foldSlots, count, work);
         work.evaluator.release();
-        long workForEach = work.effort.takeUncharged() / Math.max(1, count);
+        blameWork(foldSlots, count, work);
+    }
+
+    /** Shares the work that nobody has been charged for among these matches. */
+    final void blameWork(int[] foldSlots, int count, FoldWorkspace work) {
+        long uncharged = work.effort.takeUncharged();
         for (int i = 0; work.effort.isTraced() && i < count; i++) {
-            work.workBlame.charge(template, slots[foldSlots[i]], workForEach);
+            work.workBlame.charge(template, foldSlots[i], uncharged / count);
+        }
+    }
+
+    /** It is opened if need be. */
+    final int entryOf(int slot) {
+        return entryOfSlot[slot] != NO_ENTRY ? entryOfSlot[slot] : openEntry(slot);
+    }
+
+    final void findEntries(int[] foldSlots, int count, int[] entries) {
+        int[] known = entryOfSlot;
+        int signs = 0;
+        for (int i = 0; i < count; i++) {
+            entries[i] = known[foldSlots[i]];
+            signs |= entries[i];
+        }
+        for (int i = 0; signs < 0 && i < count; i++) {
+            if (entries[i] == NO_ENTRY) {
+                entries[i] = entryOf(foldSlots[i]);
+            }
         }
     }
 
     /** @param time that of the rows' {@link LateEntry.Audience} */
     final void addLate(RowBlock block, int[] rows, int[] foldSlots, int count, long time, FoldWorkspace work) {
         for (int i = 0; i < count; i++) {
-            int entry = entryOf(foldSlots[i], block.acceptedAt);
+            int entry = entryOf(foldSlots[i]);
             openLate(entry, time);
             late.add(entry, block.stampOf(rows[i]));
         }
         work.effort.add(count * LATE_MATCH_WORK);
-        long workForEach = work.effort.takeUncharged() / count;
-        for (int i = 0; work.effort.isTraced() && i < count; i++) {
-            work.workBlame.charge(template, foldSlots[i], workForEach);
-        }
+        blameWork(foldSlots, count, work);
     }
 
-    final void addFaults(int slot, long acceptedAt, long count) {
-        int entry = entryOf(slot, acceptedAt);
+    final void addFaults(int slot, long count) {
+        int entry = entryOf(slot);
         // A family's folds all have this filter.
         (template.isExact ? filterFaults : rowFaults)[entry] += count;
     }
 
     /** The fold's later matches go to a new entry. */
     final void closeEntry(int slot) {
-        boolean isFed = entriesOfSlots()[slot] != NO_ENTRY && template.isOnLadder(slot);
-        entryOfSlot[slot] = NO_ENTRY;
+        boolean isFed = entryOfSlot[slot] != NO_ENTRY && template.isOnLadder(slot);
+        closeAnyEntry(slot);
         if (isFed) {
             closeMislinkedEntries();
         }
@@ -162,7 +188,7 @@ abstract class FoldTable {
 
         // An entry is opened after the looser one that it feeds.
         for (int entry = entryCount - 1; entry >= 0 && work.effort.roomBytes() >= 0; entry--) {
-            entryOfSlot[slots[entry]] = NO_ENTRY;
+            closeAnyEntry(slots[entry]);
             Bytes body = drain(entry, looserEntries[entry], work);
             if (looserEntries[entry] != NO_ENTRY) {
                 rowFaults[looserEntries[entry]] += rowFaults[entry];
@@ -178,12 +204,12 @@ abstract class FoldTable {
         }
     }
 
-    /** After it has been drained, makes it as new. See {@link #clear}. */
-    final long reset(long roomBytes) {
+    /** After it has been drained, makes it as new. */
+    final void reset() {
         entryCount = 0;
         late.clear();
         bytes = 0;
-        return clear(roomBytes);
+        clear();
     }
 
     /** A looser rung will have at least the groups of a tighter one. */
@@ -199,24 +225,26 @@ abstract class FoldTable {
     }
 
     /** The keys or outputs of the rows. */
-    final ColumnVector[] evaluateColumns(RowBlock block, int[] rows, int[] entries, int count, FoldWorkspace work) {
+    final ColumnVector[] evaluateColumns(RowBlock block, int[] rows, int[] foldSlots, int count, FoldWorkspace work) {
         List<Expr> exprs = template.shape.columns();
         ColumnVector[] columns = new ColumnVector[exprs.size()];
         for (int column = 0; column < columns.length; column++) {
             Expr expr = exprs.get(column);
             columns[column] = expr instanceof Expr.Call call && call.operator() == Operator.OFFSET
                     ? block.offsetsOf(rows, count)
-                    : evaluate(expr, block, rows, entries, count, work);
+                    : evaluate(expr, block, rows, foldSlots, count, work);
         }
         return columns;
     }
 
     /** Evaluates an expression for the rows, and charges its faults to their entries. */
-    final ColumnVector evaluate(Expr expr, RowBlock block, int[] rows, int[] entries, int count, FoldWorkspace work) {
-        return work.evaluator.evaluate(expr, block.batch, rows, count, (at, found) -> rowFaults[entries[at]] += found);
+    final ColumnVector evaluate(Expr expr, RowBlock block, int[] rows, int[] foldSlots, int count, FoldWorkspace work) {
+        return work.evaluator.evaluate(
+                expr, block.batch, rows, count, (at, found) -> chargeFaults(foldSlots[at], found));
     }
 
-    final void chargeFaults(int entry, long count) {
+    final void chargeFaults(int slot, long count) {
+        int entry = entryOf(slot);
         rowFaults[entry] += count;
     }
 
@@ -236,7 +264,7 @@ abstract class FoldTable {
                     ? looserEntries[entry] == NO_ENTRY
                     : looserEntries[entry] != NO_ENTRY && looserEntries[entry] == entryOfSlot[looser];
             if (!linked && entryOfSlot[slots[entry]] == entry) {
-                entryOfSlot[slots[entry]] = NO_ENTRY;
+                closeAnyEntry(slots[entry]);
             }
         }
     }
@@ -257,38 +285,27 @@ abstract class FoldTable {
         }
     }
 
-    private int entryOf(int slot, long acceptedAt) {
-        return entriesOfSlots()[slot] != NO_ENTRY ? entryOfSlot[slot] : openEntry(slot, acceptedAt);
-    }
-
-    private int[] entriesOfSlots() {
-
-        int known = entryOfSlot.length;
-        if (known < template.folds.limit()) {
-            entryOfSlot = IntArrays.grow(entryOfSlot, template.folds.limit());
-            Arrays.fill(entryOfSlot, known, entryOfSlot.length, NO_ENTRY);
+    private void closeAnyEntry(int slot) {
+        if (entryOfSlot[slot] != NO_ENTRY) {
+            entryOfSlot[slot] = NO_ENTRY;
+            close(slot);
         }
-        if (ladderVersion != template.ladderVersion()) {
-            ladderVersion = template.ladderVersion();
-            closeMislinkedEntries();
-        }
-        return entryOfSlot;
     }
 
     /** Opens the fold's entry, after those of the looser rungs that have none yet. */
-    private int openEntry(int slot, long acceptedAt) {
+    private int openEntry(int slot) {
         for (int rung = slot;
                 rung != MatchSink.NO_SLOT && entryOfSlot[rung] == NO_ENTRY;
                 rung = template.looserThan(rung)) {
             unopened.add(rung);
         }
         while (!unopened.isEmpty()) {
-            appendEntry(unopened.popInt(), acceptedAt);
+            appendEntry(unopened.popInt());
         }
         return entryOfSlot[slot];
     }
 
-    private void appendEntry(int slot, long acceptedAt) {
+    private void appendEntry(int slot) {
         int entry = entryCount++;
         if (entry == slots.length) {
             slots = IntArrays.grow(slots, entryCount);

@@ -1,13 +1,19 @@
 package dev.millrace.engine.fold;
 
 import dev.millrace.engine.FoldLimits;
+import dev.millrace.engine.Lane;
 import dev.millrace.engine.aggregate.Merges;
 import dev.millrace.engine.expression.Effort;
 import dev.millrace.engine.match.MatchWorkspace;
 import dev.millrace.engine.match.Pairs;
 import dev.millrace.engine.match.RowEvaluator;
+import dev.millrace.engine.match.Runs;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.ColumnVector;
 import dev.millrace.records.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** The scratch space of one graph, which its templates share. */
@@ -44,9 +50,19 @@ final class FoldWorkspace {
 
     final Pairs leftOut = new Pairs();
 
+    /** The words of a {@link StateQueue}, and one vector of them as rows and cells. */
+    final Runs runs = new Runs();
+
+    final Pairs queued = new Pairs();
+    private final Map<Lane, StateQueue> queues = new EnumMap<>(Lane.class);
+
     final int[] cells = new int[Pairs.CAPACITY];
     final int[] steps = new int[Pairs.CAPACITY];
     final int[] everyRow = IntStream.range(0, Pairs.CAPACITY).toArray();
+    final int[] positions = new int[Pairs.CAPACITY];
+    final long[] links = new long[Pairs.CAPACITY];
+    final ColumnVector noValues = new ColumnVector(ColumnType.BOOLEAN, 0);
+    final IntArrayList sources = new IntArrayList();
     final IntArrayList targets = new IntArrayList();
     final int[] strayPositions = new int[Pairs.CAPACITY];
     final IntArrayList groups = new IntArrayList();
@@ -55,6 +71,10 @@ final class FoldWorkspace {
     ByteWriter keys = new ByteWriter();
     ByteWriter body = new ByteWriter();
     ByteWriter item = new ByteWriter();
+
+    StateQueue queueOf(Lane lane) {
+        return queues.computeIfAbsent(lane, absent -> new StateQueue(this));
+    }
 
     void onBatch() {
         beganNanos = limits.cpuNanos().getAsLong();

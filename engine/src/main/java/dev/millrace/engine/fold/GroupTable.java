@@ -3,103 +3,95 @@ package dev.millrace.engine.fold;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.aggregate.Arguments;
 import dev.millrace.engine.aggregate.CellLayout;
-import dev.millrace.engine.aggregate.Cells;
-import dev.millrace.engine.aggregate.Merges;
-import dev.millrace.engine.aggregate.OrderedLongs;
-import dev.millrace.engine.aggregate.StateKind;
-import dev.millrace.engine.match.Pairs;
-import dev.millrace.engine.match.Residual;
-import dev.millrace.engine.sharing.FoldShape;
-import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.wire.Bytes;
-import dev.millrace.sql.plan.Aggregate;
+import dev.millrace.sql.plan.Expr;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Aggregates a template's matches by entry and keys, in a cell for each group. */
 final class GroupTable extends FoldTable {
     /** What a group takes in the table of each key. */
     private static final int KEY_BYTES = 24;
 
-    private final FoldShape shape;
-    private final CellLayout layout;
     private final Grouping grouping;
-    private final Cells cells = new Cells(0);
     private final BandCells bands;
+
+    /** Null while the table is spare. */
+    private @Nullable CellArena arena;
+
+    /** By entry, in a mixed template. The slot may go to another fold before the entry is written. */
+    private CellLayout[] layouts = {};
 
     /** The states that one entry passes on to a looser one. In a family, each fold's bands are its own. */
     private final int[] inheritedStates;
 
-    private final long groupBytes;
+    /** Of the groups that were made for a row. Those that were set aside beforehand have a limit of their own. */
+    private long heldWords;
+
+    /** With those that were set aside. */
+    private long groupCount;
 
     /** Of all the text that has been given to keys and states, and the longest value. */
     private long textChars;
 
     private long longestText;
-    private final int textColumns;
 
     /** How many groups there were before any was copied down a ladder. */
-    private int groupsOfRows;
+    private long groupsOfRows;
 
     GroupTable(Template template, KeyRange keys) {
         super(template, keys);
-        shape = template.shape;
-        layout = shape.newLayout();
-        grouping = Grouping.of(shape.columns());
-        bands = new BandCells(template.forms);
+        grouping = Grouping.of(template.shape.columns(), this);
+        bands = new BandCells(template.forms, template.layout.wordCount());
         inheritedStates = template.isExact
-                ? IntStream.range(0, shape.states().size()).toArray()
+                ? IntStream.range(0, template.shape.states().size()).toArray()
                 : template.forms.evaluated.stream().mapToInt(form -> form.state).toArray();
-        groupBytes =
-                (long) layout.wordCount() * Long.BYTES + (long) shape.columns().size() * KEY_BYTES;
-        textColumns = (int) shape.expressions().stream()
-                .filter(expr -> expr.type() == ColumnType.VARCHAR)
-                .count();
+    }
+
+    @Override
+    void begin(CellArena cells) {
+        arena = cells;
     }
 
     @Override
     void open(int entry, int slot) {
+        if (template.isMixed) {
+            layouts = ObjectArrays.grow(layouts, entry + 1);
+            layouts[entry] = template.layoutOfSlot[slot];
+        }
         grouping.open(entry, slot);
     }
 
     @Override
-    void accumulate(RowBlock block, int[] rows, int[] entries, int count, FoldWorkspace work) {
-        int[] rowCells = work.cells;
-        ColumnVector[] keyColumns = evaluateColumns(block, rows, entries, count, work);
+    void close(int slot) {
+        grouping.close(slot);
+    }
+
+    @Override
+    void accumulate(RowBlock block, int[] rows, int[] slots, int count, FoldWorkspace work) {
+        ColumnVector[] keyColumns = evaluateColumns(block, rows, slots, count, work);
+        grouping.assign(keyColumns, rows, slots, count, work.cells, work);
+        groupsOfRows = groupCount;
         for (ColumnVector column : keyColumns) {
-            noteText(column, rows, count, work);
+            if (column.type == ColumnType.VARCHAR) {
+                noteTexts(column, rows, 0, count, work);
+            }
         }
-        grouping.assign(keyColumns, rows, entries, count, rowCells, work);
-        groupsOfRows = grouping.limit();
-        if (!template.forms.gauges.isEmpty()) {
-            bands.reserve(entries, rowCells, count, grouping.limit(), entry -> template.planOf(slotOf(entry), layout));
-        }
-        if (!mayHold(heldBytes(), work)) {
+        if (!makeRoom(0, work)) {
             return;
         }
-        for (int gauge = 0; gauge < template.forms.gauges.size(); gauge++) {
-            accumulateBands(gauge, block, rows, entries, count, work);
+        work.evaluator.release();
+        if (template.isMixed) {
+            blameWork(slots, count, work);
+            work.queueOf(template.lane).add(this, block, rows, slots, work.cells, count);
+        } else if (template.forms.gauges.isEmpty() || accumulateBands(block, rows, slots, count, work)) {
+            accumulateStates(block, rows, slots, count, work);
         }
-        makeRoom();
-        int stride = layout.wordCount();
-        for (int i = 0; i < count; i++) {
-            rowCells[i] *= stride;
-        }
-        for (StateForms.Evaluated form : template.forms.evaluated) {
-            if (form.differ()) {
-                accumulateLifted(form, block, rows, entries, count, work);
-            } else if (form.ordered != null) {
-                accumulateOrdered(form.state, form.ordered, block, rows, entries, count, work);
-            } else {
-                ColumnVector values = evaluate(form.example, block, rows, entries, count, work);
-                accumulateState(form.state, new Arguments(values, block::stampOf, block::offsetOf), rows, count, work);
-            }
-            work.evaluator.release();
-        }
-        mayHold(heldBytes(), work);
     }
 
     @Override
@@ -107,17 +99,13 @@ final class GroupTable extends FoldTable {
         IntArrayList groups = work.groups;
         groups.clear();
         grouping.list(entry, groups);
-        BandPlan plan = bands.findPlan(entry);
-        if (plan != null && !giveBands(plan, entry, groups, work)) {
+        if (groups.isEmpty()) {
             return Bytes.EMPTY;
         }
-        if (looserEntry != NO_ENTRY) {
-            if (!mayHold(heldBytes() + groups.size() * groupBytes, work)) {
-                return Bytes.EMPTY;
-            }
-            copy(entry, groups, looserEntry, work.merges);
-        }
-        return groups.isEmpty() ? Bytes.EMPTY : bodyOf(entry, groups, work);
+        BandPlan plan = bands.findPlan(entry);
+        boolean fits = (plan == null || giveBands(plan, entry, groups, work))
+                && (looserEntry == NO_ENTRY || copy(entry, groups, looserEntry, work));
+        return fits ? bodyOf(entry, groups, work) : Bytes.EMPTY;
     }
 
     @Override
@@ -125,168 +113,208 @@ final class GroupTable extends FoldTable {
         work.groups.clear();
         grouping.list(entry, work.groups);
         return work.groups.size()
-                * (groupBytes + bands.bytesOfGroupIn(entry) + textBytes() / Math.max(1, groupsOfRows));
+                * (groupBytes(entry) + bands.bytesOfGroupIn(entry) + textBytes() / Math.max(1, groupsOfRows));
     }
 
     @Override
     long retainedBytes() {
-        return super.retainedBytes()
-                + (long) cells.capacity() * Long.BYTES
-                + grouping.retainedBytes()
-                + bands.retainedBytes();
+        return super.retainedBytes() + grouping.retainedBytes() + bands.retainedBytes();
     }
 
     @Override
-    long clear(long roomBytes) {
-        int used = Math.min(grouping.limit() * layout.wordCount(), cells.capacity());
-        if (KeyColumn.isMostlyUnused(used, cells.capacity())) {
-            cells.resize(used);
-        }
-        cells.clear(0, used);
+    void clear() {
+        arena = null;
         bands.clear();
+        grouping.clear();
+        heldWords = 0;
+        groupCount = 0;
         textChars = 0;
         longestText = 0;
-        long cellBytes = (long) layout.wordCount() * Long.BYTES + 1;
-        grouping.clear(roomBytes / cellBytes);
-        return grouping.limit() * cellBytes;
     }
 
-    private void accumulateBands(int gauge, RowBlock block, int[] rows, int[] entries, int count, FoldWorkspace work) {
-        StateForms.Gauged gauged = template.forms.gauges.get(gauge);
-        // Each of the states would have met the probe's faults.
-        ColumnVector probe = work.evaluator.evaluate(
-                gauged.gauge().probe(),
-                block.batch,
-                rows,
-                count,
-                (at, faults) -> chargeFaults(entries[at], faults * gauged.states().length));
-        bands.findSteps(gauge, probe, rows, entries, work.cells, count, work);
-        for (int side = 0; side < (gauged.gauge().hasOutside() ? 2 : 1); side++) {
-            if (side > 0) {
-                bands.moveOutside(gauge, entries, count, work);
-            }
-            ColumnVector values = evaluate(
-                    side == 0 ? gauged.gauge().inside() : gauged.gauge().outside(), block, rows, entries, count, work);
-            work.known.selectKnown(values, rows, work.steps, count);
-            gauged.layout()
-                    .accumulate(
-                            0,
-                            new Arguments(values, block::stampOf, block::offsetOf),
-                            work.known.rows,
-                            work.known.ids,
-                            work.known.count,
-                            bands.cells());
+    CellArena cells() {
+        return Objects.requireNonNull(arena);
+    }
+
+    boolean sharesCellsWith(GroupTable other) {
+        return cells().equals(other.arena);
+    }
+
+    /** Of each of the entry's groups. */
+    int cellWords(int entry) {
+        return layoutOf(entry).wordCount() + bands.wordsInCell();
+    }
+
+    int newCell(int entry) {
+        groupCount++;
+        heldWords += cellWords(entry);
+        return cells().reserve(cellWords(entry));
+    }
+
+    /** The first of so many cells in a row, for groups that are expected. It is {@link Grouping#NO_CELL} if there is no room. */
+    int setAside(int entry, int count) {
+        long words = (long) count * cellWords(entry);
+        // Each also takes a byte.
+        if (!cells().maySetAside(words + count / Long.BYTES)) {
+            return Grouping.NO_CELL;
         }
-        work.evaluator.release();
+        groupCount += count;
+        return cells().reserve(words);
     }
 
-    /** What the rows are ordered by stands in for their stamps. */
-    private void accumulateOrdered(
-            int state,
-            Aggregate.Ordered ordered,
-            RowBlock block,
-            int[] rows,
-            int[] entries,
-            int count,
-            FoldWorkspace work) {
-        ColumnVector by = evaluate(ordered.by(), block, rows, entries, count, work);
-        ColumnVector values = evaluate(ordered.value(), block, rows, entries, count, work);
-        long inversion = ordered.isFalling() ? -1 : 0;
-        noteText(values, rows, count, work);
-        Pairs known = work.known;
-        known.selectKnown(by, rows, work.cells, count);
-        known.selectKnown(values, known.rows, known.ids, known.count);
-        layout.accumulate(
-                state,
-                new Arguments(values, row -> OrderedLongs.of(by, row) ^ inversion, block::offsetOf),
-                known.rows,
-                known.ids,
-                known.count,
-                cells);
+    /** Counts the texts of {@code rows[from]} up to {@code rows[to]}, which a key or a state may keep. */
+    void noteTexts(ColumnVector texts, int[] rows, int from, int to, FoldWorkspace work) {
+        long chars = 0;
+        int longest = 0;
+        for (int i = from; i < to; i++) {
+            int length = texts.isNull(rows[i]) ? 0 : texts.texts[rows[i]].length();
+            chars += length;
+            longest = Math.max(longest, length);
+        }
+        textChars += chars;
+        longestText = Math.max(longestText, longest);
+        work.effort.add(chars);
+        mayHold(heldBytes(), work);
     }
 
-    /** Each match has a row of its own, with its fold's constants. */
-    private void accumulateLifted(
-            StateForms.Evaluated form, RowBlock block, int[] rows, int[] entries, int count, FoldWorkspace work) {
-        Residual lifted = Objects.requireNonNull(form.lifted);
-        int[] uses = work.steps;
+    private void accumulateStates(RowBlock block, int[] rows, int[] slots, int count, FoldWorkspace work) {
+        StateForm.Listener listener = new StateForm.Listener() {
+            @Override
+            public void faulted(int position, long faults) {
+                chargeFaults(slots[position], faults);
+            }
+
+            @Override
+            public void onTexts(ColumnVector texts, int[] textRows, int textCount) {
+                noteTexts(texts, textRows, 0, textCount, work);
+            }
+        };
+        int offset = 0;
+        for (StateForms.Evaluated each : template.forms.evaluated) {
+            shift(work.cells, count, template.layout.offsetOf(each.state) - offset);
+            offset = template.layout.offsetOf(each.state);
+            int[] uses = each.differ() ? usesOf(each.useOfSlot, slots, count, work.steps) : null;
+            each.form.accumulate(block, rows, uses, work.cells, count, cells(), listener, work);
+        }
+    }
+
+    private static void shift(int[] cells, int count, int words) {
+        if (words != 0) {
+            for (int i = 0; i < count; i++) {
+                cells[i] += words;
+            }
+        }
+    }
+
+    private static int[] usesOf(int[] useOfSlot, int[] slots, int count, int[] into) {
         for (int i = 0; i < count; i++) {
-            uses[i] = form.useOfSlot[slotOf(entries[i])];
+            into[i] = useOfSlot[slots[i]];
         }
-        ColumnBatch operands = lifted.gather(block.batch, rows, uses, count, work.matching.operands);
-        ColumnVector values = work.evaluator.evaluate(
-                lifted.shape.condition(),
-                operands,
-                work.everyRow,
-                count,
-                (at, faults) -> chargeFaults(entries[at], faults));
-        accumulateState(
-                form.state,
-                new Arguments(values, at -> block.stampOf(rows[at]), at -> block.offsetOf(rows[at])),
-                work.everyRow,
-                count,
-                work);
+        return into;
     }
 
-    private void accumulateState(int state, Arguments arguments, int[] rows, int count, FoldWorkspace work) {
-        ColumnVector values = arguments.values();
-        if (shape.states().get(state).kind() != StateKind.COUNT) {
-            noteText(values, rows, count, work);
+    /** Returns false if there is no room. */
+    private boolean accumulateBands(RowBlock block, int[] rows, int[] slots, int count, FoldWorkspace work) {
+        bands.reserve(this, slots, count, work);
+        if (!makeRoom(0, work)) {
+            return false;
         }
-        if (values.mayHaveNulls) {
-            Pairs known = work.known;
-            known.selectKnown(values, rows, work.cells, count);
-            layout.accumulate(state, arguments, known.rows, known.ids, known.count, cells);
-        } else {
-            layout.accumulate(state, arguments, rows, work.cells, count, cells);
-        }
-    }
-
-    /** Gives the entry, and those of the rest of its family, their bands. Returns false if there is no room. */
-    private boolean giveBands(BandPlan plan, int entry, IntArrayList groups, FoldWorkspace work) {
-        bands.mergeRuns(plan, groups, work.merges);
-        work.targets.size(groups.size());
-        int[] targets = work.targets.elements();
-        for (int fold = 0, taker = entry; fold < plan.foldCount; fold++, taker = looserThan(taker)) {
-            if (fold > 0 && !mayHold(heldBytes() + groups.size() * groupBytes, work)) {
-                return false;
+        for (int gauge = 0; gauge < template.forms.gauges.size(); gauge++) {
+            StateForms.Gauged gauged = template.forms.gauges.get(gauge);
+            // Each of the states would have met the probe's faults.
+            ColumnVector probe = work.evaluator.evaluate(
+                    gauged.gauge().probe(),
+                    block.batch,
+                    rows,
+                    count,
+                    (at, faults) -> chargeFaults(slots[at], faults * gauged.states().length));
+            bands.findSteps(gauge, probe, rows, count, work);
+            addToSteps(gauged, gauged.gauge().inside(), block, rows, slots, count, work);
+            if (gauged.gauge().hasOutside()) {
+                bands.moveOutside(gauge, count, work);
+                addToSteps(gauged, gauged.gauge().outside(), block, rows, slots, count, work);
             }
-            for (int i = 0; i < groups.size(); i++) {
-                targets[i] = layout.wordCount()
-                        * (fold == 0 ? groups.getInt(i) : grouping.sameKeysIn(taker, entry, groups.getInt(i)));
-            }
-            makeRoom();
-            bands.mergeBands(plan, fold, groups, targets, cells, work.merges);
+            work.evaluator.release();
         }
         return true;
     }
 
-    /** Groups that were set aside beforehand have a limit of their own. */
+    private void addToSteps(
+            StateForms.Gauged gauged,
+            Expr value,
+            RowBlock block,
+            int[] rows,
+            int[] slots,
+            int count,
+            FoldWorkspace work) {
+        Arguments arguments =
+                new Arguments(evaluate(value, block, rows, slots, count, work), block.stamps, block.offsets);
+        StateForm.addKnown(gauged.layout(), arguments, rows, work.steps, count, cells(), work.known);
+    }
+
+    /** Gives the entry, and those of the rest of its family, their bands. Returns false if there is no room. */
+    private boolean giveBands(BandPlan plan, int entry, IntArrayList groups, FoldWorkspace work) {
+        work.sources.size(groups.size());
+        work.targets.size(groups.size());
+        int[] sources = work.sources.elements();
+        int[] targets = work.targets.elements();
+        for (int i = 0; i < groups.size(); i++) {
+            sources[i] = bands.startIn(grouping.cellOf(entry, groups.getInt(i)), cells());
+        }
+        bands.mergeRuns(plan, work.sources, cells(), work.merges);
+        for (int fold = 0, taker = entry; fold < plan.foldCount; fold++, taker = looserThan(taker)) {
+            if (fold > 0 && !makeRoom(groups.size() * groupBytes(entry), work)) {
+                return false;
+            }
+            for (int i = 0; i < groups.size(); i++) {
+                targets[i] = fold == 0
+                        ? grouping.cellOf(entry, groups.getInt(i))
+                        : grouping.sameKeysIn(taker, entry, groups.getInt(i));
+            }
+            cells().makeRoom();
+            bands.mergeBands(plan, fold, work.sources, targets, cells(), work.merges);
+        }
+        return true;
+    }
+
+    /** Makes the cells that are reserved, unless they and so many more bytes are too much. Returns whether it did. */
+    private boolean makeRoom(long moreBytes, FoldWorkspace work) {
+        boolean fits = mayHold(heldBytes() + moreBytes, work);
+        if (fits) {
+            cells().makeRoom();
+        }
+        return fits;
+    }
+
+    private long groupBytes(int entry) {
+        return (long) cellWords(entry) * Long.BYTES + keyBytes();
+    }
+
+    private long keyBytes() {
+        return (long) template.shape.columns().size() * KEY_BYTES;
+    }
+
     private long heldBytes() {
-        return (grouping.limit() - grouping.setAside()) * groupBytes + textBytes() + bands.heldBytes();
+        return heldWords * Long.BYTES + grouping.hashedCount() * keyBytes() + textBytes() + bands.heldBytes();
     }
 
     /** No less than the groups' text will take once it is written, where it is not shared. */
     private long textBytes() {
-        return Math.min(textChars, longestText * textColumns * grouping.limit());
+        return Math.min(textChars, longestText * template.mostTextColumns * groupCount);
     }
 
-    private void noteText(ColumnVector values, int[] rows, int count, FoldWorkspace work) {
-        for (int i = 0; values.type == ColumnType.VARCHAR && i < count; i++) {
-            int length = values.isNull(rows[i]) ? 0 : values.texts[rows[i]].length();
-            textChars += length;
-            work.effort.add(length);
-            longestText = Math.max(longestText, length);
+    /** Returns false if there is no room. */
+    private boolean copy(int entry, IntArrayList groups, int toEntry, FoldWorkspace work) {
+        if (!makeRoom(groups.size() * groupBytes(entry), work)) {
+            return false;
         }
-    }
-
-    private void copy(int entry, IntArrayList groups, int toEntry, Merges merges) {
-        int stride = layout.wordCount();
         for (int i = 0; i < groups.size(); i++) {
-            merges.add(groups.getInt(i) * stride, grouping.sameKeysIn(toEntry, entry, groups.getInt(i)) * stride);
+            int group = groups.getInt(i);
+            work.merges.add(grouping.cellOf(entry, group), grouping.sameKeysIn(toEntry, entry, group));
         }
-        makeRoom();
-        merges.run(layout, inheritedStates, cells);
+        cells().makeRoom();
+        work.merges.run(template.layout, inheritedStates, cells());
+        return true;
     }
 
     private Bytes bodyOf(int entry, IntArrayList groups, FoldWorkspace work) {
@@ -294,18 +322,16 @@ final class GroupTable extends FoldTable {
         work.keys.truncate(0);
         for (int i = 0; i < groups.size(); i++) {
             grouping.writeKey(entry, listed[i], work.keys);
-            listed[i] *= layout.wordCount();
+            listed[i] = grouping.cellOf(entry, listed[i]);
         }
+        CellLayout layout = layoutOf(entry);
         work.body.truncate(0);
         work.body.putBytes(layout.description()).putBytes(work.keys.view());
-        layout.write(cells, listed, groups.size(), work.body);
+        layout.write(cells(), listed, groups.size(), work.body);
         return work.body.view();
     }
 
-    private void makeRoom() {
-        int needed = Math.multiplyExact(grouping.limit(), layout.wordCount());
-        if (needed > cells.capacity()) {
-            cells.resize(needed + needed / 2);
-        }
+    private CellLayout layoutOf(int entry) {
+        return template.isMixed ? layouts[entry] : template.layout;
     }
 }

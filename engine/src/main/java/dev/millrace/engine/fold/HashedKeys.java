@@ -11,6 +11,7 @@ import java.util.Arrays;
  * number and type of keys.
  */
 final class HashedKeys implements Grouping {
+    private final GroupTable table;
     private final KeyColumn[] columns;
     private final ByteWriter key = new ByteWriter(0);
     private final int[] warming = new int[32];
@@ -28,9 +29,13 @@ final class HashedKeys implements Grouping {
     private int[] nextGroups = IntArrays.EMPTY_ARRAY;
     private int chainedGroups;
 
-    HashedKeys(int keyCount) {
+    HashedKeys(int keyCount, GroupTable table) {
+        this.table = table;
         columns = new KeyColumn[keyCount];
-        Arrays.setAll(columns, column -> new KeyColumn());
+        Arrays.setAll(
+                columns,
+                column ->
+                        new KeyColumn(column < keyCount - 1 ? group -> group : group -> table.newCell(entryOf(group))));
     }
 
     @Override
@@ -41,14 +46,21 @@ final class HashedKeys implements Grouping {
     }
 
     @Override
-    public void assign(ColumnVector[] keys, int[] rows, int[] entries, int count, int[] groups, FoldWorkspace work) {
-        for (int column = 0; column < columns.length; column++) {
-            columns[column].split(keys[column], rows, column == 0 ? entries : groups, count, groups, work.longs);
+    public void assign(ColumnVector[] keys, int[] rows, int[] slots, int count, int[] cells, FoldWorkspace work) {
+        table.findEntries(slots, count, cells);
+        for (int at = 0; at < columns.length; at++) {
+            long[] codes = columns[at].codesOf(keys[at], rows, count, work.longs);
+            columns[at].split(keys[at], codes, rows, cells, count, cells, work);
         }
     }
 
     @Override
-    public int limit() {
+    public int cellOf(int entry, int group) {
+        return lastColumn().labelOf(group);
+    }
+
+    @Override
+    public int hashedCount() {
         return lastColumn().size();
     }
 
@@ -94,8 +106,8 @@ final class HashedKeys implements Grouping {
     }
 
     @Override
-    public void clear(long mostSetAside) {
-        if (KeyColumn.isMostlyUnused(limit(), nextGroups.length)) {
+    public void clear() {
+        if (KeyColumn.isMostlyUnused(hashedCount(), nextGroups.length)) {
             nextGroups = IntArrays.EMPTY_ARRAY;
             byEntry = IntArrays.EMPTY_ARRAY;
         }
@@ -114,9 +126,9 @@ final class HashedKeys implements Grouping {
     /** A counting sort. Following a chain would wait for each cache miss in turn. */
     private void sortByEntry() {
         listing = true;
-        chainedGroups = limit();
-        nextGroups = IntArrays.grow(nextGroups, limit());
-        byEntry = IntArrays.grow(byEntry, limit());
+        chainedGroups = hashedCount();
+        nextGroups = IntArrays.grow(nextGroups, hashedCount());
+        byEntry = IntArrays.grow(byEntry, hashedCount());
         ends = IntArrays.grow(ends, entryCount + 1);
         Arrays.fill(ends, 0, entryCount + 1, 0);
         int[] entries = nextGroups;
@@ -143,8 +155,8 @@ final class HashedKeys implements Grouping {
     }
 
     private void chainNewGroups() {
-        nextGroups = IntArrays.grow(nextGroups, limit());
-        for (; chainedGroups < limit(); chainedGroups++) {
+        nextGroups = IntArrays.grow(nextGroups, hashedCount());
+        for (; chainedGroups < hashedCount(); chainedGroups++) {
             int entry = entryOf(chainedGroups);
             nextGroups[chainedGroups] = firstGroups[entry];
             firstGroups[entry] = chainedGroups + 1;

@@ -7,24 +7,30 @@ import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.wire.ByteWriter;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers the distinct pairs of a parent group and one key's value, in order of first sight. Text is numbered first, and
  * NULL is a value under the parent's complement, so every pair is an int and a long. The table is our own because no
  * library map takes such a key without an object for each.
+ *
+ * <p>A lookup gives a group's <em>label</em>, which is its cell if this is the last key.
  */
 final class KeyColumn {
     private static final int LEAST_CAPACITY = 8;
     private static final int ALWAYS_KEPT = 4096;
-    private static final int CACHED_CAPACITY = 1 << 16;
+
+    /** So few texts keep their numbers from one partial to the next. */
+    private static final int KEPT_TEXT_BYTES = 32 << 10;
+
     private static final long SPREAD = 0x9E3779B97F4A7C15L;
     private static final long PARENT_SPREAD = 0xC2B2AE3D27D4EB4FL;
 
     /** Open addressing, at most half full: one more than a group's number, or 0. */
     private int[] table = new int[LEAST_CAPACITY];
 
-    /** For each group, its value and then its parent. */
+    /** For each group, its value, and then its label above its parent. */
     private long[] pairs = new long[LEAST_CAPACITY];
 
     private int size;
@@ -35,6 +41,12 @@ final class KeyColumn {
     /** Null unless the values are text. */
     private @Nullable TextNumbers texts;
 
+    private final IntUnaryOperator labelOfNew;
+
+    KeyColumn(IntUnaryOperator labelOfNew) {
+        this.labelOfNew = labelOfNew;
+    }
+
     /** Whether an array that is kept from one epoch to the next has become far too large. */
     static boolean isMostlyUnused(int used, int capacity) {
         return capacity > ALWAYS_KEPT && used < capacity / 16;
@@ -44,38 +56,50 @@ final class KeyColumn {
         return size;
     }
 
-    /** Sets each {@code groups[i]} for {@code parents[i]} and the value of {@code rows[i]}. They may be one array. */
-    void split(ColumnVector values, int[] rows, int[] parents, int count, int[] groups, long[] scratch) {
+    /** By row, the ordered long or the text's number of each value that is not NULL. They are in the column's own array or in the scratch. */
+    long[] codesOf(ColumnVector values, int[] rows, int count, long[] scratch) {
+        if (values.type != ColumnType.VARCHAR) {
+            return OrderedLongs.of(values, rows, count, scratch);
+        }
+        texts = texts == null ? new TextNumbers() : texts;
+        texts.number(values, rows, count, scratch);
+        return scratch;
+    }
+
+    /** Whether the codes will mean the same in the next partial. */
+    boolean keepsCodes() {
+        return texts == null || texts.retainedBytes() <= KEPT_TEXT_BYTES;
+    }
+
+    /** Sets each {@code labels[i]} for {@code parents[i]} and the value of {@code rows[i]}. They may be one array. */
+    void split(
+            ColumnVector values, long[] codes, int[] rows, int[] parents, int count, int[] labels, FoldWorkspace work) {
         makeRoomFor(count);
-        long[] codes = values.type == ColumnType.VARCHAR
-                ? numberTexts(values, rows, count, scratch)
-                : OrderedLongs.of(values, rows, count, scratch);
-        if (table.length > CACHED_CAPACITY) {
-            warm(codes, rows, parents, count);
-        }
-        if (values.mayHaveNulls) {
-            for (int i = 0; i < count; i++) {
-                groups[i] = values.nulls[rows[i]] ? groupOf(~parents[i], 0) : groupOf(parents[i], codes[rows[i]]);
-            }
-        } else {
-            for (int i = 0; i < count; i++) {
-                groups[i] = groupOf(parents[i], codes[rows[i]]);
-            }
+        int[] guesses = work.steps;
+        int[] missed = work.positions;
+        guess(codes, rows, parents, count, guesses);
+        for (int i = 0, left = takeRightGuesses(values, codes, rows, parents, count, labels, work); i < left; i++) {
+            int row = rows[missed[i]];
+            labels[missed[i]] = values.isNull(row) ? find(~guesses[i], 0) : find(guesses[i], codes[row]);
         }
     }
 
-    /** The group of another parent that has this group's value. */
+    /** The label of another parent's group that has this one's value. */
     int sameValueIn(int parent, int group) {
-        return groupOfValue(isNull(group) ? ~parent : parent, valueOf(group));
+        return labelOfValue(isNull(group) ? ~parent : parent, valueOf(group));
     }
 
-    int groupOfValue(int parent, long value) {
+    int labelOfValue(int parent, long value) {
         makeRoomFor(1);
-        return groupOf(parent, value);
+        return find(parent, value);
     }
 
     boolean isNull(int group) {
-        return pairs[2 * group + 1] < 0;
+        return (int) pairs[2 * group + 1] < 0;
+    }
+
+    int labelOf(int group) {
+        return (int) (pairs[2 * group + 1] >>> Integer.SIZE);
     }
 
     /** An ordered long, a text's number, or 0 for NULL. */
@@ -110,6 +134,15 @@ final class KeyColumn {
         }
     }
 
+    /** Writes a whole key that has only this value, behind its length. */
+    void writeAlone(long code, ByteWriter out) {
+        if (texts == null) {
+            GroupKeys.putNumber(code, out.putByte(GroupKeys.lengthOfNumber(code)));
+        } else {
+            texts.write((int) code, out.putUnsigned(texts.lengthOf((int) code)));
+        }
+    }
+
     long retainedBytes() {
         return (long) table.length * (Integer.BYTES + Long.BYTES) + (texts == null ? 0 : texts.retainedBytes());
     }
@@ -122,7 +155,9 @@ final class KeyColumn {
         } else {
             Arrays.fill(table, 0);
         }
-        if (texts != null) {
+        if (texts != null && keepsCodes()) {
+            texts.forgetStrings();
+        } else if (texts != null) {
             texts.clear();
         }
     }
@@ -133,30 +168,55 @@ final class KeyColumn {
         }
     }
 
-    /** Reads where each lookup will start, so that the cache misses of a large table overlap. */
-    private void warm(long[] codes, int[] rows, int[] parents, int count) {
+    /** Finds the first group to try for each. In loops with no branch, the cache misses overlap. */
+    private void guess(long[] codes, int[] rows, int[] parents, int count, int[] guesses) {
         for (int i = 0; i < count; i++) {
-            warmed += pairs[2 * Math.max(0, table[home(parents[i], codes[rows[i]])] - 1)];
+            guesses[i] = table[home(parents[i], codes[rows[i]])] - 1;
         }
     }
 
-    private int groupOf(int parent, long value) {
+    /** Returns how many were wrong. Those have their positions in the workspace, and their parents in place of the first guesses. */
+    private int takeRightGuesses(
+            ColumnVector values, long[] codes, int[] rows, int[] parents, int count, int[] labels, FoldWorkspace work) {
+        int[] guesses = work.steps;
+        int[] missed = work.positions;
+        long[] known = pairs;
+        int missedCount = 0;
+        for (int i = 0; i < count; i++) {
+            int parent = parents[i];
+            int none = guesses[i] >> 31;
+            int at = 2 * (guesses[i] & ~none);
+            long second = known[at + 1];
+            long wrong =
+                    (known[at] ^ codes[rows[i]]) | ((int) second ^ parent) | none | (values.isNull(rows[i]) ? 1 : 0);
+            labels[i] = (int) (second >>> Integer.SIZE);
+            guesses[missedCount] = parent;
+            missed[missedCount] = i;
+            missedCount += (int) ((wrong | -wrong) >>> 63);
+        }
+        return missedCount;
+    }
+
+    private int find(int parent, long value) {
         int mask = table.length - 1;
         for (int at = home(parent, value); ; at = (at + 1) & mask) {
             int group = table[at] - 1;
             if (group < 0) {
                 table[at] = size + 1;
                 return add(parent, value);
-            } else if (pairs[2 * group] == value && pairs[2 * group + 1] == parent) {
-                return group;
+            } else if (pairs[2 * group] == value && (int) pairs[2 * group + 1] == parent) {
+                return labelOf(group);
             }
         }
     }
 
     private int add(int parent, long value) {
-        pairs[2 * size] = value;
-        pairs[2 * size + 1] = parent;
-        return size++;
+        int group = size++;
+        pairs[2 * group] = value;
+        pairs[2 * group + 1] = Integer.toUnsignedLong(parent);
+        int label = labelOfNew.applyAsInt(group);
+        pairs[2 * group + 1] |= (long) label << Integer.SIZE;
+        return label;
     }
 
     /** Fibonacci hashing, which spreads runs of consecutive ids with hardly a collision. */
@@ -174,11 +234,5 @@ final class KeyColumn {
             }
             table[at] = group + 1;
         }
-    }
-
-    private long[] numberTexts(ColumnVector values, int[] rows, int count, long[] codes) {
-        texts = texts == null ? new TextNumbers() : texts;
-        texts.number(values, rows, count, codes);
-        return codes;
     }
 }

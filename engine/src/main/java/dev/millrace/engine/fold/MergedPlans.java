@@ -204,7 +204,7 @@ public final class MergedPlans implements MegaGraph {
                 }
 
                 @Override
-                public void addFaults(Template template, int slot, long acceptedAt, long faults) {}
+                public void addFaults(Template template, int slot, long faults) {}
             };
             begin(batch, tables, List.of(survey), 0, rowsRead -> {}).advance(Long.MAX_VALUE);
         }

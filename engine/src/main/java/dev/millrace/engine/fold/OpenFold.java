@@ -29,6 +29,10 @@ final class OpenFold implements MegaGraph.Fold, Destination {
     private final @Nullable Slicer slicer;
 
     private final List<Map<Template, FoldTable>> tablesBySlice = new ArrayList<>();
+
+    /** By slice, once it has a table. */
+    private final @Nullable CellArena[] arenas;
+
     private long acceptedAt;
 
     /** No query starts, takes over or ends after this and by {@link #acceptedAt}. */
@@ -50,6 +54,7 @@ final class OpenFold implements MegaGraph.Fold, Destination {
         for (int slice = slicer == null ? 1 : slices.size(); slice > 0; slice--) {
             tablesBySlice.add(new LinkedHashMap<>());
         }
+        arenas = new CellArena[tablesBySlice.size()];
     }
 
     @Override
@@ -103,6 +108,13 @@ final class OpenFold implements MegaGraph.Fold, Destination {
     }
 
     @Override
+    public void flush(RowBlock block) {
+        long before = work.effort.heldBytes();
+        work.queueOf(lane).flush(block);
+        bytes += work.effort.heldBytes() - before;
+    }
+
+    @Override
     public void addLate(Template template, RowBlock block, int[] rows, int[] slots, int count) {
         if (hasLeastKeys()) {
             tableOf(template, 0).addLate(block, rows, slots, count, unchangedSince, work);
@@ -110,9 +122,9 @@ final class OpenFold implements MegaGraph.Fold, Destination {
     }
 
     @Override
-    public void addFaults(Template template, int slot, long time, long faults) {
+    public void addFaults(Template template, int slot, long faults) {
         if (hasLeastKeys()) {
-            tableOf(template, 0).addFaults(slot, time, faults);
+            tableOf(template, 0).addFaults(slot, faults);
         }
     }
 
@@ -128,10 +140,16 @@ final class OpenFold implements MegaGraph.Fold, Destination {
             graph.giveUp(List.of(this), acceptedAt, 0, List::of);
             return List.of();
         }
-        long rangeRoomBytes = work.limits.bytes();
+        for (CellArena arena : arenas) {
+            if (arena != null) {
+                arena.reset();
+                work.spares.giveBack(arena, work.limits.bytes());
+            }
+        }
+        Arrays.fill(arenas, null);
         for (Map<Template, FoldTable> tables : tablesBySlice) {
             for (FoldTable table : tables.values()) {
-                rangeRoomBytes -= table.reset(rangeRoomBytes);
+                table.reset();
                 work.spares.giveBack(table, epochEnd, work.limits.bytes());
             }
         }
@@ -151,6 +169,7 @@ final class OpenFold implements MegaGraph.Fold, Destination {
     void giveUp(Overflow why) {
         overflow = why;
         spent = true;
+        Arrays.fill(arenas, null);
         tablesBySlice.clear();
         bytes = 0;
     }
@@ -188,15 +207,28 @@ final class OpenFold implements MegaGraph.Fold, Destination {
         if (table == null) {
             table = work.spares.take(template, slicer == null ? KeyRange.ALL : slices.get(slice));
             tables.put(template, table);
+            table.begin(arenaOf(slice));
             hasTables = true;
         }
+        table.moveTo(acceptedAt);
         return table;
+    }
+
+    private CellArena arenaOf(int slice) {
+        CellArena arena = arenas[slice];
+        if (arena == null) {
+            arena = work.spares.takeArena(lane);
+            arena.begin(epochEnd, work.limits.bytes() / arenas.length);
+            arenas[slice] = arena;
+        }
+        return arena;
     }
 
     private void closeEntry(SharedFold fold) {
         for (Map<Template, FoldTable> tables : tablesBySlice) {
             FoldTable table = tables.get(fold.template);
             if (table != null) {
+                table.moveTo(acceptedAt);
                 table.closeEntry(fold.slot);
             }
         }

@@ -1,178 +1,211 @@
 package dev.millrace.engine.fold;
 
-import dev.millrace.engine.group.GroupKeys;
 import dev.millrace.engine.match.Pairs;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.wire.ByteWriter;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Objects;
+import java.util.Arrays;
 
 /**
- * One integer key. Ids often lie close together, and about where they lay in the last partial. A fold whose keys did
- * has a <em>range</em>: a group for each value, found by a subtraction. Its cells are then in order of key, so they are
- * written, copied down a ladder and merged by a shard in one sweep each. Other values are <em>strays</em>, which are
- * hashed, and numbered after all the ranges.
+ * One key, which is an integer or one of a few texts. Such keys often lie close together, and about where they lay in the last partial. A
+ * fold whose keys did has a <em>range</em>: a cell for each value, found by a subtraction. Integers' cells are then in order of key, so
+ * they are written, copied down a ladder and merged by a shard in one sweep each. Other values are <em>strays</em>, which are hashed.
+ *
+ * <p>A group's number is its place in its range, or the complement of its number among the strays.
  */
 final class RangedKey implements Grouping {
     /** A range is kept while at least one in so many of its values has lately occurred. */
     private static final int SPARSEST = 8;
 
-    /** @param groups about how many it has lately had. An epoch's last partial may be small, and the next large again */
-    private record Span(long low, int length, int groups) {}
+    /** A range is its least value, its first cell above its length, and its first mark above the words of a cell. */
+    private static final int WORDS = 3;
 
-    private static final Span NO_SPAN = new Span(0, 0, 0);
+    private final GroupTable table;
+    private final HashedKeys strays;
+    private final KeyColumn column;
+    private final IntArrayList listedStrays = new IntArrayList(0);
 
-    private final HashedKeys strays = new HashedKeys(1);
-    private final IntArrayList listedStrays = new IntArrayList();
+    private long[] rangeOfEntry = LongArrays.EMPTY_ARRAY;
 
-    /** By slot: the spans that no entry has taken yet, and those for the next partial. */
-    private Int2ObjectOpenHashMap<Span> spans = new Int2ObjectOpenHashMap<>(0);
+    /** A copy of its open entry's. Without one, the length is 0. */
+    private long[] rangeOfSlot = LongArrays.EMPTY_ARRAY;
 
-    private Int2ObjectOpenHashMap<Span> nextSpans = new Int2ObjectOpenHashMap<>(0);
-
-    /** By entry. A range's groups end where the next entry's begin. */
-    private int[] slots = IntArrays.EMPTY_ARRAY;
-
-    private long[] lows = LongArrays.EMPTY_ARRAY;
-    private int[] firstGroups = new int[1];
-    private int[] earlierCounts = IntArrays.EMPTY_ARRAY;
-
-    private int firstStray;
+    /**
+     * By slot, the range for its next entry: the least value, and then about how many groups it has lately had, above the length. An
+     * epoch's last partial may be small, and the next large again.
+     */
+    private long[] plans = LongArrays.EMPTY_ARRAY;
 
     /** For each group of a range, 1 once it has had a row. */
-    private byte[] used = ByteArrays.EMPTY_ARRAY;
+    private byte[] marks = ByteArrays.EMPTY_ARRAY;
+
+    private int markCount;
+
+    RangedKey(GroupTable table) {
+        this.table = table;
+        strays = new HashedKeys(1, table);
+        column = strays.lastColumn();
+    }
 
     @Override
     public void open(int entry, int slot) {
         strays.open(entry, slot);
-        slots = IntArrays.grow(slots, entry + 1);
-        lows = LongArrays.grow(lows, entry + 1);
-        firstGroups = IntArrays.grow(firstGroups, entry + 2);
-        earlierCounts = IntArrays.grow(earlierCounts, entry + 1);
-        Span span = Objects.requireNonNullElse(spans.remove(slot), NO_SPAN);
-        slots[entry] = slot;
-        lows[entry] = span.low;
-        earlierCounts[entry] = span.groups;
-        firstGroups[entry + 1] = firstGroups[entry] + span.length;
+        coverSlots();
+        int planned = (int) plans[2 * slot + 1];
+        int first = planned == 0 ? NO_CELL : table.setAside(entry, planned);
+        int length = first == NO_CELL ? 0 : planned;
+        rangeOfEntry = LongArrays.grow(rangeOfEntry, WORDS * (entry + 1));
+        rangeOfEntry[WORDS * entry] = plans[2 * slot];
+        rangeOfEntry[WORDS * entry + 1] = (long) first << Integer.SIZE | length;
+        rangeOfEntry[WORDS * entry + 2] = (long) markCount << Integer.SIZE | table.cellWords(entry);
+        System.arraycopy(rangeOfEntry, WORDS * entry, rangeOfSlot, WORDS * slot, WORDS);
+        markCount += length;
+        marks = ByteArrays.grow(marks, markCount);
     }
 
     @Override
-    public void assign(ColumnVector[] keys, int[] rows, int[] entries, int count, int[] groups, FoldWorkspace work) {
+    public void close(int slot) {
+        rangeOfSlot[WORDS * slot + 1] = 0;
+    }
+
+    @Override
+    public void assign(ColumnVector[] keys, int[] rows, int[] slots, int count, int[] cells, FoldWorkspace work) {
+        coverSlots();
         ColumnVector key = keys[0];
+        long[] codes = column.codesOf(key, rows, count, work.longs);
         int[] positions = work.strayPositions;
-        int strayCount = 0;
-        for (int i = 0; i < count; i++) {
-            int group = key.isNull(rows[i]) ? -1 : useInRange(entries[i], key.longs[rows[i]]);
-            groups[i] = group;
-            if (group < 0) {
-                positions[strayCount++] = i;
-            }
-        }
+        int missing = assignInRanges(key, codes, rows, slots, count, cells, positions);
         Pairs pairs = work.known;
-        for (int i = 0; i < strayCount; i++) {
-            pairs.rows[i] = rows[positions[i]];
-            pairs.ids[i] = entries[positions[i]];
+        int strayCount = 0;
+        for (int i = 0; i < missing; i++) {
+            int at = positions[i];
+            int entry = table.entryOf(slots[at]);
+            cells[at] = key.isNull(rows[at]) ? NO_CELL : use(rangeOfEntry, entry, codes[rows[at]], marks);
+            pairs.rows[strayCount] = rows[at];
+            pairs.ids[strayCount] = entry;
+            positions[strayCount] = at;
+            strayCount += cells[at] >>> 31;
         }
-        strays.assign(keys, pairs.rows, pairs.ids, strayCount, pairs.ids, work);
+        column.split(key, codes, pairs.rows, pairs.ids, strayCount, pairs.ids, work);
         for (int i = 0; i < strayCount; i++) {
-            groups[positions[i]] = firstStray + pairs.ids[i];
+            cells[positions[i]] = pairs.ids[i];
         }
-    }
-
-    @Override
-    public int limit() {
-        return firstStray + strays.limit();
     }
 
     @Override
     public void list(int entry, IntArrayList groups) {
-        int first = firstGroups[entry];
-        int end = firstGroups[entry + 1];
-        groups.size(end - first);
+        int length = lengthOf(entry);
+        int firstMark = (int) (rangeOfEntry[WORDS * entry + 2] >>> Integer.SIZE);
+        groups.size(length);
         int[] listed = groups.elements();
         int count = 0;
-        for (int group = first; group < end; group++) {
+        for (int group = 0; group < length; group++) {
             listed[count] = group;
-            count += used[group];
+            count += marks[firstMark + group];
         }
         groups.size(count);
         listedStrays.clear();
         strays.list(entry, listedStrays);
         for (int i = 0; i < listedStrays.size(); i++) {
-            groups.add(firstStray + listedStrays.getInt(i));
+            groups.add(~listedStrays.getInt(i));
         }
-        planNextSpan(entry, Math.max(groups.size(), earlierCounts[entry] / 2));
+        planNextRange(entry, groups.size());
+    }
+
+    @Override
+    public int cellOf(int entry, int group) {
+        return group < 0 ? strays.cellOf(entry, ~group) : cellAt(rangeOfEntry, entry, group);
     }
 
     @Override
     public int sameKeysIn(int otherEntry, int entry, int group) {
-        KeyColumn column = strays.lastColumn();
-        if (group >= firstStray && column.isNull(group - firstStray)) {
-            return firstStray + column.sameValueIn(otherEntry, group - firstStray);
+        if (group < 0 && column.isNull(~group)) {
+            return column.sameValueIn(otherEntry, ~group);
         }
-        long value = group < firstStray ? valueInRange(entry, group) : column.valueOf(group - firstStray);
-        int ranged = useInRange(otherEntry, value);
-        return ranged >= 0 ? ranged : firstStray + column.groupOfValue(otherEntry, value);
+        long value = group < 0 ? column.valueOf(~group) : rangeOfEntry[WORDS * entry] + group;
+        int cell = use(rangeOfEntry, otherEntry, value, marks);
+        return cell != NO_CELL ? cell : column.labelOfValue(otherEntry, value);
     }
 
     @Override
     public void writeKey(int entry, int group, ByteWriter out) {
-        if (group < firstStray) {
-            long value = valueInRange(entry, group);
-            GroupKeys.putNumber(value, out.putByte(GroupKeys.lengthOfNumber(value)));
+        if (group < 0) {
+            strays.writeKey(entry, ~group, out);
         } else {
-            strays.writeKey(entry, group - firstStray, out);
+            column.writeAlone(rangeOfEntry[WORDS * entry] + group, out);
         }
     }
 
     @Override
-    public int setAside() {
-        return firstStray;
+    public int hashedCount() {
+        return strays.hashedCount();
     }
 
     @Override
     public long retainedBytes() {
-        return used.length + strays.retainedBytes();
+        return marks.length
+                + (long) Long.BYTES * (rangeOfEntry.length + rangeOfSlot.length + plans.length)
+                + strays.retainedBytes();
     }
 
     @Override
-    public void clear(long mostSetAside) {
-        strays.clear(0);
-        spans = nextSpans;
-        nextSpans = new Int2ObjectOpenHashMap<>(spans.size());
-        long wanted = spans.values().stream().mapToLong(Span::length).sum();
-        if (wanted > mostSetAside) {
-            spans.clear();
+    public void clear() {
+        strays.clear();
+        if (KeyColumn.isMostlyUnused(markCount, marks.length)) {
+            marks = new byte[markCount];
         }
-        firstStray = spans.isEmpty() ? 0 : Math.toIntExact(wanted);
-        used = new byte[firstStray];
+        Arrays.fill(marks, 0, markCount, (byte) 0);
+        markCount = 0;
     }
 
-    /** Returns -1 for a stray. */
-    private int useInRange(int entry, long value) {
-        long offset = value - lows[entry];
-        int first = firstGroups[entry];
-        if (offset < 0 || offset >= firstGroups[entry + 1] - first) {
-            return -1;
+    /** Lists the positions of the others, and returns how many they are. */
+    private int assignInRanges(
+            ColumnVector key, long[] codes, int[] rows, int[] slots, int count, int[] cells, int[] others) {
+        long[] ranges = rangeOfSlot;
+        byte[] marked = marks;
+        int otherCount = 0;
+        for (int i = 0; i < count; i++) {
+            int cell = key.isNull(rows[i]) ? NO_CELL : use(ranges, slots[i], codes[rows[i]], marked);
+            cells[i] = cell;
+            if (cell < 0) {
+                others[otherCount++] = i;
+            }
         }
-        used[first + (int) offset] = 1;
-        return first + (int) offset;
+        return otherCount;
     }
 
-    private long valueInRange(int entry, int group) {
-        return lows[entry] + (group - firstGroups[entry]);
+    /** Returns {@link #NO_CELL} for a stray. */
+    private static int use(long[] ranges, int index, long value, byte[] marks) {
+        long offset = value - ranges[WORDS * index];
+        if (offset < 0 || offset >= (int) ranges[WORDS * index + 1]) {
+            return NO_CELL;
+        }
+        marks[(int) (ranges[WORDS * index + 2] >>> Integer.SIZE) + (int) offset] = 1;
+        return cellAt(ranges, index, (int) offset);
+    }
+
+    private static int cellAt(long[] ranges, int index, int offset) {
+        return (int) (ranges[WORDS * index + 1] >>> Integer.SIZE) + offset * (int) ranges[WORDS * index + 2];
+    }
+
+    private int lengthOf(int entry) {
+        return (int) rangeOfEntry[WORDS * entry + 1];
+    }
+
+    private void coverSlots() {
+        rangeOfSlot = LongArrays.grow(rangeOfSlot, WORDS * table.template.folds.limit());
+        plans = LongArrays.grow(plans, 2 * table.template.folds.limit());
     }
 
     /** The entry's range, widened to hold its strays. If that is too sparse, the next partial starts afresh. */
-    private void planNextSpan(int entry, int groupCount) {
-        int length = firstGroups[entry + 1] - firstGroups[entry];
-        long low = length > 0 ? lows[entry] : Long.MAX_VALUE;
+    private void planNextRange(int entry, int listedCount) {
+        int slot = table.slotOf(entry);
+        long groupCount = Math.max(listedCount, (plans[2 * slot + 1] >>> Integer.SIZE) / 2);
+        int length = lengthOf(entry);
+        long low = length > 0 ? rangeOfEntry[WORDS * entry] : Long.MAX_VALUE;
         long high = length > 0 ? low + length - 1 : Long.MIN_VALUE;
-        KeyColumn column = strays.lastColumn();
         for (int i = 0; i < listedStrays.size(); i++) {
             int stray = listedStrays.getInt(i);
             if (!column.isNull(stray)) {
@@ -180,8 +213,9 @@ final class RangedKey implements Grouping {
                 high = Math.max(high, column.valueOf(stray));
             }
         }
-        if (low <= high && Long.compareUnsigned(high - low, (long) SPARSEST * groupCount) < 0) {
-            nextSpans.put(slots[entry], new Span(low, (int) (high - low + 1), groupCount));
-        }
+        boolean isDense =
+                low <= high && Long.compareUnsigned(high - low, SPARSEST * groupCount) < 0 && column.keepsCodes();
+        plans[2 * slot] = low;
+        plans[2 * slot + 1] = isDense ? groupCount << Integer.SIZE | (high - low + 1) : 0;
     }
 }

@@ -44,6 +44,9 @@ final class SharedFold {
     /** See {@link ScopeGraph#ladderKeyOf}. */
     long ladderKey;
 
+    /** See {@link ScopeGraph#listKeyOf}. */
+    long listKey;
+
     private @Nullable Member newest;
     private int endless;
 

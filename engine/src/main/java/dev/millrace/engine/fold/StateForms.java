@@ -1,11 +1,8 @@
 package dev.millrace.engine.fold;
 
 import dev.millrace.engine.aggregate.CellLayout;
-import dev.millrace.engine.match.Residual;
 import dev.millrace.engine.sharing.FoldShape;
-import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.Expr;
-import dev.millrace.sql.plan.Operator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
@@ -14,11 +11,10 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A template's states, and the constants that each of its folds has in them. A state is either a {@link Band}, or is evaluated for each
- * match. Where the folds' constants differ, those become columns, so that all the matches still go through one vector pass.
+ * match, as a {@link StateForm}.
  */
 final class StateForms {
     /** The states that have one gauge. */
@@ -28,21 +24,15 @@ final class StateForms {
     static final class Evaluated {
         final int state;
 
-        /** What every fold evaluates, unless some {@link #differ}. */
-        final Expr example;
+        /** Every fold evaluates its example, unless some {@link #differ}. */
+        final StateForm form;
 
-        final @Nullable Residual lifted;
-        final Aggregate.@Nullable Ordered ordered;
         int[] useOfSlot = IntArrays.EMPTY_ARRAY;
         private final BitSet differing = new BitSet();
 
-        Evaluated(int state, Expr example) {
+        Evaluated(int state, FoldShape.State example) {
             this.state = state;
-            this.example = example;
-            ordered = Aggregate.Ordered.of(example);
-            List<Expr> constants = new ArrayList<>();
-            Residual.Shape shape = lift(example, constants);
-            lifted = shape == null ? null : new Residual(0, shape, constants.size());
+            form = new StateForm(example);
         }
 
         boolean differ() {
@@ -61,7 +51,7 @@ final class StateForms {
         for (int state = 0; state < example.states().size(); state++) {
             Band band = Band.of(example.states().get(state));
             if (band == null) {
-                evaluated.add(new Evaluated(state, example.states().get(state).argument()));
+                evaluated.add(new Evaluated(state, example.states().get(state)));
             } else {
                 statesByGauge
                         .computeIfAbsent(band.gauge(), absent -> new IntArrayList())
@@ -78,22 +68,20 @@ final class StateForms {
         boolean hasConstants = false;
         for (FoldShape.State state : shape.states()) {
             Band band = Band.of(state);
-            Object form = band != null ? band.gauge() : lift(state.argument(), new ArrayList<>());
-            parts.add(form == null ? state : List.of(state.kind(), form));
-            hasConstants |= form != null;
+            Object form = band != null ? band.gauge() : StateForm.keyOf(state);
+            parts.add(form);
+            hasConstants |= !(form instanceof FoldShape.State);
         }
         return hasConstants ? parts : shape;
     }
 
     void add(int slot, FoldShape shape) {
-        for (Evaluated form : evaluated) {
-            if (form.lifted != null) {
-                Expr argument = shape.states().get(form.state).argument();
-                List<Expr> constants = new ArrayList<>();
-                lift(argument, constants);
-                form.useOfSlot = IntArrays.grow(form.useOfSlot, slot + 1);
-                form.useOfSlot[slot] = form.lifted.addUse(constants);
-                form.differing.set(slot, !argument.equals(form.example));
+        for (Evaluated each : evaluated) {
+            if (each.form.lifted != null) {
+                FoldShape.State state = shape.states().get(each.state);
+                each.useOfSlot = IntArrays.grow(each.useOfSlot, slot + 1);
+                each.useOfSlot[slot] = each.form.addUse(state);
+                each.differing.set(slot, !state.equals(each.form.example));
             }
         }
         if (!gauges.isEmpty()) {
@@ -109,10 +97,10 @@ final class StateForms {
     }
 
     void remove(int slot) {
-        for (Evaluated form : evaluated) {
-            if (form.lifted != null) {
-                form.lifted.removeUse(form.useOfSlot[slot]);
-                form.differing.clear(slot);
+        for (Evaluated each : evaluated) {
+            if (each.form.lifted != null) {
+                each.form.removeUse(each.useOfSlot[slot]);
+                each.differing.clear(slot);
             }
         }
     }
@@ -130,26 +118,5 @@ final class StateForms {
         return evaluated.stream()
                 .map(form -> shape.states().get(form.state).argument())
                 .toList();
-    }
-
-    /** Null if it has no constant that may become a column. A pattern may not, since it is compiled. */
-    private static Residual.@Nullable Shape lift(Expr argument, List<Expr> constants) {
-        Residual.Shape shape =
-                argument instanceof Expr.Call && Aggregate.Ordered.of(argument) == null && !hasPattern(argument)
-                        ? Residual.shapeOf(argument, constants)
-                        : null;
-        return constants.isEmpty() ? null : shape;
-    }
-
-    private static boolean hasPattern(Expr expr) {
-        if (!(expr instanceof Expr.Call call)) {
-            return false;
-        }
-        for (Expr operand : call.operands()) {
-            if (hasPattern(operand)) {
-                return true;
-            }
-        }
-        return call.operator() == Operator.LIKE;
     }
 }

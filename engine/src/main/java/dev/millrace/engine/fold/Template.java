@@ -7,15 +7,26 @@ import dev.millrace.engine.match.MatchSink;
 import dev.millrace.engine.match.Slots;
 import dev.millrace.engine.sharing.Cutoff;
 import dev.millrace.engine.sharing.FoldShape;
+import dev.millrace.records.ColumnType;
+import dev.millrace.sql.plan.Expr;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The folds of one shape, in one stream and lane. Their states may differ in their constants, unless it {@link #isExact}. */
+/**
+ * Folds of one stream and lane that have the same keys or outputs. They also have the same states but for their constants, unless it
+ * {@link #isMixed}.
+ */
 final class Template {
+    /** The key of a mixed template. */
+    record AnyStates(List<Expr> columns) {}
+
+    static final int STATE_WORK = 8;
     private static final int MATCH_WORK = 8;
     private static final int COLUMN_WORK = 3;
 
@@ -25,10 +36,21 @@ final class Template {
     /** Null unless its folds are on measured time. */
     final @Nullable Cutoff cutoff;
 
-    /** That of its first fold. */
+    /** That of its first fold, without the states if it is mixed. */
     final FoldShape shape;
 
+    final CellLayout layout;
     final StateForms forms;
+
+    /** Whether each fold has states of its own, which are among the {@link #programs}. */
+    final boolean isMixed;
+
+    final Programs programs;
+    int[] programOfSlot = IntArrays.EMPTY_ARRAY;
+    CellLayout[] layoutOfSlot = {};
+
+    /** The most keys and arguments of text that any of its folds has had. */
+    int mostTextColumns;
 
     /** Only then can one fold's rows be copied to another, down a ladder of filters. */
     final boolean isExact;
@@ -52,21 +74,50 @@ final class Template {
     /** By the slot of a fold that takes rows. */
     private final Int2ObjectOpenHashMap<BandPlan> plans = new Int2ObjectOpenHashMap<>(0);
 
-    Template(int id, Lane lane, Object key, @Nullable Cutoff cutoff, FoldShape shape) {
+    Template(int id, Lane lane, Object key, @Nullable Cutoff cutoff, FoldShape first, Programs programs) {
+        isMixed = key instanceof AnyStates;
+        shape = isMixed ? new FoldShape(first.columns(), List.of()) : first;
+        layout = shape.newLayout();
+        this.programs = programs;
         this.cutoff = cutoff;
         this.key = key;
         isExact = key instanceof FoldShape;
         forms = new StateForms(shape);
         this.id = id;
         this.lane = lane;
-        this.shape = shape;
+
         workOfMatch = MATCH_WORK
                 + (long) COLUMN_WORK * shape.columns().size()
-                + (long) MATCH_WORK * (forms.evaluated.size() + forms.gauges.size());
+                + (long) STATE_WORK * (forms.evaluated.size() + forms.gauges.size());
+    }
+
+    void addStates(int slot, FoldShape own) {
+        int textColumns = 0;
+        for (Expr expr : own.expressions()) {
+            textColumns += expr.type() == ColumnType.VARCHAR ? 1 : 0;
+        }
+        mostTextColumns = Math.max(mostTextColumns, textColumns);
+        if (isMixed) {
+            programOfSlot = IntArrays.grow(programOfSlot, slot + 1);
+            layoutOfSlot = ObjectArrays.grow(layoutOfSlot, slot + 1);
+            layoutOfSlot[slot] = programs.share(own.newLayout());
+            programOfSlot[slot] = programs.add(own.states(), layoutOfSlot[slot]);
+        } else {
+            forms.add(slot, own);
+        }
+    }
+
+    void removeStates(int slot) {
+        if (isMixed) {
+            programs.remove(programOfSlot[slot], layoutOfSlot[slot]);
+        } else {
+            forms.remove(slot);
+            forgetPlan(slot);
+        }
     }
 
     /** For the fold, and then the others of its family. */
-    BandPlan planOf(int slot, CellLayout layout) {
+    BandPlan planOf(int slot) {
         return plans.computeIfAbsent(slot, absent -> {
             Family family = folds.get(slot).family;
             return new BandPlan(

@@ -18,6 +18,7 @@ public final class TextNumbers {
     private static final int RUN = 128;
     private static final int RUN_BYTES = 1 << 14;
     private static final int RECENT = 256;
+    private static final int FEWEST_TAGGED = 32;
     private static final int MOST_TAG_WORDS = 1 << 15;
     private static final int USUAL_BYTES = 48;
     private static final int OWN_BYTES = 24 * RUN + 8 * RECENT;
@@ -47,12 +48,16 @@ public final class TextNumbers {
         return OWN_BYTES + records.retainedBytes() + (long) Long.BYTES * tagged.length;
     }
 
-    /** Sets {@code numbers[row]} for each of these rows that is not NULL. They never fall. */
+    /** Sets {@code numbers[row]} for each of these rows that is not NULL. */
     public void number(ColumnVector values, int[] rows, int count, long[] numbers) {
-        ByteWriter keys = new ByteWriter(0);
-        if (values.tags.length > 0 && tagged.length < Math.min(MOST_TAG_WORDS, 8 * records.size())) {
-            tagged = new long[Math.min(MOST_TAG_WORDS, 32 * Integer.highestOneBit(records.size()))];
+        int tagWords = Math.min(MOST_TAG_WORDS, 32 * Integer.highestOneBit(records.size() | FEWEST_TAGGED));
+        if (values.tags.length > 0 && tagged.length < tagWords) {
+            tagged = new long[tagWords];
         }
+        if (values.tags.length > 0 && recallAll(values, rows, count, numbers)) {
+            return;
+        }
+        ByteWriter keys = new ByteWriter(0);
         int waitingCount = 0;
         for (int i = 0; i < count; i++) {
             int row = rows[i];
@@ -84,6 +89,17 @@ public final class TextNumbers {
         }
     }
 
+    /** How many bytes {@link #write} writes. */
+    public int lengthOf(int number) {
+        Bytes key = records.key(number, shortKey);
+        return key.length() + (key.array() == shortKey ? 1 : 0);
+    }
+
+    /** Lets go of the rows' own strings. The numbers stay. */
+    public void forgetStrings() {
+        Arrays.fill(recentTexts, null);
+    }
+
     /** Reads what {@link #write} will need, and returns something of it. */
     public long warm(int number) {
         return records.warmKey(records.codeOf(number), USUAL_BYTES);
@@ -91,8 +107,22 @@ public final class TextNumbers {
 
     public void clear() {
         records.clearKeys();
-        Arrays.fill(recentTexts, null);
+        forgetStrings();
         Arrays.fill(tagged, TextPool.NO_TAG);
+    }
+
+    /** Returns whether every text was known by its tag. */
+    private boolean recallAll(ColumnVector values, int[] rows, int count, long[] numbers) {
+        long[] tags = values.tags;
+        for (int i = 0; i < count; i++) {
+            int row = rows[i];
+            int at = wordOf(tags[row]);
+            if ((tagged[at] != tags[row] || tags[row] == TextPool.NO_TAG) && !values.isNull(row)) {
+                return false;
+            }
+            numbers[row] = tagged[at + 1];
+        }
+        return true;
     }
 
     /** Its number if it is among the recent, and otherwise -1. */

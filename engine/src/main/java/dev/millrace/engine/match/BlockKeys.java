@@ -11,12 +11,15 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /** The keys and parts of one block's rows, by row. Each dimension is worked out when it is first needed. */
 final class BlockKeys {
-    static final int NULL_TEXT = -1;
-    private static final int UNKNOWN = -2;
+    private static final int UNKNOWN = -1;
+
+    /** The keys of any wildness in a block that has no wild row. */
+    private static final long[] TAME = new long[ColumnBatch.MAX_ROWS];
 
     private final RowEvaluator evaluator;
     private final List<long[]> keyBuffers = new ArrayList<>();
@@ -44,8 +47,10 @@ final class BlockKeys {
     private final int[] newRows = new int[ColumnBatch.MAX_ROWS];
 
     private final IntArrayList repeats = new IntArrayList();
-    /** The {@link #bitOf} each dimension whose keys are worked out. */
-    private long knownBits;
+    /** The dimensions that have been searched for wild rows, and those that have some. */
+    private final BitSet searched = new BitSet();
+
+    private final BitSet wild = new BitSet();
 
     private long[] works = LongArrays.EMPTY_ARRAY;
     private long work;
@@ -62,7 +67,7 @@ final class BlockKeys {
         }
         work = 0;
         known.clear();
-        knownBits = 0;
+        searched.clear();
         usedKeyBuffers = 0;
         usedPartBuffers = 0;
         if (keys.length < ofIndex.limit()) {
@@ -97,15 +102,6 @@ final class BlockKeys {
         return blockRows[position];
     }
 
-    /** Those past the first 63 share a bit, and are never taken to be known. */
-    static long bitOf(int dimension) {
-        return 1L << Math.min(dimension, Long.SIZE - 1);
-    }
-
-    boolean knowsAll(long bits) {
-        return (bits & ~knownBits) == 0;
-    }
-
     /** By dimension, for those that have been asked for. */
     long[][] knownKeys() {
         return keys;
@@ -117,7 +113,7 @@ final class BlockKeys {
     }
 
     /**
-     * Where the row's parts are listed in {@link #partLists}, or {@link #NULL_TEXT}. A text is searched only if some row that has it gets
+     * Where the row's parts are listed in {@link #partLists}. A text is searched only if some row that has it gets
      * this far.
      */
     int parts(int dimension, int row) {
@@ -127,6 +123,35 @@ final class BlockKeys {
             lists[row] = partsOf(dimensions.get(dimension), row);
         }
         return lists[row];
+    }
+
+    /** By row, what {@link #parts} gives, for at least these rows. */
+    int[] partsOf(int dimension, int[] selected, int selectedCount) {
+        int[] lists = parts[dimension] != null ? parts[dimension] : beginParts(dimensions.get(dimension));
+        for (int i = 0; i < selectedCount; i++) {
+            if (lists[selected[i]] == UNKNOWN) {
+                lists[selected[i]] = partsOf(dimensions.get(dimension), selected[i]);
+            }
+        }
+        return lists;
+    }
+
+    /** Lists the rows that are {@linkplain Hulls wild} for any term, and returns their number. */
+    int selectWild(int[] into) {
+        BitSet found = new BitSet(0);
+        for (Dimension wildness : dimensions.wildnesses()) {
+            if (wildness.uses > 0 && hasWildRows(wildness)) {
+                long[] marks = keys(wildness.id);
+                Arrays.stream(blockRows, 0, blockCount)
+                        .filter(row -> marks[row] != 0)
+                        .forEach(found::set);
+            }
+        }
+        int wildCount = 0;
+        for (int row = found.nextSetBit(0); row >= 0; row = found.nextSetBit(row + 1)) {
+            into[wildCount++] = row;
+        }
+        return wildCount;
     }
 
     /** Each list is its length and then its rising ids. Valid until the next call of {@link #parts}. */
@@ -150,7 +175,7 @@ final class BlockKeys {
         }
         int list = parts(dimension, row);
         int[] lists = partLists(dimension);
-        return list != NULL_TEXT
+        return list != TextMemo.NULL_TEXT
                 && (Arrays.binarySearch(lists, list + 1, list + 1 + lists[list], Box.part(box, at)) >= 0)
                         == Box.wantsPart(box, at);
     }
@@ -163,7 +188,7 @@ final class BlockKeys {
         if (dimension.uses == 0) {
             Arrays.fill(found, Keys.NULL);
         } else if (dimension.source.kind() == Dimension.Kind.WILDNESS) {
-            findWildRows(dimension.watched, found);
+            found = hasWildRows(dimension) ? findWildRows(dimension.watched, found) : TAME;
         } else {
             long[] tags = tagsOf(dimension);
             rows = tags.length == 0 ? blockRows : newRows;
@@ -183,7 +208,7 @@ final class BlockKeys {
             evaluator.release();
         }
         known.add(dimension.id);
-        knownBits |= bitOf(dimension.id) & Long.MAX_VALUE;
+
         keys[dimension.id] = found;
         return found;
     }
@@ -228,18 +253,40 @@ final class BlockKeys {
         }
     }
 
-    private void findWildRows(int[] watched, long[] into) {
-        for (int i = 0; i < blockCount; i++) {
-            into[blockRows[i]] = 0;
+    private boolean hasWildRows(Dimension wildness) {
+        boolean any = false;
+        for (int id : wildness.watched) {
+            if (!searched.get(id)) {
+                searched.set(id);
+                wild.set(id, nextWild(id, 0) < blockCount);
+            }
+            any |= wild.get(id);
         }
+        return any;
+    }
+
+    private long[] findWildRows(int[] watched, long[] into) {
+        Arrays.fill(into, 0);
         for (int id : watched) {
-            long[] values = keys(id);
-            long[] tame = Keys.tame(dimensions.get(id).holdsDoubles);
-            for (int i = 0; i < blockCount; i++) {
-                long key = values[blockRows[i]];
-                into[blockRows[i]] |= key != Keys.NULL && (key < tame[0] || key > tame[1]) ? 1 : 0;
+            for (int at = nextWild(id, 0); at < blockCount; at = nextWild(id, at + 1)) {
+                into[blockRows[at]] = 1;
             }
         }
+        return into;
+    }
+
+    /** The first position from this one on whose key is wild, or else the number of rows. */
+    private int nextWild(int dimension, int from) {
+        long[] values = keys(dimension);
+        long[] tame = Keys.tame(dimensions.get(dimension).holdsDoubles);
+        for (int at = from; at < blockCount; at++) {
+            long key = values[blockRows[at]];
+            // Less one, NULL comes round to the highest key. So it takes no branch of its own.
+            if (key - 1 < tame[0] - 1 || key > tame[1]) {
+                return at;
+            }
+        }
+        return blockCount;
     }
 
     private void convert(Dimension dimension, ColumnVector values, long[] into) {
@@ -290,7 +337,7 @@ final class BlockKeys {
 
     private int partsOf(Dimension dimension, int row) {
         if (dimension.uses == 0) {
-            return NULL_TEXT;
+            return TextMemo.NULL_TEXT;
         }
         long[] tags = tagsOf(dimension);
         long tag = tags.length == 0 ? TextPool.NO_TAG : tags[row];
@@ -301,8 +348,9 @@ final class BlockKeys {
         rows = newRows;
         count = 1;
         ColumnVector values = evaluate(dimension);
-        int list = values.isNull(row) ? NULL_TEXT : dimension.memo.parts().size();
-        if (list != NULL_TEXT) {
+        int list =
+                values.isNull(row) ? TextMemo.NULL_TEXT : dimension.memo.parts().size();
+        if (list != TextMemo.NULL_TEXT) {
             dimension.texts().listParts(values.texts[row], evaluator.effort, dimension.memo.parts());
         }
         evaluator.release();

@@ -1,6 +1,7 @@
 package dev.millrace.engine.match;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.function.IntConsumer;
 
 /** Says what terms make of the rows in a cell. */
 final class CellJudge {
@@ -17,26 +18,35 @@ final class CellJudge {
     }
 
     /** The term's entry for a leaf with this cell, which may be {@link Entries#NONE}. */
-    int entryOf(int term) {
+    long entryOf(int term) {
         long[] box = terms.boxes[term];
         int flags = 0;
+        int tests = 0;
+        int testCount = 0;
         for (int at = 0; at < box.length; at = Box.next(box, at)) {
             Verdict verdict = judge(box, at);
+            int own = Pages.testCountOf(box, at, testCount, dimensions);
+            int dimension = Box.dimension(box, at);
             if (verdict == Verdict.NEVER) {
                 return Entries.NONE;
+            } else if (verdict == Verdict.MAYBE && own == 0) {
+                flags = Entries.LISTS;
             } else if (verdict == Verdict.MAYBE) {
-                flags |= dimensions.get(Box.dimension(box, at)).hasParts ? Entries.LISTS : Entries.BOUNDS;
+                tests |= Pages.testsLeftIn(box, at, cell.low(dimension), cell.high(dimension)) << testCount;
             }
+            testCount += own;
         }
+        boolean isInside = flags == 0 && tests == 0;
         // Judging is most of what a split costs, and seldom settles a cell that reaches past the formula's hull.
-        Verdict verdict = flags != 0 && isOnEdge(term) ? Verdict.MAYBE : judgeFormula(term);
+        Verdict verdict = !isInside && isOnEdge(term) ? Verdict.MAYBE : judgeFormula(term);
         if (verdict == Verdict.NEVER) {
             return Entries.NONE;
-        } else if (verdict == Verdict.FAULTS && flags == 0 && terms.isConclusive(term)) {
-            return Entries.of(term, Entries.FAULT);
+        } else if (verdict == Verdict.FAULTS && isInside && terms.isConclusive(term)) {
+            return Entries.of(term, 0, Entries.FAULT);
         }
+        flags |= terms.owners[term] == Terms.NONE ? 0 : Entries.OVERLAPS;
         return Entries.of(
-                term, verdict == Verdict.ALWAYS && terms.isConclusive(term) ? flags : flags | Entries.RESIDUAL);
+                term, tests, verdict == Verdict.ALWAYS && terms.isConclusive(term) ? flags : flags | Entries.RESIDUAL);
     }
 
     /** Whether its box is open on a dimension that its formula reads, so that {@link #entryOf} leaves the formula unjudged. */
@@ -66,9 +76,13 @@ final class CellJudge {
         return Verdict.MAYBE;
     }
 
-    /** Whether cutting the cell on this dimension could tell more about the term. */
-    boolean dependsOn(int term, int dimension) {
-        return openConstraint(term, dimension) >= 0 || Formulas.reads(terms.formulas[term], dimension);
+    /** Whether cutting the cell on this dimension could tell more about the term. A list of keys gains more from a lookup than from many cuts. */
+    boolean gainsFromCuts(int term, int dimension, boolean areMany) {
+        int at = openConstraint(term, dimension);
+        if (at < 0) {
+            return Formulas.reads(terms.formulas[term], dimension);
+        }
+        return !areMany || Box.pairCount(terms.boxes[term], at) == 1 || !Box.isPoints(terms.boxes[term], at);
     }
 
     /**
@@ -92,6 +106,16 @@ final class CellJudge {
             }
         }
         return best;
+    }
+
+    /** Gives the action the term's {@link #openConstraint} on each dimension that has one. */
+    void forEachOpenConstraint(int term, IntConsumer action) {
+        long[] box = terms.boxes[term];
+        for (int at = 0; at < box.length; at = Box.next(box, at)) {
+            if (openConstraint(term, Box.dimension(box, at)) == at) {
+                action.accept(at);
+            }
+        }
     }
 
     /** The keys or the part by which a lookup on this dimension can find the term. There are none if it cannot. */

@@ -5,7 +5,6 @@ import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.Operator;
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -47,6 +46,7 @@ final class Dimensions {
     private final Map<Dimension.Source, Dimension> bySource = new LinkedHashMap<>();
     private final Int2IntOpenHashMap variantsByFamily = new Int2IntOpenHashMap();
     private final Int2IntOpenHashMap recentAsks = new Int2IntOpenHashMap();
+    private final List<Dimension> wildnesses = new ArrayList<>();
     private int expressionCount;
     private int usedCount;
 
@@ -78,6 +78,9 @@ final class Dimensions {
                 dimension = new Dimension(all.next(), source);
                 all.add(dimension);
                 bySource.put(source, dimension);
+                if (source.kind() == Dimension.Kind.WILDNESS) {
+                    wildnesses.add(dimension);
+                }
             }
             count(source, 1);
         }
@@ -99,6 +102,11 @@ final class Dimensions {
             wildness.watched = watched;
         }
         return wildness;
+    }
+
+    /** Some may be unused. */
+    List<Dimension> wildnesses() {
+        return wildnesses;
     }
 
     int acquireText(Dimension dimension, String text) {
@@ -136,6 +144,7 @@ final class Dimensions {
 
     /** Only once no node of the tree, and no term, names an unused one. */
     void forgetUnused() {
+        wildnesses.removeIf(dimension -> dimension.uses == 0);
         bySource.values().removeIf(dimension -> {
             if (dimension.uses == 0) {
                 all.remove(dimension.id);
@@ -160,7 +169,7 @@ final class Dimensions {
         return !Exprs.hasLeaf(value, Literals::isLiteral)
                 || (use.mostVariants > 0
                         && (use == Use.KEY || wraps(value) || isPopular(value))
-                        && variantsByFamily.get(familyOf(value)) < use.mostVariants);
+                        && variantsByFamily.get(Exprs.familyOf(value)) < use.mostVariants);
     }
 
     private boolean isPopular(Expr value) {
@@ -174,7 +183,7 @@ final class Dimensions {
         usedCount += change;
         if (!isColumn(source)) {
             expressionCount += change;
-            int family = familyOf(source.value());
+            int family = Exprs.familyOf(source.value());
             if (variantsByFamily.addTo(family, change) + change == 0) {
                 variantsByFamily.remove(family);
             }
@@ -198,17 +207,5 @@ final class Dimensions {
         return value instanceof Expr.Call call
                 && (call.operator() == Operator.REMAINDER
                         || call.operands().stream().anyMatch(Dimensions::wraps));
-    }
-
-    /** A hash that leaves out the literals. */
-    private static int familyOf(Expr value) {
-        if (!(value instanceof Expr.Call call)) {
-            return value instanceof Expr.Input input ? HashCommon.mix(input.index() + 1) : 0;
-        }
-        int hash = call.operator().name().hashCode();
-        for (Expr operand : call.operands()) {
-            hash = HashCommon.mix(31 * hash + familyOf(operand));
-        }
-        return hash;
     }
 }

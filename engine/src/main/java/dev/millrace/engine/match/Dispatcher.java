@@ -1,26 +1,27 @@
 package dev.millrace.engine.match;
 
 import dev.millrace.engine.expression.Effort;
-import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
 import java.util.Arrays;
 
-/** Turns one block's visits to leaves into pairs of a row and an entry, tests those that need it, and hands them to the sink. */
+/** Turns one block's visits to leaves into {@linkplain Entries candidates}, evaluates those that need it, and hands the matches to the sink. */
 final class Dispatcher {
-    private static final int FAILED = -1;
-
     /** In the units of {@link Effort}. */
     private static final int TEST_WORK = 4;
+
+    /** So many candidates are settled together, which keeps them in the processor's first cache. */
+    private static final int MOST_CANDIDATES = 2048;
+
+    /** So many matches wait, so that each of many residuals or templates gets a long vector. */
+    private static final int MOST_WAITING = 16_384;
 
     private final Tree tree;
     private final Terms terms;
     private final Residuals residuals;
     private final MatchWorkspace work;
     private final MatchSink sink;
-    private final Pairs pairs;
     private final Effort effort;
-
-    /** For each leaf whose terms fault, its number of rows. They are told once a block. */
-    private final Object2IntLinkedOpenHashMap<int[]> faultingLeaves = new Object2IntLinkedOpenHashMap<>(0);
+    private final WordList candidates;
 
     Dispatcher(Tree tree, Terms terms, Residuals residuals, MatchWorkspace work, MatchSink sink) {
         this.tree = tree;
@@ -28,197 +29,195 @@ final class Dispatcher {
         this.residuals = residuals;
         this.work = work;
         this.sink = sink;
-        pairs = work.pairs;
+        candidates = work.candidates;
         effort = work.evaluator.effort;
     }
 
-    /** Rows never fall until the next {@link #flush}. */
-    void visit(int node, int row) {
-        long[] list = tree.checklist(node);
-        if (list.length == 0) {
-            takeAll(tree.leaf(node), row);
-            return;
-        } else if (Checklist.hasFaults(list)) {
-            faultingLeaves.addTo(tree.leaf(node), 1);
+    /** Empties the list. */
+    void visit(WordList visits) {
+        long[] words = tree.words();
+        long[] visited = visits.words;
+        long[] into = candidates.makeRoom(MOST_CANDIDATES + Pages.MOST_ENTRIES);
+        long[][] known = work.block.knownKeys();
+        int filled = 0;
+        for (int i = 0; i < visits.count; i++) {
+            int at = Tree.addressOf(Walk.nodeOf(visited[i]));
+            int row = WordList.row(visited[i]);
+            int end = at + Leaves.usedWords(words, at);
+            int page = at + Leaves.HEADER;
+            do {
+                int passed = Pages.passedBy(row, words, page, known);
+                if (passed == Pages.UNPREPARED) {
+                    Pages.prepare(words, page, work.block);
+                    continue;
+                }
+                for (; passed != 0; passed &= passed - 1) {
+                    into[filled++] = Pages.entry(words, page, Integer.numberOfTrailingZeros(passed)) | row;
+                }
+                if (filled >= MOST_CANDIDATES) {
+                    settleAll(filled);
+                    filled = 0;
+                    visits.count = effort.isAbandoned() ? 0 : visits.count;
+                }
+                page = Pages.end(words, page);
+            } while (page < end);
         }
-        Checklist.prepare(list, work.block);
-        int cost = -Checklist.costOfLeaf(list);
-        int passed = 0;
-        for (int at = Checklist.START; at < list.length; ) {
-            if (pairs.count > Pairs.CAPACITY - Checklist.PAGE) {
-                flush();
-            }
-            int before = pairs.count;
-            at = Checklist.run(list, at, row, work.block.knownKeys(), pairs);
-            for (int i = before; i < pairs.count; i++) {
-                pairs.rows[i] = row;
-                cost += Entries.cost(pairs.ids[i]);
-            }
-            passed += pairs.count - before;
-        }
-        tree.addWaste(node, Leaves.wasteOf(cost, passed));
+        settleAll(filled);
+        visits.count = 0;
     }
 
-    private void takeAll(int[] leaf, int row) {
-        if (leaf[Leaves.FAULTS_END] > Leaves.HEADER) {
-            faultingLeaves.addTo(leaf, 1);
-        }
-        for (int at = leaf[Leaves.FAULTS_END]; at < leaf[Leaves.END]; at++) {
-            if (pairs.count == Pairs.CAPACITY) {
-                flush();
-            }
-            pairs.rows[pairs.count] = row;
-            pairs.ids[pairs.count++] = leaf[at];
-        }
-    }
-
-    /** Many rows take each entry in turn, so that a residual or template gets them all at once. */
-    void visitAll(int[] leaf, int[] rows, int count) {
-        if (leaf[Leaves.FAULTS_END] > Leaves.HEADER) {
-            faultingLeaves.addTo(leaf, count);
-        }
-        for (int at = leaf[Leaves.FAULTS_END]; at < leaf[Leaves.END]; at++) {
-            System.arraycopy(rows, 0, pairs.rows, 0, count);
-            Arrays.fill(pairs.ids, 0, count, leaf[at]);
-            pairs.count = count;
-            flush();
-        }
-    }
-
-    void flush() {
-        int flags = 0;
-        for (int i = 0; i < pairs.count; i++) {
-            flags |= pairs.ids[i];
-        }
-        if ((flags & Entries.LISTS) != 0) {
-            testLists();
-        }
-        if (terms.ownedCount > 0) {
-            dropRepeats();
-        }
-        if ((flags & Entries.RESIDUAL) != 0) {
-            testResiduals();
-        }
-        deliver();
-        pairs.count = 0;
-    }
-
-    /** At the end of the block. A split may have taken dead terms out of a leaf since its visit, but no other. */
-    void reportFaults() {
-        faultingLeaves.forEach((leaf, rows) -> {
-            for (int at = Leaves.HEADER; at < leaf[Leaves.FAULTS_END]; at++) {
-                faulted(Entries.term(leaf[at]), rows);
+    /** Many rows take each entry of a leaf that has no tests in turn. */
+    void visitAll(int leaf, int[] rows, int count) {
+        Leaves.forEachEntry(tree.words(), Tree.addressOf(leaf), entry -> {
+            int term = Entries.term(entry);
+            if (terms.isDead(term) || effort.isAbandoned()) {
+                return;
+            } else if ((entry & Entries.FAULT) != 0) {
+                faulted(term, count);
+            } else if ((entry & Entries.FLAGS) != 0) {
+                long[] into = candidates.makeRoom(count);
+                for (int i = 0; i < count; i++) {
+                    into[i] = entry | rows[i];
+                }
+                settleAll(count);
+            } else {
+                Arrays.fill(work.delivered.ids, 0, count, terms.slot(term));
+                sink.matched(terms.template(term), rows, work.delivered.ids, count);
             }
         });
-        faultingLeaves.clear();
     }
 
-    private void testLists() {
-        int[] positions = work.positions;
-        int[] entries = pairs.ids;
-        int count = select(Entries.LISTS);
-        for (int i = 0; i < count; i++) {
-            int term = Entries.term(entries[positions[i]]);
-            work.uses[i] = terms.boxes[term].length;
-        }
-        for (int i = 0; i < count; i++) {
-            int at = positions[i];
-            if (!work.block.isInside(terms.boxes[Entries.term(entries[at])], pairs.rows[at])) {
-                entries[at] = FAILED;
+    /** A term is told once of all these visits to its leaf. */
+    void countFaults(WordList visits) {
+        Int2IntLinkedOpenHashMap rowCounts = new Int2IntLinkedOpenHashMap(0);
+        for (int i = 0; i < visits.count; i++) {
+            int at = Tree.addressOf(Walk.nodeOf(visits.words[i]));
+            if (Leaves.faultCount(tree.words(), at) > 0) {
+                rowCounts.addTo(at, 1);
             }
         }
-        pairs.selectFound(pairs.rows, pairs.count);
+        rowCounts.int2IntEntrySet().fastForEach(leaf -> countFaults(leaf.getIntKey(), leaf.getIntValue()));
     }
 
-    /** Leaves the positions of the pairs that have a flag in the workspace. */
-    private int select(int flag) {
-        int[] positions = work.positions;
-        int[] entries = pairs.ids;
-        int count = 0;
-        for (int i = 0; i < pairs.count; i++) {
-            positions[count] = i;
-            count += -(entries[i] & flag) >>> 31;
+    /** At the end of the block. */
+    void finish() {
+        testResiduals();
+        deliver();
+    }
+
+    private void countFaults(int at, int rowCount) {
+        Leaves.forEachEntry(tree.words(), at, entry -> {
+            if ((entry & Entries.FAULT) != 0) {
+                faulted(Entries.term(entry), rowCount);
+            }
+        });
+    }
+
+    private void settleAll(int count) {
+        for (int i = 0, flagged = takeSettled(count, work.matches); i < flagged; i++) {
+            settle(candidates.words[i]);
         }
-        return count;
+        if (work.doubts.count > MOST_WAITING) {
+            testResiduals();
+        }
+        if (work.matches.count > MOST_WAITING) {
+            deliver();
+        }
     }
 
-    private void dropRepeats() {
-        for (int i = 0; i < pairs.count; i++) {
-            int owner = terms.owners[Entries.term(pairs.ids[i])];
-            if (owner != Terms.NONE && !work.seen.add(owner, pairs.rows[i])) {
-                pairs.ids[i] = FAILED;
+    /** Makes matches of the candidates that have no flag, and returns how many others it has left in their list. Those of dead terms are dropped. */
+    private int takeSettled(int count, WordList matches) {
+        long[] targets = terms.targets;
+        long[] flagged = candidates.words;
+        long[] into = matches.makeRoom(count);
+        int flaggedCount = 0;
+        int matchCount = matches.count;
+        for (int i = 0; i < count; i++) {
+            long candidate = flagged[i];
+            long target = targets[Entries.term(candidate)];
+            int hasFlags = -((int) candidate & Entries.FLAGS) >>> 31;
+            into[matchCount] = target | WordList.row(candidate);
+            flagged[flaggedCount] = candidate;
+            if (target != Terms.DEAD) {
+                matchCount += 1 - hasFlags;
+                flaggedCount += hasFlags;
             }
         }
-        pairs.selectFound(pairs.rows, pairs.count);
+        matches.count = matchCount;
+        return flaggedCount;
+    }
+
+    private void settle(long candidate) {
+        int term = Entries.term(candidate);
+        int row = WordList.row(candidate);
+        if (((candidate & (Entries.LISTS | Entries.UNPAGED)) != 0 && !work.block.isInside(terms.boxes[term], row))
+                || ((candidate & Entries.OVERLAPS) != 0 && !work.seen.add(terms.owners[term], row))) {
+            return;
+        }
+        if ((candidate & Entries.RESIDUAL) != 0) {
+            work.doubts.add(WordList.word(Residuals.idOf(terms.residuals[term]), term) | row);
+        } else {
+            work.matches.add(terms.targets[term] | row);
+        }
     }
 
     private void testResiduals() {
         Runs runs = work.runs;
-        int[] entries = pairs.ids;
-        runs.clear();
-        for (int i = 0, count = select(Entries.RESIDUAL); i < count; i++) {
-            int at = work.positions[i];
-            long residual = terms.residuals[Entries.term(entries[at])];
-            work.uses[at] = (int) residual;
-            runs.offer(at, Residuals.idOf(residual));
-        }
-        int runCount = runs.gather();
+        int runCount = runs.gather(work.doubts, residuals.limit());
         for (int run = 0; run < runCount; run++) {
-            test(residuals.get(runs.key(run)), runs.start(run), runs.end(run));
+            for (int from = runs.start(run); from < runs.end(run); from += Pairs.CAPACITY) {
+                test(residuals.get(runs.key(run)), runs.words, from, Math.min(Pairs.CAPACITY, runs.end(run) - from));
+            }
         }
-        pairs.selectFound(pairs.rows, pairs.count);
     }
 
-    /** Complements the entry of each pair in one run that fails the run's residual. */
-    private void test(Residual residual, int from, int to) {
-        int[] positions = work.runs.positions;
-        int[] entries = pairs.ids;
+    private void test(Residual residual, long[] doubts, int from, int count) {
+        int[] rows = work.delivered.rows;
+        int[] uses = work.delivered.ids;
+        for (int i = 0; i < count; i++) {
+            rows[i] = WordList.row(doubts[from + i]);
+            uses[i] = (int) terms.residuals[WordList.detail(doubts[from + i])];
+        }
         int[] passed = work.positions;
         effort.takeUncharged();
         int passedCount = work.evaluator.filter(
                 residual.shape.condition(),
-                residual.gather(work, from, to),
+                residual.gather(work.block.batch(), rows, uses, count, work.operands),
                 work.everyRow,
-                to - from,
+                count,
                 passed,
-                (row, faults) -> faulted(Entries.term(entries[positions[from + row]]), faults));
-        effort.add((long) (to - from) * residual.shape.types().size() * TEST_WORK);
-        long workForEach = effort.isTraced() ? effort.takeUncharged() / (to - from) : 0;
-        for (int i = from; i < to; i++) {
-            if (workForEach > 0) {
-                int term = Entries.term(entries[positions[i]]);
-                sink.charge(terms.template(term), terms.slot(term), workForEach);
-            }
-            entries[positions[i]] ^= -1;
+                (at, faults) -> faulted(WordList.detail(doubts[from + at]), faults));
+        effort.add((long) count * residual.shape.types().size() * TEST_WORK);
+        long workForEach = effort.isTraced() ? effort.takeUncharged() / count : 0;
+        for (int i = 0; workForEach > 0 && i < count; i++) {
+            int term = WordList.detail(doubts[from + i]);
+            sink.charge(terms.template(term), terms.slot(term), workForEach);
         }
-        for (int i = 0; i < passedCount; i++) {
-            entries[positions[from + passed[i]]] ^= -1;
+        long[] into = work.matches.makeRoom(passedCount);
+        for (int i = 0, at = work.matches.count; i < passedCount; i++) {
+            long doubt = doubts[from + passed[i]];
+            into[at + i] = terms.targets[WordList.detail(doubt)] | WordList.row(doubt);
         }
+        work.matches.count += passedCount;
     }
 
     private void deliver() {
         Runs runs = work.runs;
-        int[] slots = pairs.ids;
-        long[] targets = terms.targets;
-        runs.clear();
-        for (int i = 0; i < pairs.count; i++) {
-            long target = targets[Entries.term(slots[i])];
-            slots[i] = (int) target;
-            runs.offer(i, (int) (target >> Integer.SIZE));
-        }
-        if (runs.areOneRunOf(pairs.count)) {
-            sink.matched(runs.firstKey(), pairs.rows, slots, pairs.count);
-            return;
-        }
         Pairs delivered = work.delivered;
-        int runCount = runs.gather();
+        int runCount = runs.gather(work.matches, terms.templateLimit());
         for (int run = 0; run < runCount; run++) {
-            int count = 0;
-            for (int i = runs.start(run); i < runs.end(run); i++) {
-                delivered.rows[count] = pairs.rows[runs.positions[i]];
-                delivered.ids[count++] = slots[runs.positions[i]];
+            for (int from = runs.start(run); from < runs.end(run); from += Pairs.CAPACITY) {
+                int count = Math.min(Pairs.CAPACITY, runs.end(run) - from);
+                unpack(runs.words, from, count, delivered.rows, delivered.ids);
+                sink.matched(runs.key(run), delivered.rows, delivered.ids, count);
             }
-            sink.matched(runs.key(run), delivered.rows, delivered.ids, count);
+        }
+    }
+
+    private static void unpack(long[] matches, int from, int count, int[] rows, int[] slots) {
+        for (int i = 0; i < count; i++) {
+            rows[i] = WordList.row(matches[from + i]);
+            slots[i] = WordList.detail(matches[from + i]);
         }
     }
 

@@ -19,7 +19,7 @@ final class Hulls {
     private static final long[] STEPS = {1, 16, 1L << 24, 1L << 44};
 
     /** One cut at its first key settles it, and the set of all other keys. */
-    static final long[] WILD = {1, Keys.HIGHEST};
+    private static final long[] WILD = {1, Keys.HIGHEST};
 
     private enum Outcome {
         NOTHING,
@@ -34,6 +34,16 @@ final class Hulls {
     Hulls(Dimensions dimensions) {
         this.dimensions = dimensions;
         intervals = new Intervals(dimensions, cell);
+    }
+
+    static boolean isForWildRows(long[] box, Dimensions dimensions) {
+        for (int at = 0; at < box.length; at = Box.next(box, at)) {
+            if (dimensions.get(Box.dimension(box, at)).source.kind() == Dimension.Kind.WILDNESS
+                    && box[at + 1] == WILD[0]) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Terms that stand for this one. No row is in the boxes of two of them. */

@@ -18,6 +18,11 @@ final class KeyRoute {
     /** Bounds what it costs to add a rung. */
     private static final int MOST_RUNGS = 16_384;
 
+    /** Stretches of one key are worth finding while they average so many rows, besides a few short ones. */
+    private static final int LONG_STRETCH = 32;
+
+    private static final int SHORT_STRETCHES = 3;
+
     /** @param flip all ones if the thresholds are upper bounds, which the complement turns into lower ones */
     record Shape(int template, int keyed, int bounded, long flip) {}
 
@@ -121,12 +126,11 @@ final class KeyRoute {
             tellOfLadders(sink);
         }
         Pairs found = work.delivered;
-        long[] keys = shape.keyed == NO_DIMENSION ? null : work.block.keys(shape.keyed);
-        if (keys == null || areAlike(keys, rows, count)) {
-            matchAll(targets.get(keys == null ? 0 : keys[rows[0]]), rows, count, work.block, found);
-        } else {
-            targets.lookUp(keys, rows, count, found.ids, work.positions);
-            found.selectFound(rows, count);
+        found.count = 0;
+        if (shape.keyed == NO_DIMENSION) {
+            matchAll(targets.get(0), rows, 0, count, work.block, found);
+        } else if (!matchStretches(work.block.keys(shape.keyed), rows, count, work.block, found)) {
+            targets.select(work.block.keys(shape.keyed), rows, count, found);
             if (shape.bounded != NO_DIMENSION && found.count > 0) {
                 climb(work.block.keys(shape.bounded), found);
             }
@@ -136,55 +140,62 @@ final class KeyRoute {
         }
     }
 
-    /** A request often comes from one tenant or region. Keys that differ mostly do so within the first few rows. */
-    private static boolean areAlike(long[] keys, int[] rows, int count) {
-        if (count == 0) {
+    /** A request often comes from one tenant or region, so rows come in long stretches of one key. Returns false if these do not. */
+    private boolean matchStretches(long[] keys, int[] rows, int count, BlockKeys block, Pairs found) {
+        if (count == 0 || rows[count - 1] != count - 1) {
             return false;
         }
-        long first = keys[rows[0]];
-        for (int at = rows[0], last = rows[count - 1]; at <= last; at++) {
-            if (keys[at] != first) {
+        for (int from = 0, stretches = 0; from < count; stretches++) {
+            if (stretches > SHORT_STRETCHES + from / LONG_STRETCH) {
                 return false;
             }
+            int alike = Arrays.mismatch(keys, from, count - 1, keys, from + 1, count);
+            int to = alike < 0 ? count : from + alike + 1;
+            matchAll(targets.get(keys[from]), rows, from, to, block, found);
+            from = to;
         }
         return true;
     }
 
-    private void matchAll(int target, int[] rows, int count, BlockKeys block, Pairs found) {
-        if (target == LongTable.ABSENT) {
-            found.count = 0;
-        } else if (shape.bounded == NO_DIMENSION) {
-            System.arraycopy(rows, 0, found.rows, 0, count);
-            Arrays.fill(found.ids, 0, count, target);
-            found.count = count;
-        } else {
-            climbOne(ladders[target], block.keys(shape.bounded), rows, count, found);
+    /** Adds the matches of {@code rows[from]} up to {@code rows[to]}, which all have one key. */
+    private void matchAll(int target, int[] rows, int from, int to, BlockKeys block, Pairs found) {
+        if (target != LongTable.ABSENT && shape.bounded == NO_DIMENSION) {
+            System.arraycopy(rows, from, found.rows, found.count, to - from);
+            Arrays.fill(found.ids, found.count, found.count + to - from, target);
+            found.count += to - from;
+        } else if (target != LongTable.ABSENT) {
+            climbOne(ladders[target], block.keys(shape.bounded), rows, from, to, found);
         }
     }
 
-    /** All rows take each step of the search together, so that none waits for its last. */
-    private void climbOne(long[] ladder, long[] keys, int[] rows, int count, Pairs found) {
+    private void climbOne(long[] ladder, long[] keys, int[] rows, int from, int to, Pairs found) {
         int[] keptRows = found.rows;
-        int[] places = found.ids;
         long flip = shape.flip;
-        long loosest = ladder[1];
-        int kept = 0;
-        for (int i = 0; i < count; i++) {
-            long key = keys[rows[i]];
+        // The keys that pass the loosest rung, of which NULL is none.
+        long least = flip == 0 ? ladder[1] : Keys.LOWEST;
+        long reach = ((flip == 0 ? Keys.HIGHEST : ~ladder[1]) - least) ^ Long.MIN_VALUE;
+        int first = found.count;
+        int kept = first;
+        for (int i = from; i < to; i++) {
             keptRows[kept] = rows[i];
-            kept += 1 + (OrderedLongs.maskIfLess(key, Keys.LOWEST) | OrderedLongs.maskIfLess(key ^ flip, loosest));
+            kept += 1 + OrderedLongs.maskIfLess(reach, keys[rows[i]] - (least ^ Long.MIN_VALUE));
         }
-        Arrays.fill(places, 0, kept, 2);
+        findRungs(ladder, keys, flip, keptRows, first, kept, found.ids);
+        found.count = kept;
+    }
+
+    /** All rows take each step of the search together, so that none waits for its last. */
+    private static void findRungs(long[] ladder, long[] keys, long flip, int[] rows, int from, int to, int[] places) {
+        Arrays.fill(places, from, to, 2);
         for (int left = (int) ladder[0]; left > 1; left -= left / 2) {
             int step = 2 * (left / 2);
-            for (int i = 0; i < kept; i++) {
-                places[i] += step & ~OrderedLongs.maskIfLess(keys[keptRows[i]] ^ flip, ladder[places[i] + step - 1]);
+            for (int i = from; i < to; i++) {
+                places[i] += step & ~OrderedLongs.maskIfLess(keys[rows[i]] ^ flip, ladder[places[i] + step - 1]);
             }
         }
-        for (int i = 0; i < kept; i++) {
+        for (int i = from; i < to; i++) {
             places[i] = (int) ladder[places[i]];
         }
-        found.count = kept;
     }
 
     /** Replaces each ladder with the slot of the tightest rung that its row passes. */

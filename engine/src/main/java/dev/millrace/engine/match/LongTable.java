@@ -14,7 +14,29 @@ final class LongTable {
 
     private static final int FREE_CELLS = 32;
 
-    private final Long2IntOpenHashMap values = new Long2IntOpenHashMap(2, 0.6f);
+    private static final class Hashed extends Long2IntOpenHashMap {
+        private static final long serialVersionUID = 1;
+
+        Hashed() {
+            super(2, 0.4f);
+        }
+
+        /** Sets each {@code found[i]} if the key of {@code rows[i]} is in the first place to look. With no branch, the cache misses overlap. */
+        void guess(long[] keys, int[] rows, int count, int[] found) {
+            long[] known = key;
+            int[] numbers = value;
+            int last = mask;
+            for (int i = 0; i < count; i++) {
+                long wanted = keys[rows[i]];
+                int at = (int) HashCommon.mix(wanted) & last;
+                long difference = known[at] ^ wanted;
+                // Zero also marks an empty place.
+                found[i] = numbers[at] | (int) ((difference | -difference | ~(wanted | -wanted)) >> 63);
+            }
+        }
+    }
+
+    private final Hashed values = new Hashed();
     private long least = Long.MAX_VALUE;
     private long most = Long.MIN_VALUE;
 
@@ -66,27 +88,45 @@ final class LongTable {
         return (sieve[(int) (bit >>> 6)] & (1L << bit)) == 0 ? ABSENT : values.get(key);
     }
 
-    /** Sets each {@code found[i]} for the key of {@code rows[i]}. */
-    void lookUp(long[] keys, int[] rows, int count, int[] found, int[] scratch) {
-        int[] table = dense;
-        long base = denseBase;
-        if (table.length == 0) {
-            // Whether a key passes the sieve is a toss-up, so those that do are first listed without a branch.
-            int sieved = 0;
-            for (int i = 0; i < count; i++) {
-                long bit = sieveBit(keys[rows[i]]);
-                found[i] = ABSENT;
-                scratch[sieved] = i;
-                sieved += (int) (sieve[(int) (bit >>> 6)] >>> bit) & 1;
-            }
-            for (int i = 0; i < sieved; i++) {
-                found[scratch[i]] = values.get(keys[rows[scratch[i]]]);
-            }
-        } else {
-            for (int i = 0; i < count; i++) {
-                found[i] = cellOf(table, keys[rows[i]] - base);
+    /** Gives the pairs those of the rows whose keys are here, each with its number. */
+    void select(long[] keys, int[] rows, int count, Pairs found) {
+        if (dense.length > 0) {
+            found.count = selectDense(keys, rows, count, found.rows, found.ids);
+            return;
+        }
+        int sieved = selectInSieve(keys, rows, count, found.rows);
+        values.guess(keys, found.rows, sieved, found.ids);
+        for (int i = 0; i < sieved; i++) {
+            if (found.ids[i] == ABSENT) {
+                found.ids[i] = values.get(keys[found.rows[i]]);
             }
         }
+        found.selectFound(found.rows, sieved);
+    }
+
+    private int selectDense(long[] keys, int[] rows, int count, int[] foundRows, int[] found) {
+        int[] table = dense;
+        long base = denseBase;
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            int row = rows[i];
+            int value = cellOf(table, keys[row] - base);
+            foundRows[kept] = row;
+            found[kept] = value;
+            kept += ~value >>> 31;
+        }
+        return kept;
+    }
+
+    /** Whether a key passes the sieve is a toss-up, so there is no branch. */
+    private int selectInSieve(long[] keys, int[] rows, int count, int[] into) {
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            long bit = sieveBit(keys[rows[i]]);
+            into[kept] = rows[i];
+            kept += (int) (sieve[(int) (bit >>> 6)] >>> bit) & 1;
+        }
+        return kept;
     }
 
     /** A key outside the array reads its last cell. That needs no branch. */

@@ -5,8 +5,7 @@ public interface MatchSink {
     int NO_SLOT = -1;
 
     /**
-     * Each {@code rows[i]} passes the filter of the fold in {@code slots[i]}. Rows never fall, and may repeat. The sink
-     * may overwrite {@code slots}.
+     * Each {@code rows[i]} passes the filter of the fold in {@code slots[i]}. Rows come in any order, and may repeat.
      */
     void matched(int template, int[] rows, int[] slots, int count);
 

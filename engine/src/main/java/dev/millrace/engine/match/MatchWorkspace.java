@@ -10,25 +10,30 @@ public final class MatchWorkspace {
     final BlockKeys block;
 
     /** Rows on their way down a tree, those that take a step now, and those that have got to a leaf. */
-    final Visits pending = new Visits();
+    final WordList pending = new WordList();
 
     final Pairs round = new Pairs();
-    final Visits arrived = new Visits();
-    final Visits ordered = new Visits();
-    final int[] rowStarts = new int[Pairs.CAPACITY + 1];
+    final WordList arrived = new WordList();
 
-    /** Rows with their entries, and for each pair its constants' place in its residual. */
-    final Pairs pairs = new Pairs();
+    final WordList candidates = new WordList();
 
-    final int[] uses = new int[Pairs.CAPACITY];
+    /** Rows with a residual to test, as the key, and a term. */
+    final WordList doubts = new WordList();
+
+    /** Rows with a template, as the key, and a slot. */
+    final WordList matches = new WordList();
 
     /** Rows with their slots in one template. */
     final Pairs delivered = new Pairs();
 
+    /** Only written, so that the compiler keeps the reads that warm the cache. */
+    long warmed;
+
     final Runs runs = new Runs();
     final SeenRows seen = new SeenRows();
     final int[] everyRow = IntStream.range(0, Pairs.CAPACITY).toArray();
-    final int[] ints = new int[Pairs.CAPACITY];
+    final int[] wildRows = new int[Pairs.CAPACITY];
+    final int[] links = new int[Pairs.CAPACITY];
     final int[] positions = new int[Pairs.CAPACITY];
 
     private final List<int[]> selections = new ArrayList<>();
@@ -39,9 +44,9 @@ public final class MatchWorkspace {
         block = new BlockKeys(evaluator);
     }
 
-    /** Room for some rows. They are first asked for in order. */
+    /** Room for some rows. */
     int[] selection(int number) {
-        if (number == selections.size()) {
+        while (number >= selections.size()) {
             selections.add(new int[Pairs.CAPACITY]);
         }
         return selections.get(number);

@@ -43,4 +43,14 @@ public final class Pairs {
         }
         count = kept;
     }
+
+    /** Lists where the numbers are negative, and returns how many are. */
+    public static int listNegative(int[] numbers, int count, int[] positions) {
+        int found = 0;
+        for (int i = 0; i < count; i++) {
+            positions[found] = i;
+            found += numbers[i] >>> 31;
+        }
+        return found;
+    }
 }

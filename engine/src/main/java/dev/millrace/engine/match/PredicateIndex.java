@@ -22,8 +22,9 @@ public final class PredicateIndex {
     private final Terms terms = new Terms();
     private final Residuals residuals = new Residuals();
     private final CellJudge judge = new CellJudge(terms, dimensions);
-    final Tree tree = new Tree(terms, dimensions, judge);
+    final Tree tree = new Tree(terms, dimensions, judge.cell);
     private final Splitter splitter = new Splitter(tree, terms, dimensions, judge);
+    private final Inserter inserter = new Inserter(tree, terms, dimensions, judge, splitter);
 
     /** Returns what to {@link #remove} later. */
     public Term add(Expr filter, int template, int slot, boolean usesLadders) {
@@ -83,8 +84,10 @@ public final class PredicateIndex {
         if (terms.liveCount() > 0) {
             work.seen.clear(terms.limit());
             Dispatcher out = new Dispatcher(tree, terms, residuals, work, sink);
-            new Walk(tree, splitter, work, out).run(rows, count);
-            out.reportFaults();
+            Walk walk = new Walk(tree, splitter, work, out);
+            walk.run(tree.linkAt(Tree.ROOTS, Tree.USUAL), rows, count);
+            walk.run(tree.linkAt(Tree.ROOTS, Tree.WILD), work.wildRows, work.block.selectWild(work.wildRows));
+            out.finish();
             if (splitter.takeWantsRestart()) {
                 restart();
             }
@@ -134,12 +137,17 @@ public final class PredicateIndex {
                         : residuals.acquire(Filters.connect(Operator.AND, conditions));
                 terms.setResidual(id, residual);
             }
-            tree.insert(id);
+            inserter.insert(id);
         }
     }
 
     private void restart() {
-        tree.restart();
+        tree.clear();
         dimensions.forgetUnused();
+        for (int term = 0; term < terms.limit(); term++) {
+            if (!terms.isDead(term)) {
+                inserter.insert(term);
+            }
+        }
     }
 }

@@ -77,19 +77,6 @@ public final class Residual {
         return freeUses.size() < useLimit;
     }
 
-    /** The operands, with a row for each pair in one of the workspace's runs. */
-    ColumnBatch gather(MatchWorkspace work, int from, int to) {
-        int count = to - from;
-        int[] rows = work.delivered.rows;
-        int[] uses = work.delivered.ids;
-        for (int i = 0; i < count; i++) {
-            int position = work.runs.positions[from + i];
-            rows[i] = work.pairs.rows[position];
-            uses[i] = work.uses[position];
-        }
-        return gather(work.block.batch(), rows, uses, count, work.operands);
-    }
-
     /** The operands, whose row {@code i} has {@code rows[i]} and the constants of {@code uses[i]}. */
     public ColumnBatch gather(ColumnBatch batch, int[] rows, int[] uses, int count, Operands scratch) {
         ColumnBatch operands = scratch.of(shape.types);

@@ -19,6 +19,11 @@ public final class Residuals {
         return all.get(id);
     }
 
+    /** Above every id. */
+    int limit() {
+        return all.limit();
+    }
+
     /** Returns the residual's id (high half) and the use's. */
     public long acquire(Expr condition) {
         List<Expr> constants = new ArrayList<>();

@@ -21,17 +21,22 @@ public final class RowEvaluator {
     private final Evaluator evaluator = new Evaluator(effort);
     private final int[] distinctRows = new int[ColumnBatch.MAX_ROWS];
 
-    /** As {@link Evaluator#evaluate}, for rows that never fall. */
+    /** A bit for each row, and all zero between calls. */
+    private final long[] selected = new long[ColumnBatch.MAX_ROWS / Long.SIZE];
+
+    /** As {@link Evaluator#evaluate}, for rows in any order. */
     public ColumnVector evaluate(Expr expr, ColumnBatch batch, int[] rows, int count, FaultListener listener) {
         if (!(expr instanceof Expr.Call)) {
             return evaluator.evaluate(expr, batch, rows, count);
         }
-        int distinct = 0;
-        for (int i = 0; i < count; i++) {
-            distinctRows[distinct] = rows[i];
-            distinct += i + 1 == count || rows[i + 1] != rows[i] ? 1 : 0;
-        }
-        ColumnVector values = evaluator.evaluate(expr, batch, distinctRows, distinct);
+        ColumnVector values = evaluator.evaluate(expr, batch, distinctRows, listDistinct(rows, count));
+        report(rows, count, listener);
+        return values;
+    }
+
+    /** The same for rows that rise. */
+    public ColumnVector evaluateRising(Expr expr, ColumnBatch batch, int[] rows, int count, FaultListener listener) {
+        ColumnVector values = evaluator.evaluate(expr, batch, rows, count);
         report(rows, count, listener);
         return values;
     }
@@ -57,5 +62,20 @@ public final class RowEvaluator {
             }
         }
         evaluator.takeFaults();
+    }
+
+    private int listDistinct(int[] rows, int count) {
+        long[] bits = selected;
+        for (int i = 0; i < count; i++) {
+            bits[rows[i] >>> 6] |= 1L << rows[i];
+        }
+        int distinct = 0;
+        for (int word = 0; word < bits.length; word++) {
+            for (long left = bits[word]; left != 0; left &= left - 1) {
+                distinctRows[distinct++] = word * Long.SIZE + Long.numberOfTrailingZeros(left);
+            }
+            bits[word] = 0;
+        }
+        return distinct;
     }
 }

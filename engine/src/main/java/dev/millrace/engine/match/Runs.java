@@ -1,79 +1,68 @@
 package dev.millrace.engine.match;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 
-/** Gathers positions into runs of one key each, keeping their order. Its cost follows the positions alone. */
-final class Runs {
+/** Gathers the words of a {@link WordList} into runs of one key each, keeping their order. Its cost follows the words alone. */
+public final class Runs {
     /** Run after run. */
-    final int[] positions = new int[Pairs.CAPACITY];
+    public long[] words = LongArrays.EMPTY_ARRAY;
 
-    private final int[] offered = new int[Pairs.CAPACITY];
-    private final int[] offeredKeys = new int[Pairs.CAPACITY];
-    private final int[] keys = new int[Pairs.CAPACITY];
-    private final int[] ends = new int[Pairs.CAPACITY];
-    private int count;
+    private int[] keys = IntArrays.EMPTY_ARRAY;
+    private int[] ends = IntArrays.EMPTY_ARRAY;
 
     /** By key, and all zero between calls. */
     private int[] cursors = IntArrays.EMPTY_ARRAY;
 
-    void clear() {
-        count = 0;
+    /** Empties the list, whose keys are all below the limit, and returns the number of runs. */
+    public int gather(WordList list, int keyLimit) {
+        cursors = IntArrays.grow(cursors, keyLimit);
+        words = LongArrays.grow(words, list.count, 0);
+        keys = IntArrays.grow(keys, Math.min(keyLimit, list.count), 0);
+        int runCount = countKeys(list.words, list.count);
+        ends = IntArrays.grow(ends, runCount, 0);
+        for (int run = 0; run < runCount; run++) {
+            ends[run] = start(run) + cursors[key(run)];
+            cursors[key(run)] = start(run);
+        }
+        place(list.words, list.count);
+        for (int run = 0; run < runCount; run++) {
+            cursors[key(run)] = 0;
+        }
+        list.count = 0;
+        return runCount;
     }
 
-    /** A position with a negative key is left out. */
-    void offer(int position, int key) {
-        offered[count] = position;
-        offeredKeys[count] = key;
-        count += ~key >>> 31;
-    }
-
-    /** Whether so many positions were taken, at least one, all with the same key. */
-    boolean areOneRunOf(int expected) {
-        int differences = 0;
-        for (int i = 0; i < count; i++) {
-            differences |= offeredKeys[i] ^ offeredKeys[0];
-        }
-        return count > 0 && count == expected && differences == 0;
-    }
-
-    int firstKey() {
-        return offeredKeys[0];
-    }
-
-    /** Returns the number of runs. */
-    int gather() {
-        int runs = 0;
-        for (int i = 0; i < count; i++) {
-            int key = offeredKeys[i];
-            if (key >= cursors.length) {
-                cursors = IntArrays.grow(cursors, key + 1);
-            }
-            if (cursors[key]++ == 0) {
-                keys[runs++] = key;
-            }
-        }
-        for (int run = 0; run < runs; run++) {
-            ends[run] = start(run) + cursors[keys[run]];
-            cursors[keys[run]] = start(run);
-        }
-        for (int i = 0; i < count; i++) {
-            positions[cursors[offeredKeys[i]]++] = offered[i];
-        }
-        for (int run = 0; run < runs; run++) {
-            cursors[keys[run]] = 0;
-        }
-        return runs;
-    }
-
-    int key(int run) {
+    public int key(int run) {
         return keys[run];
     }
 
-    int start(int run) {
+    public int start(int run) {
         return run == 0 ? 0 : ends[run - 1];
     }
 
-    int end(int run) {
+    public int end(int run) {
         return ends[run];
+    }
+
+    private int countKeys(long[] from, int count) {
+        int[] counts = cursors;
+        int[] found = keys;
+        int runCount = 0;
+        for (int i = 0; i < count; i++) {
+            int key = WordList.key(from[i]);
+            if (counts[key]++ == 0) {
+                found[runCount++] = key;
+            }
+        }
+        return runCount;
+    }
+
+    private void place(long[] from, int count) {
+        int[] places = cursors;
+        long[] into = words;
+        for (int i = 0; i < count; i++) {
+            into[places[WordList.key(from[i])]++] = from[i];
+        }
     }
 }

@@ -1,6 +1,7 @@
 package dev.millrace.engine.match;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
 /** Some of a leaf's open terms, and some of the rows that are in it now, evenly spread. A split is chosen by these. */
@@ -12,15 +13,18 @@ record Sample(int[] terms, int[] rows, int openCount) {
     /** From so many rows on, they show where the leaf's rows usually are. */
     static final int MANY_ROWS = 16;
 
-    static Sample of(int[] leaf, int[] rows, int rowCount) {
-        int openCount = leaf[Leaves.OPEN];
+    static Sample of(LongArrayList entries, int[] rows, int rowCount) {
+        int openCount = 0;
+        for (int at = 0; at < entries.size(); at++) {
+            openCount += Entries.isOpen(entries.getLong(at)) ? 1 : 0;
+        }
         int[] terms = new int[Math.min(openCount, Math.min(MOST_TERMS, FEWEST_TERMS + openCount / 64))];
         int taken = 0;
         int seen = 0;
         int next = pick(0, terms.length, openCount);
-        for (int at = Leaves.HEADER; taken < terms.length; at++) {
-            if (Entries.isOpen(leaf[at]) && seen++ == next) {
-                terms[taken++] = Entries.term(leaf[at]);
+        for (int at = 0; taken < terms.length; at++) {
+            if (Entries.isOpen(entries.getLong(at)) && seen++ == next) {
+                terms[taken++] = Entries.term(entries.getLong(at));
                 next = pick(taken, terms.length, openCount);
             }
         }

@@ -58,32 +58,26 @@ final class SplitChooser {
         cell = judge.cell;
     }
 
-    /** Null if none would save rows a test. The judge's cell is the leaf's. */
+    /** Null if none would save rows this share of their tests. The judge's cell is the leaf's. */
     @Nullable
-    Split choose(Sample sample, int[] rows, int rowCount, BlockKeys block) {
+    Split choose(Sample sample, double leastWorth, int[] rows, int rowCount, BlockKeys block) {
         Int2ObjectLinkedOpenHashMap<Candidate> candidates = new Int2ObjectLinkedOpenHashMap<>();
         for (int term : sample.terms()) {
             long[] box = terms.boxes[term];
-            for (int at = 0; at < box.length; at = Box.next(box, at)) {
-                if (judge.openConstraint(term, Box.dimension(box, at)) == at) {
-                    weigh(
+            judge.forEachOpenConstraint(
+                    term,
+                    at -> weigh(
                             box,
                             at,
                             sample,
                             block,
-                            candidates.computeIfAbsent(Box.dimension(box, at), id -> new Candidate()));
-                }
-            }
+                            candidates.computeIfAbsent(Box.dimension(box, at), id -> new Candidate())));
         }
         Split best = null;
-        double bestWorth = WORTH_OF_A_PASS / sample.openCount();
+        double bestWorth = leastWorth;
         for (Int2ObjectMap.Entry<Candidate> entry : candidates.int2ObjectEntrySet()) {
             Dimension dimension = dimensions.get(entry.getIntKey());
             Candidate candidate = entry.getValue();
-            if (dimension.source.kind() == Dimension.Kind.WILDNESS) {
-                // One cut near the root puts the terms for wild rows out of the way of all others.
-                return new Split(dimension, false, Hulls.WILD[0], true, false);
-            }
             boolean isLookup = 2 * candidate.lookups > candidate.constraints;
             long cut = isLookup ? 0 : bestCut(candidate.ends, sample, block.keys(dimension.id));
             double worth = candidate.worth / sample.terms().length;

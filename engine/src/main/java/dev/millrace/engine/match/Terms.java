@@ -17,7 +17,7 @@ final class Terms {
     long[][] boxes = {};
     long[][] formulas = {};
 
-    /** The template (high half) and slot of its fold, or {@link #DEAD}. */
+    /** The template and slot of its fold, as the key and detail of a {@link WordList}, or {@link #DEAD}. */
     long[] targets = LongArrays.EMPTY_ARRAY;
 
     /** If its filter has several terms, the id of the first. A row that passes several must count once. */
@@ -26,8 +26,6 @@ final class Terms {
     /** The id of its residual (high half) and of its constants there, or {@link #NONE}. */
     long[] residuals = LongArrays.EMPTY_ARRAY;
 
-    int ownedCount;
-
     /** Those whose filter may meet faults in its other terms, so that no cell settles it. */
     private final BitSet inconclusive = new BitSet();
 
@@ -35,6 +33,7 @@ final class Terms {
     private final IntArrayList free = new IntArrayList();
     private int limit;
     private long words;
+    private int templateLimit;
 
     int add(long[] box, long[] formula, int template, int slot) {
         int id = free.isEmpty() ? limit++ : free.popInt();
@@ -47,7 +46,9 @@ final class Terms {
         }
         boxes[id] = box;
         formulas[id] = formula.length == 0 ? LongArrays.EMPTY_ARRAY : formula;
-        targets[id] = (long) template << Integer.SIZE | slot;
+        targets[id] = WordList.word(template, slot);
+
+        templateLimit = Math.max(templateLimit, template + 1);
         owners[id] = NONE;
         residuals[id] = NONE;
         inconclusive.clear(id);
@@ -58,7 +59,6 @@ final class Terms {
     void setOwner(int id, int owner, boolean mayFault) {
         owners[id] = owner;
         inconclusive.set(id, mayFault);
-        ownedCount++;
     }
 
     void setResidual(int id, long residual) {
@@ -67,7 +67,7 @@ final class Terms {
 
     void remove(int id) {
         words -= wordsOf(id);
-        ownedCount -= owners[id] == NONE ? 0 : 1;
+
         targets[id] = DEAD;
         residuals[id] = NONE;
         boxes[id] = LongArrays.EMPTY_ARRAY;
@@ -90,15 +90,20 @@ final class Terms {
     }
 
     int template(int id) {
-        return (int) (targets[id] >> Integer.SIZE);
+        return WordList.key(targets[id]);
     }
 
     int slot(int id) {
-        return (int) targets[id];
+        return WordList.detail(targets[id]);
     }
 
     int limit() {
         return limit;
+    }
+
+    /** Above the template of any term. */
+    int templateLimit() {
+        return templateLimit;
     }
 
     int deadCount() {

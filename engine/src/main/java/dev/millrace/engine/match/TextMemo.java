@@ -7,6 +7,9 @@ import java.util.Arrays;
 
 /** What one dimension has made of recent texts, by their {@linkplain TextPool tags}: a key, or else where its parts are listed. */
 final class TextMemo {
+    /** Where the parts of NULL are listed. It has none. */
+    static final int NULL_TEXT = 0;
+
     /** Those of texts that have left are not freed, until there are so many that it starts again. */
     private static final int PARTS_FOR_A_WORD = 8;
 
@@ -14,7 +17,7 @@ final class TextMemo {
     private long[] words = LongArrays.EMPTY_ARRAY;
 
     /** Lists of parts, each behind its length. A list is known by where that stands. Arrays of their own would cost the collector. */
-    private final IntArrayList parts = new IntArrayList();
+    private final IntArrayList parts = IntArrayList.of(0);
 
     /** Only written, so that the compiler keeps the reads that warm the cache. */
     long warmed;
@@ -34,8 +37,8 @@ final class TextMemo {
 
     /** Call before a block's texts are looked up. */
     void begin(long[] tags, int[] rows, int count) {
-        if (isStale || parts.size() > PARTS_FOR_A_WORD * words.length) {
-            parts.clear();
+        if (isStale || parts.size() > 1 + PARTS_FOR_A_WORD * words.length) {
+            parts.size(1);
             parts.trim(PARTS_FOR_A_WORD * words.length);
             Arrays.fill(words, TextPool.NO_TAG);
             isStale = false;

@@ -1,440 +1,387 @@
 package dev.millrace.engine.match;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import it.unimi.dsi.fastutil.objects.ObjectArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The nodes of an index, in arrays. A node is a {@linkplain Leaves leaf}, some <em>cuts</em> with a child between each two, or a
+ * The nodes of an index, all in one array. A node is a {@linkplain Leaves leaf}, a {@link Grid} with a child for each stretch, or a
  * <em>lookup</em> with a child for each of some keys or parts. The last two may also have a <em>rest</em>: a child that every row
  * visits, with the terms that their dimension says nothing about. A row finds each term in one leaf at most.
+ *
+ * <p>A node is known by its <em>link</em>, which says where it is and whether it is a leaf. A leaf moves as it grows, but its
+ * <em>place</em> stays: an owner and a label. The owner is its parent, the {@link #restOf} that, or {@link #ROOTS}. The label is a
+ * stretch, a key, a part or a root's number.
  */
 final class Tree {
-    static final int ROOT = 0;
+    static final int NO_NODE = LongTable.ABSENT;
+    static final int ROOTS = 0;
 
-    /** The root is nobody's child. */
-    static final int NO_NODE = 0;
+    /** The roots. Only {@linkplain Hulls wild} rows visit the second, which has the terms for them. */
+    static final int USUAL = 0;
 
-    static final int LEAF = 0;
-    static final int CUT = 1;
-    static final int KEYS = 2;
-    static final int PARTS = 3;
+    static final int WILD = 1;
 
-    /** A new term is copied to about this many leaves at most. Past that it goes to a rest. */
-    private static final int MOST_COPIES = 48;
+    static final int GRID = 0;
+    static final int KEYS = 1;
+    static final int PARTS = 2;
 
-    /** The tree's size in words, for each word of its terms and besides, past which only the worst leaves are split. */
-    private static final int WORDS_EACH = 16;
+    /** Every node begins with its owner (high half) and its length, and then its label. */
+    private static final int OWNER = 0;
 
-    private static final int FREE_WORDS = 1 << 17;
-    private static final int NODE_WORDS = 20;
-    private static final int ENTRY_WORDS = 3;
+    private static final int LABEL = 1;
+    static final int PLACE_WORDS = 2;
 
-    /** For each node: what rows have wasted in it, towards the price of a split; its kind, dimension and rest; what each row wastes. */
-    private static final int STRIDE = 3;
+    /** How many more terms a grid takes before it is made afresh. */
+    private static final int PATIENCE = PLACE_WORDS;
+
+    /** The kind, the dimension and the rest. */
+    private static final int HEAD = PATIENCE + 1;
+
+    private static final int TABLE = HEAD + 1;
+    private static final int FIRST = HEAD + 1;
+    private static final int LAST = FIRST + 1;
+    private static final int SHIFT = LAST + 1;
+
+    /** Two to a word. */
+    private static final int CHILDREN = SHIFT + 1;
 
     private static final int KIND_SHIFT = 60;
     private static final int DIMENSION_MASK = (1 << (KIND_SHIFT - Integer.SIZE)) - 1;
+    private static final long LOW_HALF = 0xFFFF_FFFFL;
+
+    /** The low bits of a link. Each lacks one of those that {@link #NO_NODE} has. */
+    private static final int LEAF_TAG = 2;
+
+    private static final int INNER_TAG = 1;
+    private static final int TAGS = 4;
+
+    /** The tree's size in words, for each word of its terms and besides, past which only the worst leaves are split. */
+    private static final int WORDS_EACH = 10;
+
+    private static final int FREE_WORDS = 1 << 17;
 
     private final Terms terms;
     private final Dimensions dimensions;
-    private final CellJudge judge;
     private final Cell cell;
 
-    private long[] nodes = LongArrays.EMPTY_ARRAY;
-    private int[][] leaves = {};
-    private LongTable[] tables = {};
+    private final int[] roots = {NO_NODE, NO_NODE};
+    private final Int2ObjectOpenHashMap<Guard> guards = new Int2ObjectOpenHashMap<>(0);
+    private WordPool pool = new WordPool();
+    private Slots<LongTable> tables = new Slots<>();
+    private long usedWords;
 
-    /** For a leaf, its {@link Checklist}, made at the first visit since it changed. For cuts, their keys and then their children. */
-    private long[][] contents = {};
-
-    private int[] parents = IntArrays.EMPTY_ARRAY;
-
-    /** For the child of a lookup, its key or part, and for one of cuts, its position. For a rest, how many more terms it takes before it is made afresh. */
-    private long[] labels = LongArrays.EMPTY_ARRAY;
-
-    private final IntArrayList free = new IntArrayList();
-    private int limit;
-    private long entryCount;
-
-    Tree(Terms terms, Dimensions dimensions, CellJudge judge) {
+    Tree(Terms terms, Dimensions dimensions, Cell cell) {
         this.terms = terms;
         this.dimensions = dimensions;
-        this.judge = judge;
-        cell = judge.cell;
-        newLeaf(NO_NODE, 0);
+        this.cell = cell;
+    }
+
+    static int oneIfLeaf(int link) {
+        return ~link & 1;
+    }
+
+    static int oneIfInner(int link) {
+        return ~link >> 1 & 1;
+    }
+
+    static boolean isInner(int link) {
+        return oneIfInner(link) != 0;
+    }
+
+    static int addressOf(int link) {
+        return link >>> 2;
+    }
+
+    /** The owner of a node's rest, whose label is 0. */
+    static int restOf(int node) {
+        return -node;
+    }
+
+    /** Valid until the tree next changes. */
+    long[] words() {
+        return pool.words;
     }
 
     int kind(int node) {
-        return (int) (nodes[STRIDE * node + 1] >>> KIND_SHIFT);
+        return (int) (word(node, HEAD) >>> KIND_SHIFT);
     }
 
     int dimension(int node) {
-        return (int) (nodes[STRIDE * node + 1] >>> Integer.SIZE) & DIMENSION_MASK;
+        return (int) (word(node, HEAD) >>> Integer.SIZE) & DIMENSION_MASK;
     }
 
     int rest(int node) {
-        return (int) nodes[STRIDE * node + 1];
+        return (int) word(node, HEAD);
     }
 
-    int cutCount(int node) {
-        return contents[node].length >> 1;
+    Grid grid(int node) {
+        return new Grid(word(node, FIRST), word(node, LAST), (int) word(node, SHIFT));
     }
 
-    /** The least key of the child after it. */
-    long cut(int node, int position) {
-        return contents[node][position];
+    int child(int grid, int stretch) {
+        return (int) (word(grid, CHILDREN + (stretch >> 1)) >> (stretch * Integer.SIZE));
     }
 
-    /** {@link #NO_NODE} if it would have no term. */
-    int child(int node, int position) {
-        return (int) contents[node][cutCount(node) + position];
-    }
-
-    int childOf(int node, long key) {
-        long[] cuts = contents[node];
-        int count = cuts.length >> 1;
-        return (int) cuts[count + Cuts.countUpTo(cuts, 0, count, key)];
+    int childOf(int grid, long key) {
+        return child(grid, Grid.stretchOf(key, word(grid, FIRST), word(grid, LAST), (int) word(grid, SHIFT)));
     }
 
     LongTable table(int node) {
-        return tables[node];
+        return tables.get((int) word(node, TABLE));
     }
 
-    int[] leaf(int node) {
-        return leaves[node];
+    /** Null unless every row of a root visits the node. */
+    @Nullable
+    Guard guard(int node) {
+        return guards.get(node);
     }
 
-    long[] checklist(int node) {
-        if (contents[node] == null) {
-            enterCell(node);
-            contents[node] = Checklist.of(leaves[node], terms, dimensions, judge);
-            nodes[STRIDE * node + 2] = Leaves.wasteOfRow(leaves[node], Checklist.stepCount(contents[node]));
+    /** Whether every row of a root visits the node that has this owner. */
+    boolean isOnTop(int owner) {
+        return owner == ROOTS || (owner < ROOTS && guards.containsKey(-owner));
+    }
+
+    int owner(int node) {
+        return (int) (word(node, OWNER) >> Integer.SIZE);
+    }
+
+    long label(int node) {
+        return word(node, LABEL);
+    }
+
+    int linkAt(int owner, long label) {
+        if (owner <= ROOTS) {
+            return owner == ROOTS ? roots[(int) label] : rest(-owner);
         }
-        return contents[node];
-    }
-
-    /** Lets the cache fetch where a search of its cuts begins, or a part of its checklist. */
-    int touchContents(int node) {
-        long[] words = contents[node];
-        return words == null || words.length == 0 ? 0 : (int) words[words.length >> 2];
-    }
-
-    /** Lets the cache fetch a leaf. In a loop of their own, such misses overlap. */
-    int touch(int node) {
-        long[] list = contents[node];
-        return list == null || list.length == 0 ? leaves[node][Leaves.END] : (int) (list[0] + list[list.length / 2]);
-    }
-
-    /** Charges a leaf for what a row is sure to waste, and returns whether a split has been paid for. */
-    boolean chargeForRow(int node) {
-        return charge(node, nodes[STRIDE * node + 2]);
-    }
-
-    void addWaste(int node, long waste) {
-        nodes[STRIDE * node] += waste;
-    }
-
-    boolean charge(int node, long waste) {
-        long debt = nodes[STRIDE * node] += waste;
-        return debt > Leaves.PRICE && debt > Leaves.priceOf(leaves[node]);
-    }
-
-    /** After a split that could not be made, the next try must wait for this many times the price. */
-    void defer(int node, int times) {
-        nodes[STRIDE * node] = (long) -times * Leaves.priceOf(leaves[node]);
+        return kind(owner) == GRID ? child(owner, (int) label) : table(owner).get(label);
     }
 
     /** Its size as a share of its allowance. */
     double fullness() {
-        double words = (double) ENTRY_WORDS * entryCount + (double) NODE_WORDS * (limit - free.size());
-        return words / (WORDS_EACH * terms.words() + FREE_WORDS);
+        return (double) usedWords / (WORDS_EACH * terms.words() + FREE_WORDS);
     }
 
-    void insert(int term) {
-        cell.reset(dimensions.limit());
-        insert(ROOT, term, MOST_COPIES + terms.boxes[term].length / 2);
+    /** Adds to the leaf at a place, which is made if need be, and returns its link. */
+    int add(int owner, long label, long entry) {
+        int leaf = linkAt(owner, label);
+        if (entry == Entries.NONE) {
+            return leaf;
+        } else if (leaf == NO_NODE) {
+            leaf = newNode(owner, label, Leaves.HEADER + 1 + Pages.wordsOf(entry), LEAF_TAG);
+            Leaves.clear(words(), addressOf(leaf));
+        } else if (Leaves.wordsWith(words(), addressOf(leaf), entry) > lengthOf(leaf)) {
+            int full = leaf;
+            leaf = newNode(owner, label, Leaves.wordsWith(words(), addressOf(full), entry), LEAF_TAG);
+            int copied = lengthOf(full) - PLACE_WORDS;
+            System.arraycopy(words(), addressOf(full) + PLACE_WORDS, words(), addressOf(leaf) + PLACE_WORDS, copied);
+            free(full);
+        }
+        Leaves.add(words(), addressOf(leaf), entry, terms.boxes[Entries.term(entry)], dimensions);
+        return leaf;
+    }
+
+    /** Comes before a term is put under a node, other than in its rest. */
+    void admit(int node, int term) {
+        Guard guard = guard(node);
+        if (guard != null) {
+            guard.admit(terms.boxes[term], dimension(node), dimensions);
+        }
+    }
+
+    int size(int leaf) {
+        return Leaves.size(words(), addressOf(leaf));
+    }
+
+    /** Those of live terms. */
+    LongArrayList entries(int leaf) {
+        LongArrayList entries = new LongArrayList(size(leaf));
+        Leaves.forEachEntry(words(), addressOf(leaf), entry -> {
+            if (!terms.isDead(Entries.term(entry))) {
+                entries.add(entry & ~Entries.UNPAGED);
+            }
+        });
+        return entries;
+    }
+
+    /** Gives a leaf other entries, and returns its link. */
+    int refill(int leaf, LongArrayList entries) {
+        Leaves.clear(words(), addressOf(leaf));
+        int link = leaf;
+        for (int i = 0; i < entries.size(); i++) {
+            link = add(owner(link), label(link), entries.getLong(i));
+        }
+        return link;
+    }
+
+    /** Puts a grid with no children in the place of a leaf, and returns it. */
+    int makeGrid(int leaf, int dimension, Grid grid, long patience) {
+        int node = replace(leaf, GRID, dimension, CHILDREN + 1 + grid.cutCount() / 2);
+        int at = addressOf(node);
+        words()[at + PATIENCE] = patience;
+        words()[at + FIRST] = grid.first();
+        words()[at + LAST] = grid.last();
+        words()[at + SHIFT] = grid.shift();
+        Arrays.fill(words(), at + CHILDREN, at + lengthOf(node), NO_NODE);
+        return node;
+    }
+
+    /** The same for a lookup. */
+    int makeLookup(int leaf, Dimension dimension) {
+        int node = replace(leaf, dimension.hasParts ? PARTS : KEYS, dimension.id, TABLE + 1);
+        words()[addressOf(node) + TABLE] = tables.add(new LongTable());
+        return node;
+    }
+
+    /** Counts a new term, and returns whether the grid was made for far fewer. */
+    boolean outgrows(int grid) {
+        return --words()[addressOf(grid) + PATIENCE] < 0;
+    }
+
+    /** Takes away a node and all that is under it, and returns the live terms that were there. */
+    IntSet remove(int top) {
+        IntSet members = new IntLinkedOpenHashSet();
+        setLink(owner(top), label(top), NO_NODE);
+        nodesFrom(top).forEach((int node) -> {
+            if (!isInner(node)) {
+                entries(node).forEach((long entry) -> members.add(Entries.term(entry)));
+            } else if (kind(node) != GRID) {
+                tables.remove((int) word(node, TABLE));
+            }
+            guards.remove(node);
+            free(node);
+        });
+        return members;
     }
 
     /** Takes the dead terms out of every leaf. */
     void sweep() {
-        for (int node = 0; node < limit; node++) {
-            if (leaves[node] != null) {
-                dropDead(node);
+        nodesFrom(roots).forEach((int node) -> {
+            if (!isInner(node)) {
+                LongArrayList live = entries(node);
+                if (live.size() < size(node)) {
+                    refill(node, live);
+                }
             }
-        }
+        });
         terms.freeDead();
     }
 
-    /** Becomes one leaf, for rows to split again. */
-    void restart() {
-        nodes = LongArrays.EMPTY_ARRAY;
-        leaves = new int[0][];
-        tables = new LongTable[0];
-        contents = new long[0][];
-        free.clear();
-        limit = 0;
-        entryCount = 0;
-        newLeaf(NO_NODE, 0);
+    void clear() {
+        Arrays.fill(roots, NO_NODE);
+        guards.clear();
+        pool = new WordPool();
+        tables = new Slots<>();
+        usedWords = 0;
         terms.freeDead();
-        for (int term = 0; term < terms.limit(); term++) {
-            if (!terms.isDead(term)) {
-                insert(term);
-            }
-        }
     }
 
     /** Of its deepest leaf. */
     int depth() {
-        return IntStream.range(0, limit)
-                .filter(node -> leaves[node] != null)
-                .map(this::enterCell)
-                .max()
-                .orElse(0);
+        return nodesFrom(roots).intStream().map(this::enterCell).max().orElse(0);
     }
 
     /** Makes the judge's cell that of a node, and returns the node's depth. */
     int enterCell(int node) {
         cell.reset(dimensions.limit());
         int depth = 0;
-        for (int child = node; child != ROOT; child = parents[child]) {
-            int parent = parents[child];
-            if (child != rest(parent) && kind(parent) == CUT) {
-                narrowToChild(parent, (int) labels[child]);
-            } else if (child != rest(parent)) {
-                cell.narrowTo(dimensions.get(dimension(parent)), labels[child]);
+        for (int child = node; owner(child) != ROOTS; child = Math.abs(owner(child))) {
+            if (owner(child) > ROOTS) {
+                narrowTo(owner(child), label(child));
             }
             depth++;
         }
         return depth;
     }
 
-    void dropDead(int node) {
-        int before = Leaves.size(leaves[node]);
-        Leaves.dropDead(leaves[node], terms);
-        if (Leaves.size(leaves[node]) < before) {
-            entryCount -= before - Leaves.size(leaves[node]);
-            onChanged(node);
-        }
-    }
-
-    /** Leaves a leaf empty, and returns what it was. */
-    int[] empty(int node) {
-        int[] leaf = leaves[node];
-        entryCount -= Leaves.size(leaf);
-        leaves[node] = Leaves.empty(1);
-        nodes[STRIDE * node] = 0;
-        onChanged(node);
-        return leaf;
-    }
-
-    void add(int node, int entry) {
-        if (entry != Entries.NONE) {
-            leaves[node] = Leaves.add(leaves[node], entry);
-            onChanged(node);
-            entryCount++;
-        }
-    }
-
-    /** Of an empty leaf. */
-    void makeCuts(int node, int dimension, long[] cuts) {
-        setKind(node, CUT, dimension);
-        contents[node] = Arrays.copyOf(cuts, 2 * cuts.length + 1);
-    }
-
-    /** Narrows the judge's cell to a child of some cuts. */
-    void narrowToChild(int node, int position) {
-        cell.narrow(
-                dimension(node),
-                position == 0 ? Keys.NULL : cut(node, position - 1),
-                position == cutCount(node) ? Keys.HIGHEST : cut(node, position) - 1);
-    }
-
-    /** The positions of the children of some cuts that the term's box reaches into. The judge's cell is the node's. */
-    IntArrayList childrenReached(int node, int term) {
-        long[] box = terms.boxes[term];
-        int at = judge.openConstraint(term, dimension(node));
-        long[] ranges = at < 0 ? Keys.ALL : box;
-        IntArrayList reached = new IntArrayList(4);
-        int next = 0;
-        for (int pair = at + 1; pair < (at < 0 ? ranges.length : Box.next(box, at)); pair += 2) {
-            int last = Cuts.countUpTo(contents[node], 0, cutCount(node), ranges[pair + 1]);
-            next = Math.max(next, Cuts.countUpTo(contents[node], 0, cutCount(node), ranges[pair]));
-            for (; next <= last; next++) {
-                reached.add(next);
-            }
-        }
-        return reached;
-    }
-
-    void addToChild(int node, int position, int entry) {
-        if (entry != Entries.NONE) {
-            add(childAt(node, position), entry);
-        }
-    }
-
-    /** Of an empty leaf. */
-    void makeLookup(int node, Dimension dimension) {
-        setKind(node, dimension.hasParts ? PARTS : KEYS, dimension.id);
-        tables[node] = new LongTable();
-    }
-
-    int childFor(int node, long key) {
-        int child = tables[node].get(key);
-        if (child == LongTable.ABSENT) {
-            child = newLeaf(node, key);
-            tables[node].put(key, child);
-        }
-        return child;
-    }
-
-    /** The rest of a node, to put a term in while it is a leaf. */
-    int restFor(int node) {
-        if (rest(node) == NO_NODE) {
-            int rest = newLeaf(node, 0);
-            nodes[STRIDE * node + 1] |= rest;
-        }
-        labels[rest(node)]++;
-        return rest(node);
-    }
-
-    private void insert(int node, int term, int copies) {
-        int kind = kind(node);
-        if (kind == LEAF) {
-            add(node, judge.entryOf(term));
-        } else if (!(kind == CUT ? insertBeside(node, term, copies) : insertUnderKeys(node, term, copies))) {
-            int rest = rest(node);
-            if (rest == NO_NODE || kind(rest) == LEAF) {
-                rest = restFor(node);
-            } else if (kind(rest) == CUT && --labels[rest] < 0) {
-                // Its cuts were chosen for fewer than half of its terms. Rests of rests would otherwise form a chain.
-                collapse(rest);
-            }
-            insert(rest, term, copies);
-        }
-    }
-
-    private boolean insertBeside(int node, int term, int copies) {
-        int dimension = dimension(node);
-        if (!judge.dependsOn(term, dimension)) {
-            return false;
-        }
-        IntArrayList reached = childrenReached(node, term);
-        if (reached.size() > 2 * copies) {
-            return false;
-        }
-        int mark = cell.mark();
-        reached.removeIf((int position) -> {
-            narrowToChild(node, position);
-            boolean isOutside = judge.entryOf(term) == Entries.NONE;
-            cell.undoTo(mark);
-            return isOutside;
-        });
-        if (reached.size() > copies) {
-            return false;
-        }
-        for (int i = 0; i < reached.size(); i++) {
-            narrowToChild(node, reached.getInt(i));
-            insert(childAt(node, reached.getInt(i)), term, copies / reached.size());
-            cell.undoTo(mark);
-        }
-        return true;
-    }
-
-    private int childAt(int node, int position) {
-        if (child(node, position) == NO_NODE) {
-            int child = newLeaf(node, position);
-            contents[node][cutCount(node) + position] = child;
-        }
-        return child(node, position);
-    }
-
-    private boolean insertUnderKeys(int node, int term, int copies) {
-        Dimension dimension = dimensions.get(dimension(node));
-        long[] keys = judge.lookupKeys(term, dimension.id);
-        if (keys.length == 0 || keys.length > copies) {
-            return false;
-        }
-        int mark = cell.mark();
-        for (long key : keys) {
-            cell.narrowTo(dimension, key);
-            insert(childFor(node, key), term, copies / keys.length);
-            cell.undoTo(mark);
-        }
-        return true;
-    }
-
-    /** Makes a rest, whose cell is the judge's, a leaf again. */
-    private void collapse(int rest) {
-        IntLinkedOpenHashSet members = new IntLinkedOpenHashSet();
-        takeApart(rest, members);
-        leaves[rest] = Leaves.empty(members.size());
-        labels[rest] = members.size();
-        members.forEach((int term) -> add(rest, judge.entryOf(term)));
-    }
-
-    private void takeApart(int node, IntSet members) {
-        IntArrayList children = new IntArrayList();
-        if (kind(node) == LEAF) {
-            dropDead(node);
-            int[] leaf = empty(node);
-            for (int at = Leaves.HEADER; at < leaf[Leaves.END]; at++) {
-                members.add(Entries.term(leaf[at]));
-            }
+    /** Narrows the judge's cell to a child of a node. */
+    void narrowTo(int node, long label) {
+        if (kind(node) == GRID) {
+            grid(node).narrow(cell, dimension(node), (int) label);
         } else {
-            if (kind(node) == CUT) {
-                IntStream.rangeClosed(0, cutCount(node))
-                        .map(position -> child(node, position))
-                        .filter(child -> child != NO_NODE)
-                        .forEach(children::add);
-            } else {
-                children.addElements(0, tables[node].values());
+            cell.narrowTo(dimensions.get(dimension(node)), label);
+        }
+    }
+
+    /** These nodes, and all that are under them. */
+    IntArrayList nodesFrom(int... tops) {
+        IntArrayList nodes = new IntArrayList();
+        IntConsumer addAny = link -> {
+            if (link != NO_NODE) {
+                nodes.add(link);
             }
-            if (rest(node) != NO_NODE) {
-                children.add(rest(node));
+        };
+        Arrays.stream(tops).forEach(addAny);
+        for (int i = 0; i < nodes.size(); i++) {
+            int node = nodes.getInt(i);
+            if (isInner(node)) {
+                IntStream children = kind(node) == GRID
+                        ? IntStream.rangeClosed(0, grid(node).cutCount()).map(stretch -> child(node, stretch))
+                        : Arrays.stream(table(node).values());
+                children.forEach(addAny);
+                addAny.accept(rest(node));
             }
         }
-        for (int i = 0; i < children.size(); i++) {
-            takeApart(children.getInt(i), members);
+        return nodes;
+    }
+
+    private int replace(int leaf, int kind, int dimension, int leastLength) {
+        int owner = owner(leaf);
+        int node = newNode(owner, label(leaf), leastLength, INNER_TAG);
+        free(leaf);
+        words()[addressOf(node) + HEAD] =
+                (long) kind << KIND_SHIFT | (long) dimension << Integer.SIZE | Integer.toUnsignedLong(NO_NODE);
+        if (isOnTop(owner)) {
+            guards.put(node, new Guard());
         }
-        free.addAll(children);
-        setKind(node, LEAF, 0);
-    }
-
-    @SuppressWarnings("NullAway") // Only a node of the matching kind has a leaf or a table.
-    private void setKind(int node, int kind, int dimension) {
-        nodes[STRIDE * node + 1] = (long) kind << KIND_SHIFT | (long) dimension << Integer.SIZE;
-        nodes[STRIDE * node] = 0;
-        nodes[STRIDE * node + 2] = 0;
-        leaves[node] = null;
-        tables[node] = null;
-        contents[node] = null;
-    }
-
-    @SuppressWarnings("NullAway") // It is made again when a row needs it.
-    private void onChanged(int node) {
-        contents[node] = null;
-        nodes[STRIDE * node + 2] = Leaves.wasteOfRow(leaves[node], leaves[node][Leaves.BOUNDED]);
-    }
-
-    private int newLeaf(int parent, long label) {
-        int node = free.isEmpty() ? limit++ : free.popInt();
-        if (node == leaves.length) {
-            leaves = ObjectArrays.grow(leaves, node + 1);
-            tables = Arrays.copyOf(tables, leaves.length);
-            contents = Arrays.copyOf(contents, leaves.length);
-            parents = Arrays.copyOf(parents, leaves.length);
-            labels = Arrays.copyOf(labels, leaves.length);
-            nodes = Arrays.copyOf(nodes, STRIDE * leaves.length);
-        }
-        leaves[node] = Leaves.empty(2);
-        parents[node] = parent;
-        labels[node] = label;
         return node;
+    }
+
+    private int newNode(int owner, long label, int leastLength, int tag) {
+        // Two lengths for each power of two, so that the room of one node serves another.
+        int step = Integer.highestOneBit(leastLength) / 2;
+        int length = (leastLength + step - 1) / step * step;
+        int at = pool.take(length);
+        int link = Math.multiplyExact(at, TAGS) + tag;
+        usedWords += length;
+        words()[at + OWNER] = (long) owner << Integer.SIZE | length;
+        words()[at + LABEL] = label;
+        setLink(owner, label, link);
+        return link;
+    }
+
+    private void free(int node) {
+        usedWords -= lengthOf(node);
+        pool.giveBack(addressOf(node), lengthOf(node));
+    }
+
+    private void setLink(int owner, long label, int link) {
+        if (owner == ROOTS) {
+            roots[(int) label] = link;
+        } else if (owner < ROOTS) {
+            setHalf(addressOf(-owner) + HEAD, 0, link);
+        } else if (kind(owner) == GRID) {
+            setHalf(addressOf(owner) + CHILDREN + (int) (label / 2), (int) (label % 2) * Integer.SIZE, link);
+        } else {
+            table(owner).put(label, link);
+        }
+    }
+
+    private void setHalf(int at, int shift, int link) {
+        words()[at] = (words()[at] & ~(LOW_HALF << shift)) | Integer.toUnsignedLong(link) << shift;
+    }
+
+    private int lengthOf(int node) {
+        return (int) word(node, OWNER);
+    }
+
+    private long word(int node, int field) {
+        return pool.words[addressOf(node) + field];
     }
 }

@@ -6,21 +6,24 @@ import java.util.Arrays;
 
 /**
  * Takes one block's rows down a tree. While many rows share a node they go as a vector. After that, all take one step in each round,
- * so that their cache misses overlap.
+ * so that their cache misses overlap. A <em>visit</em> is a node's link above a row.
  */
 final class Walk {
     private static final int VECTOR_ROWS = 128;
 
     /** Bounds the lists, however many leaves a row visits. */
-    private static final int MOST_VISITS = 8 * Pairs.CAPACITY;
+    private static final int MOST_VISITS = 4 * Pairs.CAPACITY;
 
     private final Tree tree;
     private final Splitter splitter;
     private final MatchWorkspace work;
     private final BlockKeys block;
     private final Dispatcher out;
-    private final Visits pending;
-    private final Visits arrived;
+
+    /** The visits to other nodes than leaves, and those to leaves. */
+    private final WordList pending;
+
+    private final WordList arrived;
 
     Walk(Tree tree, Splitter splitter, MatchWorkspace work, Dispatcher out) {
         this.tree = tree;
@@ -32,55 +35,73 @@ final class Walk {
         arrived = work.arrived;
     }
 
-    void run(int[] rows, int count) {
-        descend(Tree.ROOT, rows, count, 0);
+    static int nodeOf(long visit) {
+        return (int) (visit >> Integer.SIZE);
+    }
+
+    void run(int root, int[] rows, int count) {
+        descend(root, rows, count, 0);
         drain();
     }
 
+    private static long visitOf(int node, int row) {
+        return (long) node << Integer.SIZE | row;
+    }
+
+    /** Takes the rows through a node and its rests. */
     private void descend(int first, int[] rows, int count, int depth) {
         int node = first;
-        if ((tree.kind(node) == Tree.LEAF && Leaves.size(tree.leaf(node)) == 0)
-                || work.evaluator.effort.isAbandoned()) {
-            return;
-        }
-        do {
-            boolean changed = count >= VECTOR_ROWS;
-            while (changed
-                    && tree.kind(node) == Tree.LEAF
-                    && tree.charge(node, count * Leaves.wasteInVector(tree.leaf(node)))) {
-                changed = splitter.split(node, rows, count, block);
-            }
-            if (count < VECTOR_ROWS || (tree.kind(node) == Tree.LEAF && tree.checklist(node).length > 0)) {
-                pending.makeRoom(count);
-                System.arraycopy(rows, 0, pending.rows, pending.count, count);
-                Arrays.fill(pending.nodes, pending.count, pending.count + count, node);
-                pending.count += count;
+        while (node != Tree.NO_NODE && !work.evaluator.effort.isAbandoned()) {
+            if (count < VECTOR_ROWS) {
+                sendAll(node, rows, count);
                 return;
+            } else if (Tree.isInner(node)) {
+                Guard guard = tree.guard(node);
+                int[] admitted = work.selection(3 * depth);
+                int admittedCount = guard == null ? -1 : guard.select(rows, count, block, admitted);
+                branch(node, admittedCount < 0 ? rows : admitted, admittedCount < 0 ? count : admittedCount, depth);
+                drainIfCrowded();
+                node = tree.rest(node);
+            } else {
+                node = splitOrVisit(node, rows, count);
             }
-            switch (tree.kind(node)) {
-                case Tree.LEAF -> out.visitAll(tree.leaf(node), rows, count);
-                case Tree.CUT -> {
-                    if (tree.cutCount(node) == 1) {
-                        part(node, rows, count, depth);
-                    } else {
-                        spread(node, rows, count);
-                    }
-                }
-                case Tree.KEYS -> lookUp(node, rows, count);
-                default -> searchTexts(node, rows, count);
-            }
-            node = tree.rest(node);
-            if (pending.count > MOST_VISITS) {
-                drain();
-            }
-        } while (node != Tree.NO_NODE);
+        }
+    }
+
+    /** Returns the node that has taken the leaf's place, if the rows must go on to one. */
+    private int splitOrVisit(int leaf, int[] rows, int count) {
+        Leaves.chargeForVector(tree.words(), Tree.addressOf(leaf), count);
+        int better = Leaves.hasPaidForSplit(tree.words(), Tree.addressOf(leaf))
+                ? splitter.split(leaf, rows, count, true, block)
+                : Tree.NO_NODE;
+        if (better == Tree.NO_NODE && !Leaves.hasTests(tree.words(), Tree.addressOf(leaf))) {
+            out.visitAll(leaf, rows, count);
+        } else if (better == Tree.NO_NODE) {
+            sendAll(leaf, rows, count);
+        }
+        return better;
+    }
+
+    private void branch(int node, int[] rows, int count, int depth) {
+        int dimension = tree.dimension(node);
+        if (tree.kind(node) == Tree.PARTS) {
+            searchTexts(node, rows, count);
+        } else if (tree.kind(node) == Tree.KEYS) {
+            tree.table(node).select(block.keys(dimension), rows, count, work.round);
+            send(work.round.ids, work.round.rows, work.round.count);
+        } else if (tree.grid(node).cutCount() == 1) {
+            part(node, rows, count, depth);
+        } else {
+            findStretches(node, block.keys(dimension), rows, count, work.links);
+            send(work.links, rows, count);
+        }
     }
 
     private void part(int node, int[] rows, int count, int depth) {
         long[] keys = block.keys(tree.dimension(node));
-        long cut = tree.cut(node, 0);
-        int[] lower = work.selection(2 * depth);
-        int[] upper = work.selection(2 * depth + 1);
+        long cut = tree.grid(node).first();
+        int[] lower = work.selection(3 * depth + 1);
+        int[] upper = work.selection(3 * depth + 2);
         int lowerCount = 0;
         for (int i = 0; i < count; i++) {
             int row = rows[i];
@@ -88,37 +109,73 @@ final class Walk {
             upper[i - lowerCount] = row;
             lowerCount -= OrderedLongs.maskIfLess(keys[row], cut);
         }
-        if (tree.child(node, 0) != Tree.NO_NODE) {
-            descend(tree.child(node, 0), lower, lowerCount, depth + 1);
-        }
-        if (tree.child(node, 1) != Tree.NO_NODE) {
-            descend(tree.child(node, 1), upper, count - lowerCount, depth + 1);
-        }
+        descend(tree.child(node, 0), lower, lowerCount, depth + 1);
+        descend(tree.child(node, 1), upper, count - lowerCount, depth + 1);
     }
 
-    private void spread(int node, int[] rows, int count) {
-        long[] keys = block.keys(tree.dimension(node));
-        pending.makeRoom(count);
+    private void findStretches(int node, long[] keys, int[] rows, int count, int[] children) {
         for (int i = 0; i < count; i++) {
-            pending.addIfAny(rows[i], tree.childOf(node, keys[rows[i]]));
-        }
-    }
-
-    private void lookUp(int node, int[] rows, int count) {
-        int[] children = work.ints;
-        tree.table(node).lookUp(block.keys(tree.dimension(node)), rows, count, children, work.positions);
-        pending.makeRoom(count);
-        for (int i = 0; i < count; i++) {
-            pending.addIfAny(rows[i], children[i]);
+            children[i] = tree.childOf(node, keys[rows[i]]);
         }
     }
 
     private void searchTexts(int node, int[] rows, int count) {
-        for (int i = 0; i < count; i++) {
-            followParts(rows[i], node, 0);
-            if (pending.count > MOST_VISITS) {
-                drain();
+        int[] starts = block.partsOf(tree.dimension(node), rows, count);
+        LongTable table = tree.table(node);
+        for (int done = 0; done < count; ) {
+            int[] lists = block.partLists(tree.dimension(node));
+            int[] links = work.links;
+            int[] sent = work.round.rows;
+            int found = 0;
+            for (; done < count && found + lists[starts[rows[done]]] <= Pairs.CAPACITY; done++) {
+                int row = rows[done];
+                for (int at = starts[row] + 1, end = at + lists[starts[row]]; at < end; at++) {
+                    sent[found] = row;
+                    links[found++] = lists[at];
+                }
             }
+            for (int i = 0; i < found; i++) {
+                links[i] = table.get(links[i]);
+            }
+            send(links, sent, found);
+            if (done < count) {
+                followParts(node, rows[done++]);
+            }
+            drainIfCrowded();
+        }
+    }
+
+    private void sendAll(int node, int[] rows, int count) {
+        Arrays.fill(work.links, 0, count, node);
+        send(work.links, rows, count);
+    }
+
+    /** Sends each {@code rows[i]} to {@code nodes[i]}, if that is a node. */
+    private void send(int[] nodes, int[] rows, int count) {
+        long[] inner = pending.makeRoom(count);
+        long[] leaves = arrived.makeRoom(count);
+        int innerCount = pending.count;
+        int leafCount = arrived.count;
+        for (int i = 0; i < count; i++) {
+            long visit = visitOf(nodes[i], rows[i]);
+            inner[innerCount] = visit;
+            leaves[leafCount] = visit;
+            innerCount += Tree.oneIfInner(nodes[i]);
+            leafCount += Tree.oneIfLeaf(nodes[i]);
+        }
+        pending.count = innerCount;
+        arrived.count = leafCount;
+    }
+
+    private void sendOne(int node, int row) {
+        if (node != Tree.NO_NODE) {
+            (Tree.isInner(node) ? pending : arrived).add(visitOf(node, row));
+        }
+    }
+
+    private void drainIfCrowded() {
+        if (pending.count + arrived.count > MOST_VISITS) {
+            drain();
         }
     }
 
@@ -140,96 +197,101 @@ final class Walk {
         int count = Math.min(pending.count, Pairs.CAPACITY);
         int[] rows = work.round.rows;
         int[] nodes = work.round.ids;
+        int[] rests = work.links;
         pending.count -= count;
-        System.arraycopy(pending.rows, pending.count, rows, 0, count);
-        System.arraycopy(pending.nodes, pending.count, nodes, 0, count);
-        int crowded = pending.count + MOST_VISITS;
-        pending.makeRoom(2 * count);
-        arrived.makeRoom(count);
-        // Read in a loop of its own, which no misprediction holds up.
-        int[] kinds = work.ints;
+        // Fetched in a loop of their own, which no misprediction holds up.
+        int noRests = Tree.NO_NODE;
         for (int i = 0; i < count; i++) {
-            kinds[i] = tree.kind(nodes[i]);
+            long visit = pending.words[pending.count + i];
+            rows[i] = WordList.row(visit);
+            nodes[i] = nodeOf(visit);
+            rests[i] = tree.rest(nodeOf(visit));
+            noRests &= rests[i];
         }
-        for (int i = 0; i < count; i++) {
-            work.positions[i] = tree.touchContents(nodes[i]);
-        }
-        for (int i = 0; i < count; i++) {
-            int row = rows[i];
-            int node = nodes[i];
-            if (kinds[i] == Tree.CUT) {
-                pending.addIfAny(row, tree.childOf(node, block.keys(tree.dimension(node))[row]));
-            } else if (kinds[i] == Tree.LEAF) {
-                arrived.add(row, node);
-                continue;
-            } else if (kinds[i] == Tree.KEYS) {
-                pending.addIfAny(row, tree.table(node).get(block.keys(tree.dimension(node))[row]));
-            } else if (pending.count > crowded) {
-                pending.add(row, node);
-                continue;
-            } else {
-                followParts(row, node, 2 * count);
-            }
-            pending.addIfAny(row, tree.rest(node));
+        step(nodes, rests, rows, count);
+        send(nodes, rows, count);
+        if (noRests != Tree.NO_NODE) {
+            send(rests, rows, count);
         }
     }
 
-    private void followParts(int row, int node, int spareRoom) {
-        int list = block.parts(tree.dimension(node), row);
-        if (list != BlockKeys.NULL_TEXT) {
-            int[] lists = block.partLists(tree.dimension(node));
-            pending.makeRoom(lists[list] + spareRoom);
-            for (int i = 1; i <= lists[list]; i++) {
-                pending.addIfAny(row, tree.table(node).get(lists[list + i]));
+    /** Replaces each node with the child that its row goes to. */
+    private void step(int[] nodes, int[] rests, int[] rows, int count) {
+        int crowded = pending.count + arrived.count + MOST_VISITS;
+        for (int i = 0; i < count; i++) {
+            int node = nodes[i];
+            int kind = tree.kind(node);
+            if (kind == Tree.GRID) {
+                nodes[i] = tree.childOf(node, block.keys(tree.dimension(node))[rows[i]]);
+            } else if (kind == Tree.KEYS) {
+                nodes[i] = tree.table(node).get(block.keys(tree.dimension(node))[rows[i]]);
+            } else if (pending.count + arrived.count > crowded) {
+                // The row stays at this node for now.
+                rests[i] = Tree.NO_NODE;
+            } else {
+                followParts(node, rows[i]);
+                nodes[i] = Tree.NO_NODE;
             }
+        }
+    }
+
+    private void followParts(int node, int row) {
+        int list = block.parts(tree.dimension(node), row);
+        int[] lists = block.partLists(tree.dimension(node));
+        for (int i = 1; i <= lists[list]; i++) {
+            sendOne(tree.table(node).get(lists[list + i]), row);
         }
     }
 
     private void visitLeaves() {
-        int inDebt = 0;
-        for (int i = 0; i < arrived.count; i++) {
-            work.ints[i % Pairs.CAPACITY] = tree.touch(arrived.nodes[i]);
-        }
-        for (int i = 0; i < arrived.count; i++) {
-            inDebt += tree.chargeForRow(arrived.nodes[i]) ? 1 : 0;
-        }
-        if (inDebt > 0) {
+        if (chargeLeaves(tree.words(), arrived.words, arrived.count)) {
             splitLeaves();
+            out.countFaults(arrived);
         }
-        Visits ordered = arrived.inOrderOfRow(work.ordered, work.rowStarts);
-        for (int i = 0; i < ordered.count; i++) {
-            out.visit(ordered.nodes[i], ordered.rows[i]);
+        work.warmed = touchLeaves(tree.words(), arrived.words, arrived.count);
+        out.visit(arrived);
+    }
+
+    private static long touchLeaves(long[] words, long[] visits, int count) {
+        long read = 0;
+        for (int i = 0; i < count; i++) {
+            read += Leaves.touch(words, Tree.addressOf(nodeOf(visits[i])));
         }
-        out.flush();
-        arrived.count = 0;
+        return read;
+    }
+
+    /** Returns whether any has been paid for a split, or has faults to count. */
+    private static boolean chargeLeaves(long[] words, long[] visits, int count) {
+        long signs = 0;
+        for (int i = 0; i < count; i++) {
+            signs |= Leaves.chargeForRow(words, Tree.addressOf(nodeOf(visits[i])));
+        }
+        return signs < 0;
     }
 
     /** Their rows go back to take further steps. */
     private void splitLeaves() {
         LongArrayList waiting = new LongArrayList();
-        int count = arrived.count;
-        arrived.count = 0;
-        for (int i = 0; i < count; i++) {
-            if (tree.charge(arrived.nodes[i], 0)) {
-                waiting.add((long) arrived.nodes[i] << Integer.SIZE | arrived.rows[i]);
+        int kept = 0;
+        for (int i = 0; i < arrived.count; i++) {
+            if (Leaves.hasPaidForSplit(tree.words(), Tree.addressOf(nodeOf(arrived.words[i])))) {
+                waiting.add(arrived.words[i]);
             } else {
-                arrived.add(arrived.rows[i], arrived.nodes[i]);
+                arrived.words[kept++] = arrived.words[i];
             }
         }
+        arrived.count = kept;
         long[] byLeaf = waiting.toLongArray();
         Arrays.sort(byLeaf);
-        pending.makeRoom(byLeaf.length);
         int[] rows = work.round.rows;
         for (int at = 0; at < byLeaf.length; ) {
-            int node = (int) (byLeaf[at] >>> Integer.SIZE);
+            int leaf = nodeOf(byLeaf[at]);
             int rowCount = 0;
-            for (; at < byLeaf.length && byLeaf[at] >>> Integer.SIZE == node; at++) {
-                rows[rowCount++] = (int) byLeaf[at];
+            for (; at < byLeaf.length && nodeOf(byLeaf[at]) == leaf; at++) {
+                rows[rowCount++] = WordList.row(byLeaf[at]);
             }
-            Visits next = splitter.split(node, rows, rowCount, block) ? pending : arrived;
-            for (int i = 0; i < rowCount; i++) {
-                next.add(rows[i], node);
-            }
+            int better = splitter.split(leaf, rows, rowCount, false, block);
+            sendAll(better == Tree.NO_NODE ? leaf : better, rows, rowCount);
         }
     }
 }

@@ -32,6 +32,18 @@ public final class Exprs {
         return false;
     }
 
+    /** A hash that leaves out the literals. */
+    public static int familyOf(Expr value) {
+        if (!(value instanceof Expr.Call call)) {
+            return value instanceof Expr.Input input ? HashCommon.mix(input.index() + 1) : 0;
+        }
+        int hash = call.operator().name().hashCode();
+        for (Expr operand : call.operands()) {
+            hash = HashCommon.mix(31 * hash + familyOf(operand));
+        }
+        return hash;
+    }
+
     /** A hash that is the same in every JVM, which a record's own is not. Partitions, and so stored state, rest on it. */
     static long mix(long hash, Expr expr) {
         if (expr instanceof Expr.Call call) {

@@ -116,7 +116,7 @@ final class IndexRig implements MatchSink {
     @Override
     public void matched(int template, int[] rows, int[] slots, int count) {
         for (int i = 0; i < count; i++) {
-            Invariants.check(i == 0 || rows[i - 1] <= rows[i], "rows never fall");
+
             for (int slot = slots[i]; slot != NO_SLOT; slot = folds.get(slot).looser) {
                 Fold fold = folds.get(slot);
                 Invariants.check(fold.term.template == template && !fold.rows.get(rows[i]), "a match is told once");

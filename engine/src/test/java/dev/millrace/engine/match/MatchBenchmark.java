@@ -3,6 +3,7 @@ package dev.millrace.engine.match;
 import dev.millrace.engine.LiveHeap;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.sql.plan.Expr;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -47,12 +48,12 @@ public final class MatchBenchmark implements MatchSink {
                 .mapToObj(i -> schema.compile(workload.filter().apply(random, i >= FILTERS)))
                 .toList();
         long heapBefore = LiveHeap.bytes();
-        long started = System.nanoTime();
+        long started = cpuNanos();
         PredicateIndex index = new PredicateIndex();
         for (int i = 0; i < filters.size(); i++) {
             index.add(filters.get(i), i % TEMPLATES, i / TEMPLATES, false);
         }
-        double addMicros = (System.nanoTime() - started) / 1e3 / filters.size();
+        double addMicros = (cpuNanos() - started) / 1e3 / filters.size();
         MatchWorkspace work = new MatchWorkspace(new RowEvaluator());
         ColumnBatch batch = schema.newBatch();
         int[] rows = IntStream.range(0, BLOCK_ROWS).toArray();
@@ -62,9 +63,9 @@ public final class MatchBenchmark implements MatchSink {
         for (int done = 0; done < WARMUP_ROWS + MEASURED_ROWS; done += BLOCK_ROWS) {
             workload.fill(batch, BLOCK_ROWS, random);
             matches = done < WARMUP_ROWS + BLOCK_ROWS ? 0 : matches;
-            started = System.nanoTime();
+            started = cpuNanos();
             index.match(batch, rows, BLOCK_ROWS, work, this);
-            long took = System.nanoTime() - started;
+            long took = cpuNanos() - started;
             nanos[done < WARMUP_ROWS ? 0 : 1] += took;
             measured += done < WARMUP_ROWS ? 0 : BLOCK_ROWS;
             longest = Math.max(longest, took);
@@ -80,6 +81,10 @@ public final class MatchBenchmark implements MatchSink {
                         longest / 1_000_000,
                         addMicros,
                         bytes >> 20);
+    }
+
+    private static long cpuNanos() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
     @Override
