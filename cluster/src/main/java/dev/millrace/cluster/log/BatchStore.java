@@ -7,6 +7,7 @@ import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.cluster.runtime.Reminder;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.view.BatchId;
 import dev.millrace.cluster.view.ClusterView;
@@ -39,15 +40,21 @@ final class BatchStore {
     private final WorkQueue writer;
     private final WorkQueue reader;
     private final Scrubber scrubber;
+    private final Reminder nextSync;
     private final MemoryAccount.Share unsynced;
 
     private List<Write> waiting = new ArrayList<>();
+    private boolean isSyncDue;
     private boolean syncing;
     private boolean compacting;
 
     BatchStore(Environment environment) {
         clock = environment.clock();
         loop = environment.loop();
+        nextSync = new Reminder(loop, clock, () -> {
+            isSyncDue = true;
+            syncWaiting();
+        });
         account = environment.diskAccount();
         segments = new BatchSegments(environment.disk());
         writer = environment.newIoQueue();
@@ -63,6 +70,11 @@ final class BatchStore {
 
     /** A refusal comes at once. */
     void write(Copy copy, Consumer<Copy.Verdict> then) {
+        write(copy, 0, then);
+    }
+
+    /** Its sync waits for company for so long, or until a copy comes that does not wait. */
+    void write(Copy copy, long waitMs, Consumer<Copy.Verdict> then) {
         if (isFull()) {
             then.accept(Copy.Verdict.DISK_FULL);
         } else if (unsynced.isFull()) {
@@ -70,7 +82,7 @@ final class BatchStore {
         } else {
             unsynced.take(costOf(copy));
             waiting.add(new Write(copy, then));
-            syncWaiting();
+            nextSync.ringWithin(waitMs);
         }
     }
 
@@ -156,9 +168,11 @@ final class BatchStore {
     }
 
     private void syncWaiting() {
-        if (syncing || waiting.isEmpty()) {
+        if (syncing || !isSyncDue) {
             return;
         }
+        isSyncDue = false;
+        nextSync.cancel();
         List<Write> group = waiting;
         waiting = new ArrayList<>();
         syncing = true;

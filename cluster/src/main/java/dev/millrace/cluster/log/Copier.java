@@ -11,7 +11,6 @@ import dev.millrace.cluster.view.Member;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -135,8 +134,7 @@ final class Copier {
             // A node that is leaving keeps a copy for the queries to run on, but that copy does not count.
             int wanted = ClusterView.COPIES + (self.isActive() ? 0 : 1);
             while (tried.size() < wanted) {
-                Member next = choice.pick(
-                        self, tried.stream().filter(Member::isActive).toList(), tried);
+                Member next = choice.pick(self, self.isActive() ? tried : tried.subList(1, tried.size()), tried);
                 if (next == null) {
                     break;
                 }
@@ -182,7 +180,9 @@ final class Copier {
             if (choice.areEnough(synced)) {
                 // Any between the first and the last are in the first one's rack, and must not take the last one's
                 // place among the holders.
-                synced.retainAll(List.of(synced.get(0), holder));
+                while (synced.size() > 2) {
+                    synced.remove(1);
+                }
                 isSynced = true;
                 if (!finishIfSafe()) {
                     // The third may be slow, and waiting to find that out would delay the producer.
@@ -196,8 +196,11 @@ final class Copier {
                 return false;
             }
             finish();
-            onDurable.accept(new Durable(
-                    holders(), synced.stream().mapToInt(Member::incarnation).toArray()));
+            int[] syncedBy = new int[synced.size()];
+            for (int i = 0; i < syncedBy.length; i++) {
+                syncedBy[i] = synced.get(i).incarnation();
+            }
+            onDurable.accept(new Durable(holders(), syncedBy));
             return true;
         }
 
@@ -244,7 +247,7 @@ final class Copier {
                 tried.stream()
                         .filter(holder -> !synced.contains(holder) && holder.id() != self.id())
                         .forEach(holder -> inquired.add(holder.address()));
-                messenger.sendAll(inquired, new Copy.CopyInquiry(copy.id()));
+                messenger.sendAll(inquired, new Copy.CopyInquiry(copy.id(), copy.isBulky()));
                 recruit(isSynced || waitedMs >= TRY_ANYBODY_AFTER_MS);
                 waitFor(Math.min(2 * delayMs, GIVE_UP_MS - waitedMs));
             });
@@ -269,25 +272,37 @@ final class Copier {
         }
 
         private void send(List<Member> holders) {
+            List<String> addresses = new ArrayList<>(holders.size());
             for (Member holder : holders) {
+                addresses.add(holder.address());
                 if (holder.id() != self.id()) {
                     choice.onSent(holder, copy.id(), extraMs());
                 }
             }
-            messenger.sendAll(holders.stream().map(Member::address).toList(), copy);
+            messenger.sendAll(addresses, copy);
         }
 
         /** After those that have it come those that may yet get it. Any that never does will fetch it. */
         private int[] holders() {
-            List<Member> others = new ArrayList<>(tried.subList(1, tried.size()));
-            others.sort(Comparator.comparing((Member holder) -> !synced.contains(holder))
-                    .thenComparing(holder -> HolderChoice.awaitsThird(view) && !takers.contains(holder.address()))
-                    .thenComparing(refusals::containsKey)
-                    .thenComparing(holder -> !Placement.isInNewRack(holder, synced)));
-            int count = ClusterView.COPIES - (self.isActive() ? 1 : 0);
-            return Stream.concat(Stream.of(self), others.stream().limit(count))
-                    .mapToInt(Member::id)
-                    .toArray();
+            List<Member> ranked = new ArrayList<>(tried);
+            ranked.sort((one, other) -> rankOf(one) - rankOf(other));
+            int[] ids = new int[Math.min(ranked.size(), ClusterView.COPIES + (self.isActive() ? 0 : 1))];
+            for (int i = 0; i < ids.length; i++) {
+                ids[i] = ranked.get(i).id();
+            }
+            return ids;
+        }
+
+        private int rankOf(Member holder) {
+            if (holder.id() == self.id()) {
+                return -1;
+            }
+            return synced.contains(holder)
+                    ? 0
+                    : 8
+                            + (HolderChoice.awaitsThird(view) && !takers.contains(holder.address()) ? 4 : 0)
+                            + (!refusals.isEmpty() && refusals.containsKey(holder) ? 2 : 0)
+                            + (Placement.isInNewRack(holder, synced) ? 0 : 1);
         }
 
         private void finish() {

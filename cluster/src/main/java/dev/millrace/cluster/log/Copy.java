@@ -22,8 +22,13 @@ record Copy(BatchId id, int streamId, long retentionMs, long latestTime, Bytes r
     record CopyTaken(BatchId id) {}
 
     /** Follows an unanswered copy down the same connection, so it arrives first only if the copy was lost. */
-    record CopyInquiry(BatchId id) implements Bulk {}
+    record CopyInquiry(BatchId id, boolean isBulky) implements Bulk {}
 
     /** The answer to an inquiry from a holder that is not writing the copy. Any receipt for it has gone before. */
     record CopyWanted(BatchId id) {}
+
+    @Override
+    public boolean isBulky() {
+        return rows.length() >= LEAST_BYTES;
+    }
 }

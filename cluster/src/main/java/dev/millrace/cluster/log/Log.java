@@ -41,7 +41,7 @@ public final class Log {
         view = ticks.view();
         store = new BatchStore(environment);
         cache = new BatchCache(environment.clock(), environment.memory().share(MemoryUse.BATCH_CACHE));
-        batches = new Batches(loop, messenger, view, store, cache);
+        batches = new Batches(environment, messenger, view, store, cache);
         history = new TickStore(environment, messenger, ticks);
         holdUps = new HoldUps(environment, ticks);
         clockWitness = new ClockWitness(view);

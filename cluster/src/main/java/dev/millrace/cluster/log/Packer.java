@@ -3,6 +3,7 @@ package dev.millrace.cluster.log;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.cluster.ticks.Muster;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.BatchId;
 import dev.millrace.cluster.view.Member;
@@ -39,9 +40,6 @@ final class Packer {
 
     /** In tick time. It is well past the time that copying and submitting may take. */
     private static final long DEADLINE_MS = 15_000;
-
-    /** Rounds leave this long before a tick, which most then catch. All nodes' leave together, so they share syncs and wake-ups. */
-    private static final long LEAD_MS = 6;
 
     private static final BitSet NO_REPEATS = new BitSet(0);
 
@@ -147,7 +145,7 @@ final class Packer {
     private void sendRound() {
         roundComing = false;
         long periodMs = ticks.view().topology().tickPeriodMs();
-        nextRoundMs = clock.steadyMs() + periodMs - Math.floorMod(clock.wallMs() + LEAD_MS, periodMs);
+        nextRoundMs = clock.steadyMs() + periodMs - Math.floorMod(clock.wallMs() + Muster.LEAD_MS, periodMs);
         List<OpenBatch> batches = List.copyOf(openByStream.values());
         openByStream.clear();
         batches.forEach(this::send);

@@ -87,7 +87,12 @@ final class Placement {
     }
 
     static boolean isInNewRack(Member member, Collection<Member> others) {
-        return others.stream().noneMatch(other -> other.rack().equals(member.rack()));
+        for (Member other : others) {
+            if (other.rack().equals(member.rack())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static void addStandIns(

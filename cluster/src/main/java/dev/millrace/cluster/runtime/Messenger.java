@@ -199,8 +199,9 @@ public final class Messenger {
             return;
         }
         framesSent++;
-        Traffic traffic =
-                message instanceof Urgent ? Traffic.URGENT : message instanceof Bulk ? Traffic.BULK : Traffic.ORDINARY;
+        Traffic traffic = message instanceof Urgent
+                ? Traffic.URGENT
+                : message instanceof Bulk bulk && bulk.isBulky() ? Traffic.BULK : Traffic.ORDINARY;
         environment.network().send(to, frame, traffic);
     }
 

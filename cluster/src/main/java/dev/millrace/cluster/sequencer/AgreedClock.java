@@ -2,6 +2,7 @@ package dev.millrace.cluster.sequencer;
 
 import dev.millrace.cluster.runtime.Clock;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -10,7 +11,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -91,7 +91,7 @@ final class AgreedClock {
     OptionalLong nowMs(List<String> voters) {
         long ownMs = own.read().timeMs();
         long steadyMs = clock.steadyMs();
-        OptionalLong median = median(voters, ownMs, voter -> estimate(voter, steadyMs).stream());
+        OptionalLong median = median(voters, ownMs, steadyMs, false);
         if (median.isEmpty()) {
             return median;
         }
@@ -104,15 +104,7 @@ final class AgreedClock {
     /** What the voters' clocks show, with the steps that {@link #nowMs} ignores. */
     OptionalLong shownMs(List<String> voters) {
         SteadiedClock.Reading ownReading = own.read();
-        long steadyMs = clock.steadyMs();
-        return median(
-                voters,
-                ownReading.timeMs() + ownReading.heldStepMs(),
-                voter -> estimate(voter, steadyMs).stream()
-                        .map(timeMs -> timeMs
-                                + Objects.requireNonNull(readings.get(voter))
-                                        .getLast()
-                                        .heldStepMs()));
+        return median(voters, ownReading.timeMs() + ownReading.heldStepMs(), clock.steadyMs(), true);
     }
 
     /** Past the tolerance the trust fades, so that time does not jump as the leader's clock drifts off. */
@@ -122,14 +114,23 @@ final class AgreedClock {
     }
 
     /** Of two middle clocks it takes the earlier: time can never go back. */
-    private OptionalLong median(List<String> voters, long ownMs, Function<String, LongStream> timeOf) {
-        long[] times = voters.stream()
-                .flatMapToLong(voter -> voter.equals(self) ? LongStream.of(ownMs) : timeOf.apply(voter))
-                .sorted()
-                .toArray();
-        return times.length <= voters.size() / 2
-                ? OptionalLong.empty()
-                : OptionalLong.of(times[(times.length - 1) / 2]);
+    private OptionalLong median(List<String> voters, long ownMs, long steadyMs, boolean withSteps) {
+        long[] times = new long[voters.size()];
+        int known = 0;
+        for (String voter : voters) {
+            if (voter.equals(self)) {
+                times[known++] = ownMs;
+                continue;
+            }
+            OptionalLong timeMs = estimate(voter, steadyMs);
+            if (timeMs.isPresent()) {
+                long stepMs =
+                        Objects.requireNonNull(readings.get(voter)).getLast().heldStepMs();
+                times[known++] = timeMs.getAsLong() + (withSteps ? stepMs : 0);
+            }
+        }
+        Arrays.sort(times, 0, known);
+        return known <= voters.size() / 2 ? OptionalLong.empty() : OptionalLong.of(times[(known - 1) / 2]);
     }
 
     private long doubtIfJumped(long medianMs, long ownMs, long steadyMs) {
@@ -163,11 +164,14 @@ final class AgreedClock {
     /** Delay only makes a reading too early, so the latest estimate is the best. */
     private OptionalLong estimate(String node, long steadyMs) {
         Deque<Reading> latest = readings.get(node);
-        return latest == null
-                ? OptionalLong.empty()
-                : latest.stream()
-                        .filter(reading -> steadyMs - reading.atMs() < READING_LIFE_MS)
-                        .mapToLong(reading -> reading.wallMinusSteadyMs() + steadyMs)
-                        .max();
+        long bestMs = Long.MIN_VALUE;
+        if (latest != null) {
+            for (Reading reading : latest) {
+                if (steadyMs - reading.atMs() < READING_LIFE_MS) {
+                    bestMs = Math.max(bestMs, reading.wallMinusSteadyMs() + steadyMs);
+                }
+            }
+        }
+        return bestMs == Long.MIN_VALUE ? OptionalLong.empty() : OptionalLong.of(bestMs);
     }
 }

@@ -16,7 +16,6 @@ import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Tick;
-import dev.millrace.cluster.view.Topology;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
@@ -63,6 +62,7 @@ public final class Sequencer implements Root {
     private final Control control;
     private final AgreedClock agreedClock;
     private final Timekeeper timekeeper;
+    private final Cadence cadence;
     private final StepWitness stepWitness;
     private final TableLoads tableLoads;
     private final MemoryAccount.Share.Holding textsAndReplies;
@@ -90,6 +90,7 @@ public final class Sequencer implements Root {
         this.state = state;
         agreedClock = new AgreedClock(environment.clock(), environment.address());
         timekeeper = new Timekeeper(environment.clock());
+        cadence = new Cadence(state.view()::tickPeriodMs);
         stepWitness = new StepWitness(state.view());
         textsAndReplies = environment.memory().share(MemoryUse.CATALOG).newHolding();
         tableLoads = new TableLoads(
@@ -196,10 +197,12 @@ public final class Sequencer implements Root {
     public void take(List<Envelope> envelopes, List<NodeReport> nodeReports, List<Vouch> vouches) {
         noteLeader();
         control.hear(envelopes, nodeReports, vouches);
-        boolean wasIdle = waiting.isEmpty();
         envelopes.forEach(waiting::add);
-        if (wasIdle && !waiting.isEmpty() && consensus != null && consensus.isLeader()) {
-            agreedClock.nowMs(consensus.voters()).ifPresent(agreedMs -> takeTurnWithin(untilNextTickMs(agreedMs)));
+        if (!envelopes.isEmpty() && consensus != null && consensus.isLeader()) {
+            agreedClock.nowMs(consensus.voters()).ifPresent(agreedMs -> {
+                cadence.onArrival(envelopes, agreedMs);
+                takeTurnWithin(untilNextTickMs(agreedMs));
+            });
         }
         for (NodeReport report : nodeReports) {
             agreedClock.observe(report.address(), report.wallMs(), report.heldStepMs());
@@ -246,12 +249,9 @@ public final class Sequencer implements Root {
         }
     }
 
-    /** A tick costs every node something, so between the idle ones there is one only for a submission. */
     private long untilNextTickMs(long agreedMs) {
-        long periodMs = waiting.isEmpty() && !state.instalments().areUnderWay()
-                ? Topology.IDLE_TICK_MS
-                : state.view().tickPeriodMs();
-        return periodMs - Math.floorMod(agreedMs, periodMs);
+        return cadence.untilNextMs(
+                agreedMs, lastTime(), !waiting.isEmpty() || state.instalments().areUnderWay());
     }
 
     private void noteLeader() {
@@ -281,9 +281,13 @@ public final class Sequencer implements Root {
         long periodMs = state.view().tickPeriodMs();
         long agreedMs = agreed.getAsLong();
         long lastTime = lastTime();
-        timekeeper.due(agreedMs, lastTime, periodMs).ifPresent(time -> {
+        OptionalLong due =
+                cadence.holdMs(agreedMs) > 0 ? OptionalLong.empty() : timekeeper.due(agreedMs, lastTime, periodMs);
+        due.ifPresent(dueTime -> {
+            long earliest = cadence.earliestTime(agreedMs);
+            long time = Math.max(dueTime, earliest);
             long shownMs = agreedClock.shownMs(raft.voters()).orElse(agreedMs);
-            propose(raft, time, shownMs, timekeeper.onTick(time, lastTime, agreedMs, shownMs));
+            propose(raft, time, shownMs, timekeeper.onTick(time, lastTime, Math.max(agreedMs, earliest), shownMs));
             if (stepWitness.confirmsStep(time, shownMs)) {
                 agreedClock.believeStep(shownMs);
             }

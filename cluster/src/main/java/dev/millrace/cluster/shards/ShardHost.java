@@ -20,6 +20,7 @@ import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Tick;
+import dev.millrace.engine.Lane;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -68,6 +69,13 @@ public final class ShardHost implements Ticks.Listener {
             Comparator.comparing(ShardId::isForked).thenComparing(ShardId::lane).thenComparingInt(ShardId::partition));
     private final Pulse stallWatch;
     private final CatchUp catchUp = new CatchUp();
+    private final TickNews news;
+    private List<Replica> inOrder = List.of();
+    /** Of the first of those, which are the founding shards. */
+    private List<Lane> foundingLanes = List.of();
+    /** Some replicas have yet to hear of the last tick. */
+    private boolean hasSkipped;
+
     private long layoutVersion = -1;
     private long batchesCameAtMs;
     private long viewMovedAtNanos = Long.MAX_VALUE;
@@ -86,6 +94,7 @@ public final class ShardHost implements Ticks.Listener {
         this.environment = environment;
         this.ticks = ticks;
         this.delivery = delivery;
+        news = new TickNews(ticks.view());
         reruns = new RerunRequests(messenger, environment.clock(), ticks.view(), log.batches(), ownFoldsMs);
         stallWatch = new Pulse(
                 environment.loop(),
@@ -132,6 +141,11 @@ public final class ShardHost implements Ticks.Listener {
             stallWatch.start();
         }
         holdRerunsAfterAbsence();
+        news.onTick(tick);
+        if (!news.isForAll() && layoutVersion == ticks.view().layoutVersion()) {
+            tellThoseConcerned();
+            return;
+        }
         if (tick.changes().stream().anyMatch(Change.TimeSkipped.class::isInstance)) {
             // Nobody had ticks, so no other replica is ahead.
             chaseAtNanos = Long.MIN_VALUE;
@@ -157,7 +171,24 @@ public final class ShardHost implements Ticks.Listener {
         viewMovedAtNanos = nowNanos;
     }
 
+    private void tellThoseConcerned() {
+        hasSkipped = true;
+        boolean toldAny = false;
+        List<Replica> all = inTurn();
+        for (int i = 0; i < all.size(); i++) {
+            ShardRun run = all.get(i).run();
+            if (run == null || i >= foundingLanes.size() || news.concerns(foundingLanes.get(i), run.advancedTo())) {
+                all.get(i).onTick();
+                toldAny = true;
+            }
+        }
+        if (toldAny) {
+            chaseUnlessResting();
+        }
+    }
+
     private void followView() {
+        hasSkipped = false;
         Member self = ticks.self();
         if (self != null && layoutVersion != ticks.view().layoutVersion()) {
             followPlacement(self);
@@ -194,17 +225,24 @@ public final class ShardHost implements Ticks.Listener {
 
     /** The founding shards, and then the forks, a different one first each tick since they compete for turns. */
     private List<Replica> inTurn() {
-        List<Replica> all = new ArrayList<>(replicas.values());
-        int forks = (int) replicas.keySet().stream().filter(ShardId::isForked).count();
+        int forks = inOrder.size() - foundingLanes.size();
+        if (forks == 0) {
+            return inOrder;
+        }
+        List<Replica> all = new ArrayList<>(inOrder);
         Collections.rotate(all.subList(all.size() - forks, all.size()), (int)
-                (-ticks.view().tickIndex() % Math.max(1, forks)));
+                (-ticks.view().tickIndex() % forks));
         return all;
     }
 
     private boolean chaseIfTicksStalled() {
         boolean watches = environment.clock().steadyMs() - batchesCameAtMs < STALL_WATCHED_MS;
         if (watches && ticks.silenceMs() > Chaser.STALLED_AFTER_MS) {
-            chaseUnlessResting();
+            if (hasSkipped) {
+                followView();
+            } else {
+                chaseUnlessResting();
+            }
         }
         return watches;
     }
@@ -260,6 +298,11 @@ public final class ShardHost implements Ticks.Listener {
         replicas.keySet().retainAll(wanted);
         wanted.forEach(shard -> replicas.computeIfAbsent(
                 shard, unused -> new Replica(shard, context, delivery.open(shard), fileOf(shard))));
+        inOrder = List.copyOf(replicas.values());
+        foundingLanes = replicas.keySet().stream()
+                .filter(shard -> !shard.isForked())
+                .map(ShardId::lane)
+                .toList();
         if (first) {
             delivery.discardOthers(wanted);
             CheckpointFile.deleteOthers(environment.disk(), checkpointIo, wanted);

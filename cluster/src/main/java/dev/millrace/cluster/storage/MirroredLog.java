@@ -42,7 +42,7 @@ public final class MirroredLog implements AutoCloseable {
     /** Durable when it returns. */
     public void append(Bytes content) {
         Bytes serial = new ByteWriter(Long.BYTES).putLong(++lastSerial).view();
-        log.append(serial, content);
+        log.appendAtSync(serial, content);
         log.append(serial, content);
         log.sync();
     }

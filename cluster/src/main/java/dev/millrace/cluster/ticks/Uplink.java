@@ -1,8 +1,8 @@
 package dev.millrace.cluster.ticks;
 
 import dev.millrace.cluster.runtime.Environment;
-import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.Reminder;
 import dev.millrace.cluster.ticks.TreeMessages.Upward;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Topology;
@@ -10,13 +10,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** Gathers what this node and its children send up, so that its parent gets about two messages a period from all of them. */
+/** Gathers what this node and its children send up, so that its parent gets a few messages a period from all of them. */
 final class Uplink {
     private static final int MAX_HOPS = 6;
     private static final long REPORT_WAIT_MS = 100;
     private static final long VOUCH_WAIT_MS = 10;
 
-    private final Environment environment;
+    /** The children's batches of one round come within about this part of a period. */
+    private static final int RELAY_WAITS_IN_A_PERIOD = 8;
+
     private final Messenger messenger;
     private final Root root;
     private final Topology topology;
@@ -24,18 +26,17 @@ final class Uplink {
     private final List<Envelope> envelopes = new ArrayList<>();
     private final List<NodeReport> reports = new ArrayList<>();
     private final List<Vouch> vouches = new ArrayList<>();
+    /** Always a timer, as reports go by. Behind a backlog of tasks, a node would seem well while it could not say that it is not. */
+    private final Reminder nextFlush;
+
     private int hops;
-    private Loop.Timer nextFlush = () -> {};
-    private long flushAtMs = Long.MAX_VALUE;
-    private long quietUntilMs;
 
     Uplink(Environment environment, Messenger messenger, Root root, Topology topology, Supplier<String> parent) {
-        this.environment = environment;
         this.messenger = messenger;
         this.root = root;
         this.topology = topology;
         this.parent = parent;
-        quietUntilMs = environment.clock().steadyMs();
+        nextFlush = new Reminder(environment.loop(), environment.clock(), this::flush);
     }
 
     /** For what a child has sent. */
@@ -44,36 +45,33 @@ final class Uplink {
             root.take(message.envelopes(), message.reports(), message.vouches());
         } else if (message.hops() < MAX_HOPS) {
             hops = Math.max(hops, message.hops() + 1);
-            add(message.envelopes(), message.reports(), message.vouches());
+            add(
+                    message.envelopes(),
+                    message.reports(),
+                    message.vouches(),
+                    Math.max(1, topology.tickPeriodMs() / RELAY_WAITS_IN_A_PERIOD));
         }
     }
 
     /** It goes on a later turn of the loop. */
     void add(List<Envelope> moreEnvelopes, List<NodeReport> moreReports, List<Vouch> moreVouches) {
+        add(moreEnvelopes, moreReports, moreVouches, 0);
+    }
+
+    private void add(List<Envelope> moreEnvelopes, List<NodeReport> moreReports, List<Vouch> moreVouches, long waitMs) {
         if (!moreEnvelopes.isEmpty()) {
-            flushWithin(leads() ? 0 : quietUntilMs - environment.clock().steadyMs());
+            nextFlush.ringWithin(waitMs);
         } else if (envelopes.isEmpty()) {
-            flushWithin(moreVouches.isEmpty() ? REPORT_WAIT_MS : VOUCH_WAIT_MS);
+            nextFlush.ringWithin(moreVouches.isEmpty() ? REPORT_WAIT_MS : VOUCH_WAIT_MS);
         }
         vouches.addAll(moreVouches);
         envelopes.addAll(moreEnvelopes);
         reports.addAll(moreReports);
     }
 
-    /** Always by a timer, as reports go. Behind a backlog of tasks, a node would seem well while it could not say that it is not. */
-    private void flushWithin(long waitMs) {
-        long atMs = environment.clock().steadyMs() + Math.max(0, waitMs);
-        if (atMs < flushAtMs) {
-            flushAtMs = atMs;
-            nextFlush.cancel();
-            nextFlush = environment.loop().schedule(Math.max(0, waitMs), this::flush);
-        }
-    }
-
     /** With no parent it all goes, since the senders try again. */
     private void flush() {
         Upward gathered = new Upward(hops, List.copyOf(envelopes), List.copyOf(reports), List.copyOf(vouches));
-        flushAtMs = Long.MAX_VALUE;
         vouches.clear();
         envelopes.clear();
         reports.clear();
@@ -82,9 +80,6 @@ final class Uplink {
             root.take(gathered.envelopes(), gathered.reports(), gathered.vouches());
         } else if (!parent.get().equals(messenger.address())) {
             sendUp(gathered);
-        }
-        if (!gathered.envelopes().isEmpty()) {
-            quietUntilMs = environment.clock().steadyMs() + topology.tickPeriodMs() / 2;
         }
     }
 

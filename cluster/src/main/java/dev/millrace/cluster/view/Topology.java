@@ -2,7 +2,9 @@ package dev.millrace.cluster.view;
 
 import dev.millrace.engine.Lane;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -31,6 +33,7 @@ public final class Topology {
     private final LayoutCache<Racks> racks;
     private final LayoutCache<Set<Integer>> owners;
     private final LayoutCache<Turns> turns;
+    private final LayoutCache<Map<Integer, String>> primaries;
 
     Topology(ClusterView view) {
         this.view = view;
@@ -43,6 +46,7 @@ public final class Topology {
                 () -> view.shards().stream()
                         .flatMap(shard -> view.replicas(shard.partition()).stream())
                         .collect(Collectors.toSet()));
+        primaries = new LayoutCache<>(view, HashMap::new);
         turns = new LayoutCache<>(view, () -> Turns.shareOut(view, relays()));
     }
 
@@ -70,10 +74,13 @@ public final class Topology {
 
     /** The replica that subscribers should follow first, and that is sent partials first. Empty while there is none. */
     public String primaryOf(ShardId shard) {
-        return view.replicaMembers(shard.partition()).stream()
+        return primaries.get().computeIfAbsent(shard.partition(), this::choosePrimary);
+    }
+
+    private String choosePrimary(int partition) {
+        return view.replicaMembers(partition).stream()
                 .min(Comparator.comparing((Member member) -> !member.up())
-                        .thenComparing(
-                                member -> turnOf(member.address(), new ShardId(Lane.WHOLE_SECONDS, shard.partition())))
+                        .thenComparing(member -> turnOf(member.address(), new ShardId(Lane.WHOLE_SECONDS, partition)))
                         .thenComparing(view::isDegraded))
                 .map(Member::address)
                 .orElse("");

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Builds each {@link Codec} from its type, once. */
 final class DerivedCodecs {
@@ -45,42 +46,87 @@ final class DerivedCodecs {
 
     private static Codec<?> derive(Type type) {
         if (type instanceof ParameterizedType list && list.getRawType() == List.class) {
-            return listOf(of(list.getActualTypeArguments()[0]));
+            return new ListCodec(of(list.getActualTypeArguments()[0]));
         } else if (type instanceof Class<?> choice && choice.isEnum()) {
             List<Object> constants = List.of((Object[]) choice.getEnumConstants());
             return codec((value, out) -> out.putUnsigned(constants.indexOf(value)), in -> pick(constants, in));
         } else if (type instanceof Class<?> record && record.isRecord()) {
             return new RecordCodec(record);
         } else if (type instanceof Class<?> sealed && sealed.isSealed()) {
-            return oneOf(List.of(sealed.getPermittedSubclasses()));
+            return new ChoiceCodec(sealed);
         }
         throw new IllegalArgumentException("no codec for " + type);
     }
 
-    private static Codec<List<Object>> listOf(Codec<Object> element) {
-        return codec(
-                (values, out) -> {
-                    out.putUnsigned(values.size());
-                    values.forEach(value -> element.write(value, out));
-                },
-                in -> {
-                    Object[] values = new Object[in.getCount()];
-                    Arrays.setAll(values, index -> element.read(in));
-                    return List.of(values);
-                });
+    private record ListCodec(Codec<Object> element) implements Codec<List<Object>> {
+        @Override
+        public void write(List<Object> values, ByteWriter out) {
+            int size = values.size();
+            out.putUnsigned(size);
+            if (size > 0) {
+                for (Object value : values.toArray()) {
+                    element.write(value, out);
+                }
+            }
+        }
+
+        @Override
+        public List<Object> read(ByteReader in) {
+            Object[] values = new Object[in.getCount()];
+            for (int i = 0; i < values.length; i++) {
+                values[i] = element.read(in);
+            }
+            return List.of(values);
+        }
     }
 
-    /** Looks its cases up at each use, which lets a type contain itself. */
-    private static Codec<Object> oneOf(List<Class<?>> cases) {
-        return codec(
-                (value, out) -> {
-                    int index = 0;
-                    while (!cases.get(index).isInstance(value)) {
-                        index++;
-                    }
-                    of(cases.get(index)).write(value, out.putUnsigned(index));
-                },
-                in -> in.getNested(of(pick(cases, in))));
+    /** A sealed type is the position of its case, and then that. */
+    private static final class ChoiceCodec implements Codec<Object> {
+        private final List<Case> cases;
+
+        ChoiceCodec(Class<?> sealed) {
+            cases = Arrays.stream(sealed.getPermittedSubclasses())
+                    .map(Case::new)
+                    .toList();
+        }
+
+        @Override
+        public void write(Object value, ByteWriter out) {
+            int index = 0;
+            while (!cases.get(index).type.isInstance(value)) {
+                index++;
+            }
+            cases.get(index).codec().write(value, out.putUnsigned(index));
+        }
+
+        @Override
+        public Object read(ByteReader in) {
+            return in.getNested(pick(cases, in).codec());
+        }
+    }
+
+    /** Its codec is looked up at the first use, which lets a type contain itself. */
+    private static final class Case {
+        final Class<?> type;
+        private volatile @Nullable Codec<Object> codec;
+
+        Case(Class<?> type) {
+            this.type = type;
+        }
+
+        Codec<Object> codec() {
+            Codec<Object> known = codec;
+            if (known == null) {
+                known = of(type);
+                codec = known;
+            }
+            return known;
+        }
+
+        @Override
+        public String toString() {
+            return type.toString();
+        }
     }
 
     private static <T> T pick(List<T> choices, ByteReader in) {
@@ -100,7 +146,9 @@ final class DerivedCodecs {
 
     private static int[] readInts(ByteReader in) {
         int[] values = new int[in.getCount()];
-        Arrays.setAll(values, index -> (int) in.getSigned());
+        for (int i = 0; i < values.length; i++) {
+            values[i] = (int) in.getSigned();
+        }
         return values;
     }
 
@@ -113,7 +161,9 @@ final class DerivedCodecs {
 
     private static long[] readLongs(ByteReader in) {
         long[] values = new long[in.getCount()];
-        Arrays.setAll(values, index -> in.getSigned());
+        for (int i = 0; i < values.length; i++) {
+            values[i] = in.getSigned();
+        }
         return values;
     }
 

@@ -39,10 +39,13 @@ final class Link {
         queue = new FrameQueue(budget);
     }
 
-    void send(Bytes frame) {
+    /** An urgent frame does not wait for the rest of the turn, which may be long: a tick is passed on before it is acted on. */
+    void send(Bytes frame, boolean isUrgent) {
         usedLately = true;
         queue.offer(frame);
-        if (channel != null) {
+        if (channel != null && isUrgent) {
+            flush();
+        } else if (channel != null) {
             flushSoon();
         } else if (!dialling) {
             dialling = true;

@@ -53,14 +53,14 @@ final class Links {
         this.tls = tls;
     }
 
-    void send(String to, Bytes frame) {
+    void send(String to, Bytes frame, boolean isUrgent) {
         Link link = byPeer.get(to);
         if (link == null) {
             Address peer = Address.parse(to);
             link = new Link(loop, (handler, then) -> dial(peer, handler, then), budget);
             byPeer.put(to, link);
         }
-        link.send(frame);
+        link.send(frame, isUrgent);
     }
 
     void closeIdle() {

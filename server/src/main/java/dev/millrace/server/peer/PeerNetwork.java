@@ -75,9 +75,9 @@ public final class PeerNetwork implements Network {
     public void send(String to, Bytes frame, Traffic traffic) {
         check(frame);
         switch (traffic) {
-            case URGENT -> urgent.send(to, frame);
-            case ORDINARY -> ordinary.send(to, frame);
-            case BULK -> bulkLoop.execute(() -> bulk.send(to, frame));
+            case URGENT -> urgent.send(to, frame, true);
+            case ORDINARY -> ordinary.send(to, frame, false);
+            case BULK -> bulkLoop.execute(() -> bulk.send(to, frame, false));
         }
     }
 

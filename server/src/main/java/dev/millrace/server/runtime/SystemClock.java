@@ -1,14 +1,16 @@
 package dev.millrace.server.runtime;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.millrace.cluster.runtime.Clock;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 public final class SystemClock implements Clock {
     /** Looking it up costs more than reading it, and loading it is left until it is needed. */
     private static final class Threads {
         static final ThreadMXBean BEAN = ManagementFactory.getThreadMXBean();
+        static final OperatingSystemMXBean PROCESS = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     }
 
     @Override
@@ -23,11 +25,7 @@ public final class SystemClock implements Clock {
 
     @Override
     public long cpuMs() {
-        return ProcessHandle.current()
-                .info()
-                .totalCpuDuration()
-                .orElse(Duration.ZERO)
-                .toMillis();
+        return TimeUnit.NANOSECONDS.toMillis(Threads.PROCESS.getProcessCpuTime());
     }
 
     @Override

@@ -1,0 +1,68 @@
+package dev.millrace.cluster.sequencer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.ticks.Envelope;
+import dev.millrace.cluster.view.BatchId;
+import dev.millrace.cluster.view.Submission;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CadenceTest {
+    private final Cadence cadence = new Cadence(() -> 10);
+
+    @Test
+    void aTickComesAsSoonAsItsRoundIsAllThere() {
+        arrive(1010, 1, 2, 3);
+        arrive(1019, 1);
+        assertThat(cadence.untilNextMs(1019, 1011, true)).isEqualTo(6);
+        arrive(1021, 2);
+        assertThat(cadence.untilNextMs(1021, 1011, true)).isEqualTo(4);
+        arrive(1022, 3);
+        assertThat(cadence.untilNextMs(1022, 1011, true)).isZero();
+        assertThat(cadence.earliestTime(1022)).isEqualTo(1023);
+    }
+
+    @Test
+    void anEarlyRoundWaitsForItsTimeSoThatTheTickClosesWindows() {
+        arrive(990, 1, 2);
+        arrive(999, 1, 2);
+        assertThat(cadence.untilNextMs(999, 991, true)).isEqualTo(1);
+    }
+
+    @Test
+    void aSenderThatStopsIsWaitedForOnce() {
+        arrive(1010, 1, 2);
+        arrive(1020, 1);
+        assertThat(cadence.holdMs(1020)).isEqualTo(5);
+        assertThat(cadence.holdMs(1025)).isZero();
+        arrive(1030, 1);
+        assertThat(cadence.holdMs(1030)).isZero();
+    }
+
+    /** Otherwise the slowest sender would stay a tick behind for good. */
+    @Test
+    void aBatchThatJustMissedItsTickDoesNotStandInForItsSendersNext() {
+        arrive(1010, 1);
+        arrive(1012, 2);
+        assertThat(cadence.untilNextMs(1012, 1011, true)).isEqualTo(8);
+        arrive(1020, 1);
+        assertThat(cadence.holdMs(1020)).isEqualTo(5);
+    }
+
+    @Test
+    void aQuietClusterTicksAtOnceForASubmissionAndOtherwiseSeldom() {
+        assertThat(cadence.untilNextMs(1023, 1000, false)).isEqualTo(27);
+        arrive(1023, 1);
+        assertThat(cadence.untilNextMs(1023, 1000, true)).isZero();
+    }
+
+    private void arrive(long timeMs, int... senders) {
+        for (int sender : senders) {
+            Submission.DurableBatch batch =
+                    new Submission.DurableBatch(new BatchId(sender, timeMs), 0, 0, new int[0], List.of(), 0);
+            cadence.onArrival(
+                    List.of(new Envelope(sender, timeMs, 0, new Submission.SyncedBatch(batch, new int[0]))), timeMs);
+        }
+    }
+}
