@@ -138,6 +138,24 @@ tests:
               summary: A query or alarm has stopped
               description: Read the reason in 'millrace status', and replace or drop the query
 
+  - interval: 15s
+    input_series:
+      - series: 'millrace_sinks{job="millrace",instance="a",state="paused"}'
+        values: '1x40'
+      - series: 'millrace_sinks{job="millrace",instance="a",state="failing"}'
+        values: '0x24 1x15'
+    alert_rule_test:
+      - alertname: MillraceSinkNotDelivering
+        eval_time: 5m
+        exp_alerts: []
+      - alertname: MillraceSinkNotDelivering
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: millrace, severity: page}
+            exp_annotations:
+              summary: A sink is not delivering its results
+              description: Read the cause in 'millrace status' or SHOW SINKS
+
   # At Prometheus's default scrape interval. No sample falls on an evaluation, as none does in a real server.
   - interval: 61s
     input_series:

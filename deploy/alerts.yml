@@ -65,6 +65,14 @@ groups:
           summary: A node is down, or none answers
           description: Restart it, or declare it lost
 
+      - alert: MillraceSinkNotDelivering
+        expr: max by (job) (millrace_sinks{state=~"failing|behind|waiting"}) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: A sink is not delivering its results
+          description: Read the cause in 'millrace status' or SHOW SINKS
+
       - alert: MillraceQueryStopped
         expr: max by (job) (millrace_queries_stopped) > 0
         labels: {severity: page}

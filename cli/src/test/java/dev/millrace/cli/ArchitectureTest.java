@@ -27,7 +27,7 @@ class ArchitectureTest {
     private static final List<String> CLUSTER_LAYERS = Stream.of(
                     "runtime storage view consensus ticks placement sequencer control",
                     "log admission coverage fold tables reruns routing",
-                    "results delivery derived shards alarms definitions status overview backup archive access")
+                    "results delivery derived shards alarms sinks definitions status overview backup archive access")
             .flatMap(line -> Stream.of(line.split(" ")))
             .map(name -> "cluster." + name)
             .toList();

@@ -20,6 +20,7 @@ import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.sequencer.Sequencer;
+import dev.millrace.cluster.sinks.Receivers;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.status.Vitals;
 import dev.millrace.cluster.tables.TableVersion;
@@ -54,11 +55,16 @@ public final class Node implements Backend {
     private final SelfReport self;
     private final List<String> joinAddresses;
 
+    /** A node whose sinks reach nobody. */
     public Node(Environment environment, NodeOptions options) {
+        this(environment, options, Receivers.UNREACHABLE);
+    }
+
+    public Node(Environment environment, NodeOptions options, Receivers receivers) {
         this.environment = environment;
         joinAddresses = options.join();
         DataFolder.keepReserve(environment.disk(), environment.diskAccount());
-        parts = new Parts(environment, options);
+        parts = new Parts(environment, options, receivers);
         self = new SelfReport(environment, options, parts);
         parts.ticks.start(self::make);
     }
@@ -233,6 +239,7 @@ public final class Node implements Backend {
                 parts.log.recordsLate(),
                 parts.log.recordsRejected(),
                 parts.delays,
+                parts.sinks.counts(),
                 environment.timings())));
     }
 

@@ -31,6 +31,8 @@ import dev.millrace.cluster.sequencer.DefinitionTexts;
 import dev.millrace.cluster.sequencer.Sequencer;
 import dev.millrace.cluster.sequencer.SequencerState;
 import dev.millrace.cluster.shards.ShardHost;
+import dev.millrace.cluster.sinks.Receivers;
+import dev.millrace.cluster.sinks.SinkHost;
 import dev.millrace.cluster.status.DelayMeter;
 import dev.millrace.cluster.status.EventLog;
 import dev.millrace.cluster.status.StandingChanges;
@@ -60,6 +62,7 @@ final class Parts {
     final ShardHost shards;
     final Delivery delivery;
     final Derivers derivers;
+    final SinkHost sinks;
 
     // Clients' other calls.
     final SqlRequests sql;
@@ -77,7 +80,7 @@ final class Parts {
     final DelayMeter delays;
     final EventLog eventLog;
 
-    Parts(Environment environment, NodeOptions options) {
+    Parts(Environment environment, NodeOptions options, Receivers receivers) {
         messenger = new Messenger(environment);
         SequencerState state = new SequencerState();
         control = new Controllers(environment.clock(), messenger, state.view(), options.shardBudget());
@@ -115,6 +118,7 @@ final class Parts {
         derivers = new Derivers(environment, ticks, delivery, entrance, tables);
         alarms = new RaisedAlarms(environment, messenger, ticks, delivery);
 
+        sinks = new SinkHost(environment, ticks, delivery, alarms, receivers);
         timedProducers = new TimedProducers(environment.clock(), ticks.view());
         slowness = new SlownessMeter(environment, messenger, ticks, log.history()::syncMs);
         sql = new SqlRequests(environment, ticks, new DefinitionTexts(messenger, ticks, sequencer));
@@ -122,7 +126,7 @@ final class Parts {
         delays = new DelayMeter(environment.clock());
         eventLog = new EventLog(ticks);
         // They hear each tick in this order.
-        Stream.of(tables, eventLog, admission, ownBatches, combiner, shards, derivers)
+        Stream.of(tables, eventLog, admission, ownBatches, combiner, shards, derivers, sinks)
                 .forEach(ticks::addListener);
 
         consensus = sequencer.start(

@@ -37,7 +37,8 @@ public enum ErrorCode {
     /** A node was told to found a cluster, and already belongs to one. */
     CLUSTER_EXISTS(409, false),
     /** See {@link Condition.After}. Nothing was applied. */
-    OUT_OF_ORDER(409, true);
+    OUT_OF_ORDER(409, true),
+    UNKNOWN_SINK(404, false);
 
     private final int httpStatus;
     private final boolean retryable;

@@ -113,6 +113,12 @@ public final class Limits {
 
     public static final int TOKENS = 10_000;
 
+    public static final int SINKS = 256;
+    /** In one request: enough to drop, create and pause every sink. */
+    public static final int SINK_STATEMENTS = 3 * SINKS;
+    /** Of a sink's URL, and of its authorization. */
+    public static final int SINK_OPTION_CHARS = 8192;
+
     /** Past this, entries of the audit record move from the voters' memory to the log. */
     public static final int AUDIT_CHARS = 8 << 20;
 

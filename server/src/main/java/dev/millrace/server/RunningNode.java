@@ -16,6 +16,7 @@ import dev.millrace.server.http.UnreadRequests;
 import dev.millrace.server.peer.PeerNetwork;
 import dev.millrace.server.runtime.FileDisk;
 import dev.millrace.server.runtime.GivingWay;
+import dev.millrace.server.runtime.HttpReceivers;
 import dev.millrace.server.runtime.NettyLoop;
 import dev.millrace.server.runtime.Pools;
 import dev.millrace.server.runtime.Sockets;
@@ -92,7 +93,7 @@ public final class RunningNode implements AutoCloseable {
                         2 * memory.indivisiblePieceBytes()),
                 diskPool);
         loop.execute(() -> {
-            Node made = new Node(environment, config.toOptions(means.shardBudget()));
+            Node made = new Node(environment, config.toOptions(means.shardBudget()), new HttpReceivers());
             made.beReadyOnlyWhen(warm::isDone);
             http.serve(identity == null ? new OpenGate(made) : made.newTokenGate(identity.firstToken()));
             Stream.of(httpLoops, producerLoop)

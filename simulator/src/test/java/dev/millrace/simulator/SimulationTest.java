@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.simulator.history.Allowance;
 import dev.millrace.simulator.history.ShardEvents;
+import dev.millrace.simulator.workload.Workload;
 import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -19,7 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
     static LongStream quickSet() {
-        return LongStream.rangeClosed(1, 30);
+        return LongStream.concat(
+                LongStream.rangeClosed(1, 30), LongStream.range(0, 10).map(seed -> Workload.FIRST_WIDER_SEED + seed));
     }
 
     @Execution(ExecutionMode.CONCURRENT)

@@ -20,7 +20,9 @@ public sealed interface Inquiry
         TABLE,
 
         /** Likewise: as a subject it is a query. */
-        ALARM
+        ALARM,
+        /** Only for listing. */
+        SINK
     }
 
     /** Something in the catalog. With no kind, a stream goes before a query of the same name. */

@@ -10,6 +10,7 @@ import dev.millrace.sql.plan.Flavour;
 import dev.millrace.sql.plan.OwnTime;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.ResultSchema;
+import dev.millrace.sql.plan.SinkTarget;
 import dev.millrace.sql.plan.StoredPlan;
 import java.util.List;
 import java.util.Objects;
@@ -31,7 +32,9 @@ public sealed interface Statement
                 Statement.DropWithReaders,
                 Statement.RepeatQuery,
                 Statement.Guarded,
-                Statement.HandleAlarm {
+                Statement.HandleAlarm,
+                Statement.CreateSink,
+                Statement.OrderSink {
 
     int line();
 
@@ -118,4 +121,18 @@ public sealed interface Statement
     /** ACKNOWLEDGE, SHELVE or CLEAR ALARM. It is valid only for an alarm whose results have this checksum. */
     record HandleAlarm(Name name, int line, String text, int resultsChecksum, AlarmAction action)
             implements Statement {}
+
+    /** It keeps no text, since that has the secret. */
+    record CreateSink(Name name, int line, Name query, SinkTarget target, boolean replaces, boolean ifAbsent)
+            implements Statement {}
+
+    /** ALTER SINK or DROP SINK. */
+    record OrderSink(Name name, int line, Verb verb, boolean ifPresent) implements Statement {
+        /** Stored by position, so new ones go last. */
+        public enum Verb {
+            PAUSE,
+            RESUME,
+            DROP
+        }
+    }
 }

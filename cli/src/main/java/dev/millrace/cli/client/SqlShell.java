@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -21,6 +22,7 @@ import org.jline.reader.ParsedLine;
 import org.jline.reader.Parser;
 import org.jline.reader.UserInterruptException;
 import org.jline.reader.impl.DefaultParser;
+import org.jline.reader.impl.history.DefaultHistory;
 import org.jline.terminal.TerminalBuilder;
 
 /** Reads statements from a terminal, with editing, history and completion. Each entry is one request. */
@@ -70,6 +72,7 @@ final class SqlShell {
                 .terminal(terminal)
                 .parser(new Statements())
                 .completer((unused, line, candidates) -> words().forEach(word -> candidates.add(new Candidate(word))))
+                .history(new HistoryWithoutSecrets())
                 .variable(LineReader.HISTORY_FILE, history)
                 .variable(LineReader.SECONDARY_PROMPT_PATTERN, "      ... ")
                 .option(LineReader.Option.DISABLE_EVENT_EXPANSION, true)
@@ -164,6 +167,18 @@ final class SqlShell {
         @Override
         public boolean isEscapeChar(char character) {
             return false;
+        }
+    }
+
+    /** The statement that creates a sink may hold its secret, which must not reach a file. */
+    private static final class HistoryWithoutSecrets extends DefaultHistory {
+        private static final Pattern OF_SINK = Pattern.compile("(?is)\\bsink\\b.*\\b(url|authorization)\\b");
+
+        @Override
+        public void add(Instant time, String entry) {
+            if (!OF_SINK.matcher(entry).find()) {
+                super.add(time, entry);
+            }
         }
     }
 }

@@ -64,6 +64,10 @@ final class Definitions {
             return new Definition.OfRepeat(repeat);
         } else if (statement instanceof Statement.HandleAlarm handle) {
             return new Definition.OfAction(handle);
+        } else if (statement instanceof Statement.CreateSink sink) {
+            return new Definition.OfSink(sink);
+        } else if (statement instanceof Statement.OrderSink order) {
+            return new Definition.OfSinkOrder(order);
         } else if (statement instanceof Statement.PurgeQuery purge) {
             return new Definition.OfPurge(purge);
         } else if (statement instanceof Statement.DropWithReaders drop) {

@@ -42,7 +42,8 @@ record Inventory(
         Map<String, QueryStop> stops,
         Map<Long, QueryInfo> beforeMoves,
         Set<Long> forkedIds,
-        Set<Name> shadowed) {
+        Set<Name> shadowed,
+        List<ListedSink> sinks) {
     static Inventory of(ClusterView view) {
         Catalog catalog = view.catalog();
         NavigableMap<Integer, StreamInfo> streams = new TreeMap<>();
@@ -85,7 +86,8 @@ record Inventory(
                 stops,
                 beforeMoves,
                 forkedIds,
-                shadowed);
+                shadowed,
+                ListedSink.allIn(view));
     }
 
     /** A query gets a new id when it moves, which must not change its place in a listing. */

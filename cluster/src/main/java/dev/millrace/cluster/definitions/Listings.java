@@ -34,6 +34,7 @@ final class Listings {
             case STREAM -> streams(chosen(withKey(false, inventory), StreamInfo::name, show), inventory);
             case TABLE -> tables(chosen(withKey(true, inventory), StreamInfo::name, show));
             case QUERY -> queries(chosen(inventory.queries(), QueryInfo::name, show), inventory);
+            case SINK -> ListedSink.listingOf(chosen(inventory.sinks(), ListedSink::name, show));
             case ALARM -> queries(chosen(alarms(inventory), QueryInfo::name, show), inventory);
         };
     }

@@ -91,6 +91,7 @@ final class Script {
         }
         turns.sort(Comparator.comparingInt(Turn::depth).thenComparingInt(Turn::schemaVersion));
         turns.forEach(turn -> turn.add.run());
+        inventory.sinks().forEach(script::add);
         return script;
     }
 
@@ -127,6 +128,15 @@ final class Script {
 
     private void create(QueryInfo query) {
         lines.add(new Line(new Inquiry.Subject(Inquiry.Kind.QUERY, query.name()), null));
+    }
+
+    /** One whose query is gone could not be created again. */
+    private void add(ListedSink listed) {
+        QueryInfo query = queriesByKey.get(listed.sink().query().key());
+        if (query != null && listed.sink().canFollow(query)) {
+            listed.statements()
+                    .forEach(text -> lines.add(new Line(new Inquiry.Subject(Inquiry.Kind.SINK, listed.name()), text)));
+        }
     }
 
     /** Each column follows the queries that were written without it. */

@@ -130,6 +130,10 @@ public final class SqlRequests {
             if (statements.stream().anyMatch(Statement.WriteRows.class::isInstance)) {
                 request.caller().require(Role.INGEST);
             }
+            if (statements.stream()
+                    .anyMatch(each -> each instanceof Statement.CreateSink || each instanceof Statement.OrderSink)) {
+                request.caller().require(Role.ADMIN);
+            }
         } catch (MillraceException error) {
             if (request.number() != null && known.wasRead() && request.caller().has(Role.DEFINE)) {
                 return () -> refuseForGood(request, error, viewIsFresh);

@@ -11,4 +11,9 @@ public interface Subscriber {
     default boolean isUser() {
         return true;
     }
+
+    /** A sink hears all that a user would, but no crowd of users may keep it out. */
+    default boolean mayBeRefused() {
+        return isUser();
+    }
 }

@@ -80,7 +80,7 @@ final class Subscriptions implements Ticks.Listener {
         List<Start> starts;
         try {
             starts = Start.resolve(cursors, view);
-            if (subscriber.isUser()) {
+            if (subscriber.mayBeRefused()) {
                 checkRoomFor(starts.size() + awaited.forgotten().size());
             }
         } catch (MillraceException e) {

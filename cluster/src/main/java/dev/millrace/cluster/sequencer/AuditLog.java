@@ -238,6 +238,12 @@ public final class AuditLog {
                     "purge_query",
                     Objects.requireNonNull(view.catalog().query(purged.queryId()))
                             .name());
+        } else if (change instanceof Change.SinkDefined defined) {
+            return new Deed("create_sink", defined.sink().name());
+        } else if (change instanceof Change.SinkPaused paused) {
+            return new Deed(paused.paused() ? "pause_sink" : "resume_sink", paused.sink());
+        } else if (change instanceof Change.SinkDropped dropped) {
+            return new Deed("drop_sink", dropped.sink());
         } else if (change instanceof Change.TokenChanged changed) {
             return new Deed(
                     changed.token().isLive() ? "create_token" : "revoke_token",

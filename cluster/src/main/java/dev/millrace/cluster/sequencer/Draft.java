@@ -21,6 +21,9 @@ import java.util.stream.Stream;
 
 /** Checks one request's statements against the catalog and each other, without changing anything. */
 final class Draft {
+    static final String EXISTS_ALREADY = "it exists already, and is left as it is";
+    static final String DOES_NOT_EXIST = "it does not exist, so nothing was dropped";
+
     /** A change, and the statement that asks for it. */
     record Step(Change change, String text) {}
 
@@ -43,6 +46,7 @@ final class Draft {
     private final QueryDrafts queries;
     private final TableDrafts tables;
     private final DerivedDrafts derived;
+    private final SinkDrafts sinks;
     private final boolean dropsOrphans;
     private final LateStarts lateStarts;
     /** How many more definitions belong to a statement that its guard has stopped. */
@@ -55,6 +59,7 @@ final class Draft {
         streams = new StreamDrafts(view, registry, time, steps::add);
         derived = new DerivedDrafts(view, streams, steps::add);
         queries = new QueryDrafts(view, registry, streams, derived, time, steps::add);
+        sinks = new SinkDrafts(view, queries, steps::add);
         lateStarts = new LateStarts(view);
         tables = new TableDrafts(view, streams, steps::add);
     }
@@ -93,6 +98,10 @@ final class Draft {
             results.add(new StatementResult(queries.handle(action.statement()).written(), null, null));
         } else if (definition instanceof Definition.OfPurge purge) {
             results.add(new StatementResult(queries.purge(purge.statement()).written(), null, null));
+        } else if (definition instanceof Definition.OfSink sink) {
+            results.add(sinks.create(sink.statement()));
+        } else if (definition instanceof Definition.OfSinkOrder order) {
+            results.add(sinks.order(order.statement()));
         } else if (definition instanceof Definition.OfRefusal refusal) {
             throw refusal.refused().toException();
         } else {
@@ -130,10 +139,7 @@ final class Draft {
         boolean exists = guard.ofQuery() ? query != null : streams.has(guard.name());
         if (exists != guard.mustExist()) {
             results.add(new StatementResult(guard.name().written(), query == null ? null : query.startsAt(), null)
-                    .withNotice(
-                            exists
-                                    ? "it exists already, and is left as it is"
-                                    : "it does not exist, so nothing was dropped"));
+                    .withNotice(exists ? EXISTS_ALREADY : DOES_NOT_EXIST));
         }
         return exists == guard.mustExist();
     }
@@ -160,7 +166,8 @@ final class Draft {
                 dropped.name().written(),
                 null,
                 endsAt,
-                null,
+                sinks.noticeOfDrop(
+                        Stream.concat(Stream.of(name), readers.stream()).toList()),
                 cascade ? readers.stream().map(Name::written).toList() : null,
                 null,
                 null);
@@ -191,7 +198,8 @@ final class Draft {
         return StatementResult.ofDroppedStream(
                         stream.name().written(),
                         readers.stream().map(Name::written).toList())
-                .about(stream);
+                .about(stream)
+                .withNotice(sinks.noticeOfDrop(readers));
     }
 
     private static StatementResult resultOf(StreamInfo stream) {

@@ -155,6 +155,9 @@ public final class Instalments {
         for (Definition statement : statements) {
             if (statement instanceof Definition.OfQuery query) {
                 queryKeys.add(query.name().key());
+            } else if (statement instanceof Definition.OfSink sink) {
+                queryKeys.add(sink.statement().query().key());
+                guardsQueries = true;
             }
             guardsQueries |= statement instanceof Definition.OfGuard guarded
                     && guarded.guard().ofQuery();
@@ -294,6 +297,9 @@ public final class Instalments {
             return stream.statement().name().key();
         } else if (statement instanceof Definition.OfGuard guarded) {
             return guarded.guard().ofQuery() ? "" : guarded.guard().name().key();
+        } else if (statement instanceof Definition.OfSink || statement instanceof Definition.OfSinkOrder) {
+            // Other requests about sinks wait meanwhile, so these cannot come to be refused.
+            return "";
         } else if (statement instanceof Definition.OfAlteration alteration) {
             return alteration.statement().name().key();
         }

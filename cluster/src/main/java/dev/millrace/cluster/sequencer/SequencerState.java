@@ -338,6 +338,10 @@ public final class SequencerState {
             view.shardMap().leases().renew(renewal, this::make);
         } else if (submission instanceof Submission.Unfoldable unfoldable) {
             SplitRule.stopsFor(unfoldable, view).forEach(stop -> registry.stop(stop, this::make));
+        } else if (submission instanceof Submission.MoveSink move) {
+            return view.sinks().move(move, this::make);
+        } else if (submission instanceof Submission.FailSink failure) {
+            view.sinks().fail(failure, this::make);
         } else if (submission instanceof Submission.Recall recall) {
             return judge.recall(recall, view.time());
         } else if (submission instanceof Submission.SyncedBatch) {

@@ -240,6 +240,7 @@ public final class StatusService {
         problems.addAll(sequencer.awaitedSources());
         sequencer.clockProblem().ifPresent(problems::add);
         problems.addAll(StoppedQueries.problems(view.catalog()));
+        problems.addAll(view.sinks().problems());
         problems.addAll(culprits.problems());
         problems.addAll(culprits.adviceOnStuck(control.stuckForks()));
         return problems;

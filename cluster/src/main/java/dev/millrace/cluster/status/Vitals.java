@@ -1,6 +1,7 @@
 package dev.millrace.cluster.status;
 
 import dev.millrace.cluster.runtime.Timings;
+import dev.millrace.cluster.sinks.SinkHost;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
@@ -29,6 +30,7 @@ public record Vitals(
         long recordsLate,
         long recordsRejected,
         DelayMeter.Counts resultDelays,
+        SinkHost.Counts sinks,
         Timings timings) {
 
     public static Vitals of(
@@ -38,6 +40,7 @@ public record Vitals(
             long recordsLate,
             long recordsRejected,
             DelayMeter delays,
+            SinkHost.Counts sinks,
             Timings timings) {
         ClusterView view = ticks.view();
         List<Member> active = view.topology().active();
@@ -54,6 +57,7 @@ public record Vitals(
                 recordsLate,
                 recordsRejected,
                 delays.counts(),
+                sinks,
                 timings);
     }
 }

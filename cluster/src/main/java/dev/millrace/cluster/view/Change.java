@@ -4,6 +4,7 @@ import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
+import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.AlarmAction;
@@ -83,7 +84,12 @@ public sealed interface Change
                 Change.LossToldFrom,
                 Change.DelaysKept,
                 Change.LeaseRenewed,
-                Change.ReducersChosen {
+                Change.ReducersChosen,
+                Change.SinkDefined,
+                Change.SinkDropped,
+                Change.SinkPaused,
+                Change.SinkMoved,
+                Change.SinkFailed {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -330,4 +336,15 @@ public sealed interface Change
      * {@link LossNamed#after} are in the log, but nobody had seen them commit, so a successor may have made others.
      */
     record LossToldFrom(long at, long from) implements Change {}
+
+    /** Adds the sink, or replaces the one with its name. */
+    record SinkDefined(Sink sink) implements Change {}
+
+    record SinkDropped(Name sink) implements Change {}
+
+    record SinkPaused(Name sink, boolean paused) implements Change {}
+
+    record SinkMoved(Name sink, Sink.Progress progress) implements Change {}
+
+    record SinkFailed(Name sink, long time, String cause) implements Change {}
 }

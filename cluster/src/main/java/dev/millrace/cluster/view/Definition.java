@@ -25,7 +25,9 @@ public sealed interface Definition
                 Definition.OfInstalment,
                 Definition.OfRepeat,
                 Definition.OfGuard,
-                Definition.OfAction {
+                Definition.OfAction,
+                Definition.OfSink,
+                Definition.OfSinkOrder {
     static int checksumOf(Schema schema) {
         return Codec.of(Schema.class).encode(schema).checksum();
     }
@@ -96,4 +98,8 @@ public sealed interface Definition
     record OfGuard(Statement.Guard guard, int definitions) implements Definition {}
 
     record OfAction(Statement.HandleAlarm statement) implements Definition {}
+
+    record OfSink(Statement.CreateSink statement) implements Definition {}
+
+    record OfSinkOrder(Statement.OrderSink statement) implements Definition {}
 }

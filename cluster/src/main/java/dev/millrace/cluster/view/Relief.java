@@ -7,7 +7,7 @@ import java.util.List;
 public enum Relief {
     /** Each of its statements drops or purges something, so it cannot be repeated without end. */
     FREES,
-    /** It adds nothing but its own bytes: an order to an alarm, a refusal, or a drop that may change nothing. */
+    /** It adds nothing but its own bytes: an order to an alarm or a sink, a refusal, or a drop that may change nothing. */
     NONE,
     ADDS;
 
@@ -35,7 +35,9 @@ public enum Relief {
             frees = view.catalog().lives(purge.statement().name()).stream()
                     .anyMatch(life ->
                             view.purges().through(life.id()) < Math.min(life.endsAt(), view.time() - PURGED_LATELY_MS));
-        } else if (statement instanceof Definition.OfAction || statement instanceof Definition.OfRefusal) {
+        } else if (statement instanceof Definition.OfAction
+                || statement instanceof Definition.OfSinkOrder
+                || statement instanceof Definition.OfRefusal) {
             frees = false;
         } else {
             return statement instanceof Definition.OfGuard ? FREES : ADDS;

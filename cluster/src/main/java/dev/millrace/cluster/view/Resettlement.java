@@ -52,6 +52,9 @@ public record Resettlement(List<String> addresses) {
                 }
             } else if (change instanceof Change.ReplicasChanged replicas) {
                 changes.add(new Change.ReplicasChanged(replicas.partition(), replicasOf(replicas.partition())));
+            } else if (change instanceof Change.SinkDefined defined) {
+                // The old cluster may still be paging.
+                changes.add(new Change.SinkDefined(defined.sink().withPaused(true)));
             } else if (!isOfOldMembers(change)) {
                 changes.add(change);
             }

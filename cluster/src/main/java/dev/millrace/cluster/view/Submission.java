@@ -1,6 +1,7 @@
 package dev.millrace.cluster.view;
 
 import dev.millrace.engine.time.StampSummary;
+import dev.millrace.records.Name;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.wire.Bytes;
 import java.util.Arrays;
@@ -33,7 +34,9 @@ public sealed interface Submission
                 Submission.LateAsUsual,
                 Submission.Behind,
                 Submission.StampedBatch,
-                Submission.RenewLease {
+                Submission.RenewLease,
+                Submission.MoveSink,
+                Submission.FailSink {
     /** Changes nothing. Its receipt is a tick that was committed after it was made. */
     record Barrier() implements Submission {}
 
@@ -200,4 +203,15 @@ public sealed interface Submission
 
     /** A replica asks for a {@link Change.ShardRestarted}, since none has a checkpoint as new as the cut with this time. */
     record RestartShard(ShardId shard, long cutTime) implements Submission {}
+
+    /** The sink's receiver has all before the position, and the parcel is sent next. It is refused if either time is no longer the sink's. */
+    record MoveSink(
+            Name sink,
+            long movedAt,
+            long shelvedAt,
+            SinkPosition position,
+            @Nullable Parcel parcel) implements Submission {}
+
+    /** An attempt at the sink has failed. It is ignored if the sink has moved, or passed to another node. */
+    record FailSink(Name sink, long movedAt, int turn, String cause) implements Submission {}
 }

@@ -114,6 +114,20 @@ public final class Handling {
         return raised.withHandling(values.view());
     }
 
+    /** See {@link dev.millrace.engine.Lookup.Shelved}. */
+    public RaisedNow shelved() {
+        ByteWriter rows = new ByteWriter(0);
+        int count = 0;
+        for (Map.Entry<Key, Note> note : notes.entrySet()) {
+            if (note.getValue().shelvedUntil != NONE) {
+                put(note.getValue().shelvedUntil, rows);
+                keys.writeValues(note.getKey().bytes, rows);
+                count++;
+            }
+        }
+        return new RaisedNow(count, rows.view());
+    }
+
     public void write(ByteWriter out) {
         notes.forEach((key, note) -> out.putBytes(Bytes.of(key.bytes))
                 .putSigned(note.raisedAt)

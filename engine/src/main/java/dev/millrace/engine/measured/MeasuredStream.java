@@ -5,6 +5,7 @@ import dev.millrace.engine.FoldCost;
 import dev.millrace.engine.FollowedTable;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.Lane;
+import dev.millrace.engine.Lookup;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.engine.RegisteredQuery;
@@ -452,6 +453,11 @@ final class MeasuredStream {
     RaisedNow raised(long queryId) {
         RaisedNow raised = stops.containsKey(queryId) ? null : inner.raised(queryId);
         return raised == null ? null : raised.atWatermark(watermark);
+    }
+
+    @Nullable
+    RaisedNow latest(long queryId, Lookup lookup) {
+        return inner.latest(queryId, lookup);
     }
 
     Collection<QueryStop> stops() {

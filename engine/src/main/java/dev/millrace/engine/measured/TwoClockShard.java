@@ -317,7 +317,8 @@ public final class TwoClockShard implements WindowShard {
 
     @Override
     public @Nullable RaisedNow latest(long queryId, Lookup lookup) {
-        return onArrival.latest(queryId, lookup);
+        MeasuredStream stream = streamsByQuery.get(queryId);
+        return stream == null ? onArrival.latest(queryId, lookup) : stream.latest(queryId, lookup);
     }
 
     @Override

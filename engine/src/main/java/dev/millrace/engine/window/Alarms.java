@@ -404,6 +404,9 @@ final class Alarms {
     @Nullable
     RaisedNow latest(long queryId, Lookup lookup) {
         StandingAlarm alarm = byId.get(queryId);
+        if (alarm != null && lookup instanceof Lookup.Shelved) {
+            return alarm.handling == null ? RaisedNow.NONE : alarm.handling.shelved();
+        }
         return alarm != null && !alarm.query.stopped && alarm.keys instanceof LatestRows rows
                 ? rows.find(lookup)
                 : null;

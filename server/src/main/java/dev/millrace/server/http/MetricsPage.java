@@ -2,6 +2,7 @@ package dev.millrace.server.http;
 
 import dev.millrace.cluster.runtime.Histogram;
 import dev.millrace.cluster.runtime.Timings;
+import dev.millrace.cluster.sinks.SinkHost;
 import dev.millrace.cluster.status.DelayMeter;
 import dev.millrace.cluster.status.Vitals;
 import dev.millrace.cluster.ticks.Accounts;
@@ -61,6 +62,7 @@ final class MetricsPage {
         metrics.addAccounts(vitals.health().accounts());
         metrics.addTimings(vitals.timings());
         metrics.addCluster(vitals);
+        metrics.addSinks(vitals.sinks());
         metrics.addHttp(site);
         metrics.addProcess(vitals.health());
         metrics.addCpu();
@@ -165,6 +167,20 @@ final class MetricsPage {
                 "millrace_queries_stopped",
                 "Queries that have stopped and not been started again.",
                 vitals.stoppedQueries());
+    }
+
+    private void addSinks(SinkHost.Counts counts) {
+        Map<Labels, Long> sinks = new TreeMap<>();
+        counts.sinks().forEach((state, count) -> sinks.put(Labels.of("state", state.word()), count));
+        gauges("millrace_sinks", "Sinks in the cluster, by state.", sinks);
+        counters(
+                "millrace_sink_posts",
+                "Posts that this node has made for sinks, by outcome.",
+                Map.of(
+                        Labels.of("outcome", "received"),
+                        counts.received(),
+                        Labels.of("outcome", "failed"),
+                        counts.failed()));
     }
 
     private void addHttp(Site site) {

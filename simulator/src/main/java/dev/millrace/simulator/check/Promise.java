@@ -24,6 +24,7 @@ public interface Promise {
                         new QuietWhenHealthy(),
                         new NotOurDelay(),
                         new RaisedIsExact(),
+                        new Posted(),
                         new LatestIsExact(),
                         new Seamless(),
                         new Stacked(),

@@ -127,7 +127,7 @@ final class RaisedIsExact implements Promise {
         return rows;
     }
 
-    private static List<List<@Nullable Object>> rowsOf(List<@Nullable Object> values, int count) {
+    static List<List<@Nullable Object>> rowsOf(List<@Nullable Object> values, int count) {
         return IntStream.range(0, count)
                 .mapToObj(row -> values.subList(row * values.size() / count, (row + 1) * values.size() / count))
                 .toList();

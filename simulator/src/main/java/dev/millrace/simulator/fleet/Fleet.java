@@ -29,6 +29,7 @@ public final class Fleet {
 
     private final World world;
     private final Dice dice;
+    private final Webhooks webhooks;
     private final Shape shape;
     private final Consumer<String> trace;
     private final IntFunction<String> addresses;
@@ -49,6 +50,7 @@ public final class Fleet {
         this.addresses = addresses;
         this.shape = shape;
         this.trace = trace;
+        webhooks = new Webhooks(world);
         dice = new Dice(world.random());
         seeds = IntStream.range(0, shape.nodes()).mapToObj(addresses).toList();
         IntStream.range(0, shape.nodes()).forEach(number -> addHost());
@@ -64,6 +66,10 @@ public final class Fleet {
 
     public Shape shape() {
         return shape;
+    }
+
+    public Webhooks webhooks() {
+        return webhooks;
     }
 
     public Dice dice() {
@@ -86,7 +92,10 @@ public final class Fleet {
         machine.setMemory(shape.memoryBytes(), shape.heapBytes());
         String rack = shape.racks() == 0 ? null : "rack" + number % shape.racks();
 
-        Host host = new Host(machine, () -> new NodeOptions(seeds, rack, Routers.DEFAULT, shape.shardBudget()));
+        Host host = new Host(
+                machine,
+                () -> new NodeOptions(seeds, rack, Routers.DEFAULT, shape.shardBudget()),
+                webhooks.from(machine.address()));
 
         hosts.add(host);
         if (seeds.size() == 1) {

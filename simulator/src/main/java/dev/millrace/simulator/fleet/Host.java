@@ -4,6 +4,7 @@ import dev.millrace.cluster.Node;
 import dev.millrace.cluster.NodeOptions;
 import dev.millrace.cluster.access.NodeApi;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.sinks.Receivers;
 import dev.millrace.simulator.world.Machine;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -12,11 +13,13 @@ import org.jspecify.annotations.Nullable;
 public final class Host {
     private final Machine machine;
     private final Supplier<NodeOptions> options;
+    private final Receivers receivers;
     private @Nullable NodeApi node;
     private int holds;
     private boolean startSetsClock;
 
-    Host(Machine machine, Supplier<NodeOptions> options) {
+    Host(Machine machine, Supplier<NodeOptions> options, Receivers receivers) {
+        this.receivers = receivers;
         this.machine = machine;
         this.options = options;
     }
@@ -57,7 +60,7 @@ public final class Host {
                 stepClock(0, false);
             }
             Environment environment = machine.start();
-            machine.execute(() -> node = new Node(environment, options.get()));
+            machine.execute(() -> node = new Node(environment, options.get(), receivers));
         }
     }
 

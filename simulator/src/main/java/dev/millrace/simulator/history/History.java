@@ -6,6 +6,7 @@ import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Fork;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.records.MillraceException;
+import dev.millrace.simulator.fleet.Webhooks;
 import dev.millrace.simulator.world.World;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -63,6 +64,15 @@ public final class History {
      * @param treeStartsAt when the queries under it began, which may be before it did
      */
     public record Layered(Layer layer, long treeStartsAt, long startsAt, History heard) {}
+
+    /** A sink, and all that has reached its receiver. */
+    public record SinkRun(String name, String query, boolean givesAlerts, List<Webhooks.Post> posts) {}
+
+    public final List<SinkRun> sinks = new ArrayList<>();
+    /** When each sink was created, by name, as the ticks tell it. */
+    public final Map<String, Long> sinkStarts = new HashMap<>();
+    /** The run went on until every sink said that it had sent all through this time. */
+    public long sinksAwaitedThrough;
 
     public final List<Layered> layered = new ArrayList<>();
     public final Set<String> purgedInputs = new HashSet<>();

@@ -73,6 +73,8 @@ final class AlarmWatcher {
                 history.doubts.put(lost.since(), tick.time());
                 history.marks.put(lost.since(), tick.time());
                 fleet.note("the log is in doubt from " + History.sinceStart(lost.since()));
+            } else if (change instanceof Change.SinkDefined defined) {
+                history.sinkStarts.putIfAbsent(defined.sink().name().written(), tick.time());
             } else if (change instanceof Change.StreamCreated created) {
                 history.streamIds.put(
                         created.stream().name().written(), created.stream().id());

@@ -16,6 +16,9 @@ import java.util.function.BooleanSupplier;
 
 /** All the clients of a run, drawn from its seed. */
 public final class Workload {
+    /** Only seeds from this on draw sinks, so that the earlier ones stay the runs that they were chosen for. */
+    public static final long FIRST_WIDER_SEED = 1_000_000;
+
     private final Fleet fleet;
     private final World world;
     private final Dice dice;
@@ -27,6 +30,7 @@ public final class Workload {
     private final List<StreamSpec> modestStreams;
     private final Switcher switcher;
     private final Layerer layerer;
+    private final SinkKeeper sinks;
     private final boolean hasTable;
     private final AlarmWatcher alarms;
     private final List<Producer> producers = new ArrayList<>();
@@ -47,6 +51,7 @@ public final class Workload {
         world = fleet.world();
         dice = fleet.dice();
         definer = new Definer(fleet, history);
+        sinks = new SinkKeeper(fleet, history, definer);
         logReader = new LogReader(fleet, history, codec);
         alarms = new AlarmWatcher(fleet, history);
         boolean expires = dice.chance(0.4);
@@ -80,6 +85,7 @@ public final class Workload {
 
     public void stopProducing() {
         producing = false;
+        history.sinksAwaitedThrough = world.wallMs();
     }
 
     /** What is still awaited before every statement is answered and every follower has got this far. */
@@ -101,6 +107,7 @@ public final class Workload {
                 .filter(follower -> !follower.hasReached(time))
                 .forEach(follower -> behind.add(follower.toString()));
         behind.addAll(layerer.behind(time));
+        behind.addAll(producing ? List.of() : sinks.behind());
         return behind;
     }
 
@@ -182,6 +189,10 @@ public final class Workload {
                     dice.anyScale(200, 4000),
                     () -> changingQueries,
                     new AlarmHandler(dice, history, definer, queries)::handleOne);
+        }
+        if (world.seed() >= FIRST_WIDER_SEED) {
+            sinks.troubleReceiversWhile(() -> changingQueries);
+            repeat(dice.anyScale(300, 4000), () -> changingQueries, () -> sinks.changeOne(lastingNames));
         }
     }
 

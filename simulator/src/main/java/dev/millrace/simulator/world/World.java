@@ -27,6 +27,10 @@ public final class World {
         network = new FakeNetwork(this, random.split());
     }
 
+    public long seed() {
+        return seed;
+    }
+
     /** For the test's own choices. */
     public RandomGenerator random() {
         return random;

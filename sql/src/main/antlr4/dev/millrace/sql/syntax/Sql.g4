@@ -16,6 +16,9 @@ statement
     | ALTER STREAM name ADD COLUMN? column (',' ADD COLUMN? column)* EOF  # alterStream
     | CREATE TABLE ifAbsent? table=name '(' tableColumn (',' tableColumn)*
       (',' PRIMARY KEY '(' key+=name (',' key+=name)* ')' (NOT ENFORCED)?)? ')' settings? EOF # createTable
+    | CREATE (OR REPLACE)? SINK ifAbsent? sink=name FROM query=name settings EOF # createSink
+    | verb=DROP SINK ifPresent? name EOF                                  # orderSink
+    | ALTER SINK name verb=(PAUSE | RESUME) EOF                           # orderSink
     | write settings* EOF                                                 # writeRows
     | inquiry EOF                                                         # ask
     ;
@@ -184,7 +187,7 @@ branch : WHEN when=condition THEN then=condition ;
 
 name
     : IDENTIFIER | QUOTED_NAME
-    | ACKNOWLEDGE | SHELVE
+    | ACKNOWLEDGE | SHELVE | PAUSE | RESUME | SINK
     | ALARM | CLEAR | EXPECTING | FOR | ON | PER | RAISE | REPORT | SILENT | TIMED
     | BY | CAST | CREATE | DESCRIPTOR | DROP | END | ESCAPE | INTERVAL | QUERY | STREAM | TABLE | TIMESTAMP | UNIT
     | CROSS | DELETE | ENFORCED | FULL | INNER | INSERT | INTO | JOIN | KEY | LEFT | NATURAL | ON | OUTER | PRIMARY | RIGHT
@@ -292,6 +295,11 @@ RAISE : 'RAISE' ;
 REPORT : 'REPORT' ;
 SILENT : 'SILENT' ;
 TIMED : 'TIMED' ;
+
+// Words of sinks, which work as names too.
+PAUSE : 'PAUSE' ;
+RESUME : 'RESUME' ;
+SINK : 'SINK' ;
 
 // The words of tables and joins, which work as names too.
 CROSS : 'CROSS' ;

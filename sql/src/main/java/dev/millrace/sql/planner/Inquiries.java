@@ -36,8 +36,10 @@ final class Inquiries {
             case "TABLES" -> Inquiry.Kind.TABLE;
             case "QUERIES" -> Inquiry.Kind.QUERY;
             case "ALARMS" -> Inquiry.Kind.ALARM;
+            case "SINKS" -> Inquiry.Kind.SINK;
             default ->
-                throw SqlErrors.bad(plural, "SHOW takes STREAMS, TABLES, QUERIES, ALARMS, CREATE name or CREATE ALL");
+                throw SqlErrors.bad(
+                        plural, "SHOW takes STREAMS, TABLES, QUERIES, ALARMS, SINKS, CREATE name or CREATE ALL");
         };
     }
 

@@ -57,6 +57,7 @@ public final class RequestPlanner {
     private int streamsChanged;
     private int inquiries;
     private int alarmActions;
+    private int sinksChanged;
     private int statements;
 
     public RequestPlanner(
@@ -70,7 +71,8 @@ public final class RequestPlanner {
 
     public Statement plan(StatementContext statement, String text) {
         ParserRuleContext ifAbsent = statement.getRuleContext(SqlParser.IfAbsentContext.class, 0);
-        if (ifAbsent == null && statement.getRuleContext(SqlParser.IfPresentContext.class, 0) == null) {
+        boolean isGuarded = ifAbsent != null || statement.getRuleContext(SqlParser.IfPresentContext.class, 0) != null;
+        if (!isGuarded || statement.getToken(SqlLexer.SINK, 0) != null) {
             return planAlways(statement, text);
         }
         NameContext written = statement.getRuleContext(NameContext.class, 0);
@@ -136,6 +138,11 @@ public final class RequestPlanner {
                     create.settings(),
                     create.REPLACE() != null,
                     layers -> layers.plan(create.selects()));
+        } else if (statement.getToken(SqlLexer.SINK, 0) != null) {
+            checkCount(++sinksChanged, Limits.SINK_STATEMENTS, "changes to sinks", statement.start);
+            return statement instanceof SqlParser.CreateSinkContext create
+                    ? SinkPlanner.plan(create)
+                    : SinkPlanner.plan((SqlParser.OrderSinkContext) statement);
         } else if (statement instanceof HandleAlarmContext handle) {
             checkCount(++alarmActions, Limits.ALARM_ACTIONS, "actions on alarms", handle.start);
             return ActionPlanner.plan(handle, text, this::resultsOf, budget);

@@ -98,6 +98,16 @@ final class Settings {
         return millis;
     }
 
+    /** Null if the option was not given. */
+    @Nullable
+    String text(String key) {
+        SettingContext setting = byKey.get(key);
+        if (setting != null && setting.text == null) {
+            throw SqlErrors.bad(setting.start, key + " takes text in single quotes");
+        }
+        return setting == null ? null : Tokens.unquote(setting.text);
+    }
+
     /** Fails if the option was given. */
     void refuse(String key, String reason) {
         SettingContext setting = byKey.get(key);

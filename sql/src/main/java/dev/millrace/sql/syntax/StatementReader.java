@@ -93,7 +93,8 @@ public final class StatementReader {
             switch (token.getType()) {
                 case SqlLexer.OPEN -> nesting++;
                 case SqlLexer.CLOSE -> nesting--;
-                case SqlLexer.UNCLOSED, SqlLexer.STRAY, SqlLexer.MALFORMED_NUMBER -> throw SyntaxErrors.badToken(token);
+                case SqlLexer.UNCLOSED, SqlLexer.STRAY, SqlLexer.MALFORMED_NUMBER ->
+                    throw SyntaxErrors.isOfSink(tokens) ? SyntaxErrors.inSink(token) : SyntaxErrors.badToken(token);
                 default -> {}
             }
             if (nesting > Limits.NESTING_DEPTH) {

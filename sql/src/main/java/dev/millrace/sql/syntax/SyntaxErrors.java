@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.antlr.v4.runtime.NoViableAltException;
 import org.antlr.v4.runtime.RecognitionException;
 import org.antlr.v4.runtime.Token;
@@ -34,6 +35,21 @@ final class SyntaxErrors {
                 });
     }
 
+    /** Whether the statement that begins with these tokens may hold a secret, so that no error may quote it. */
+    static boolean isOfSink(List<Token> first) {
+        int kind = first.size() > 3 && first.get(1).getType() == SqlLexer.OR ? 3 : 1;
+        return first.size() > kind
+                && first.get(kind).getType() == SqlLexer.SINK
+                && Set.of(SqlLexer.CREATE, SqlLexer.ALTER).contains(first.get(0).getType());
+    }
+
+    static MillraceException inSink(Token place) {
+        return SqlErrors.bad(
+                place,
+                "write CREATE SINK name FROM query WITH (connector = 'http', url = '...', format = '...'), with each value in single quotes,"
+                        + " or ALTER SINK name PAUSE or RESUME");
+    }
+
     /** A subquery can stand only in FROM. */
     static void checkFitForRead(Token token, Token twoBefore) {
         if (token.getType() == SqlLexer.JOIN) {
@@ -49,7 +65,12 @@ final class SyntaxErrors {
             return SqlErrors.bad(
                     found,
                     "a statement starts with CREATE STREAM, CREATE QUERY, ALTER STREAM, DROP STREAM, DROP QUERY,"
-                            + " CREATE TABLE, INSERT, UPDATE, DELETE, DROP TABLE, SHOW, DESCRIBE or EXPLAIN");
+                            + " CREATE TABLE, INSERT, UPDATE, DELETE, DROP TABLE, CREATE ALARM, CREATE SINK, SHOW, DESCRIBE or EXPLAIN");
+        }
+        if (isOfSink(IntStream.range(0, Math.min(4, found.getTokenIndex()))
+                .mapToObj(tokens::get)
+                .toList())) {
+            return inSink(found);
         }
         Token previous = tokens.get(found.getTokenIndex() - 1);
         for (Token suspect : List.of(found, previous)) {

@@ -62,7 +62,7 @@ public enum SqlState {
     static SqlState of(MillraceException error) {
         return switch (error.code()) {
             case BAD_SQL -> ofBadSql(error.getMessage());
-            case UNKNOWN_STREAM, UNKNOWN_QUERY -> UNDEFINED_TABLE;
+            case UNKNOWN_STREAM, UNKNOWN_QUERY, UNKNOWN_SINK -> UNDEFINED_TABLE;
             case NAME_IN_USE -> DUPLICATE_OBJECT;
             case FORBIDDEN -> INSUFFICIENT_PRIVILEGE;
             case UNAUTHENTICATED -> INVALID_PASSWORD;

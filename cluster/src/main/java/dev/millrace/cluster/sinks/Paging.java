@@ -1,0 +1,124 @@
+package dev.millrace.cluster.sinks;
+
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.view.Sink;
+import dev.millrace.cluster.view.SinkPosition;
+import dev.millrace.engine.Lookup;
+import dev.millrace.records.MillraceException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What one attempt at a sink to Alertmanager does besides passing changes on: it reads the shelves, and begins each {@link Refresh}. */
+final class Paging {
+    private final SinkHost.Context context;
+    private final Sink sink;
+    private final Runnable onRead;
+    private @Nullable MillraceException error;
+    private @Nullable Shelves shelves;
+    private boolean isReadingShelves;
+    private @Nullable Refresh refresh;
+
+    Paging(SinkHost.Context context, Sink sink, Runnable onRead) {
+        this.sink = sink;
+        this.context = context;
+        this.onRead = onRead;
+    }
+
+    /** Why a read failed. It is not tried again. */
+    @Nullable
+    MillraceException error() {
+        return error;
+    }
+
+    Shelves shelves() {
+        return Objects.requireNonNull(shelves);
+    }
+
+    /** The one that is under way. */
+    @Nullable
+    Refresh refresh() {
+        return refresh;
+    }
+
+    void onRefreshed() {
+        refresh = null;
+    }
+
+    long heldBytes() {
+        return (shelves == null ? 0 : shelves.heldBytes()) + (refresh == null ? 0 : refresh.heldBytes());
+    }
+
+    /** No change may be sent before this. They are read once, since a SHELVE ends the attempt. */
+    boolean knowsShelves() {
+        return shelves != null;
+    }
+
+    boolean owesRefresh(long refreshedAt) {
+        long now = context.view().time();
+        return sink.shelvedAt() > refreshedAt
+                || now - refreshedAt >= Refresh.EVERY_MS
+                || shelves == null
+                || shelves.anyEndsIn(refreshedAt, now);
+    }
+
+    /** Begins the reads that are due. */
+    void review(SinkPosition position) {
+        long now = context.view().time();
+        if (shelves == null) {
+            if (!isReadingShelves && isPastLastOrder(now)) {
+                readShelves();
+            }
+        } else if (refresh == null && owesRefresh(position.refreshedAt()) && hasRoom(now - position.refreshedAt())) {
+            Refresh begun = new Refresh(sink, position.refreshedAt(), now);
+            refresh = begun;
+            context.alarms().read(List.of(sink.query().key()), replyTo(answer -> {
+                begun.onRead(answer, position.life(), context.view().time());
+                onRead.run();
+            }));
+        }
+    }
+
+    /** Safe on any thread. A shelved key's clear is sent only until a refresh has resolved that key. */
+    ParcelCutter.Sieve sieve(SinkPosition position) {
+        long now = context.view().time();
+        Shelves known = shelves();
+        Refresh underWay = refresh;
+        boolean mayBeFiring = sink.shelvedAt() > position.refreshedAt();
+        return row -> {
+            if (underWay != null) {
+                underWay.noteChange(row.key());
+            }
+            return known.until(row.key()) > now && (row.raises() || !mayBeFiring);
+        };
+    }
+
+    /** A refresh waits for memory, but not until its alerts lapse. */
+    private boolean hasRoom(long sinceRefreshMs) {
+        return !context.memory().isFull() || sinceRefreshMs > AlertsBody.LEASE_MS / 3;
+    }
+
+    /** A replica that answers a read may lack the orders of the open epoch. */
+    private boolean isPastLastOrder(long now) {
+        return context.view().catalog().lives(sink.query()).stream()
+                .allMatch(life -> life.isDropped() || life.lastClosing(now) > sink.shelvedAt());
+    }
+
+    private void readShelves() {
+        isReadingShelves = true;
+        context.alarms()
+                .lookUp(
+                        sink.query().key(),
+                        new Lookup.Shelved(),
+                        replyTo(answer -> context.queue().submit(() -> Shelves.of(answer), read -> {
+                            shelves = read;
+                            onRead.run();
+                        })));
+    }
+
+    private CompletableFuture<List<ResultLine>> replyTo(Consumer<ResultLine> then) {
+        return context.replyTo(lines -> then.accept(lines.get(0)), failure -> error = failure);
+    }
+}

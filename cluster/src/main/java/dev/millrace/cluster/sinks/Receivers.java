@@ -1,0 +1,19 @@
+package dev.millrace.cluster.sinks;
+
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.sql.plan.SinkTarget;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The way to the servers that sinks post to. It is called on the loop, and must not block. */
+public interface Receivers {
+    /** For a node that has no network but its cluster's. */
+    Receivers UNREACHABLE =
+            (target, key, body) -> CompletableFuture.completedFuture(Optional.of("its receiver cannot be reached"));
+
+    /**
+     * Sends the body once. The future never fails, and completes within a bounded time, on any thread. It is empty if the receiver
+     * took the body, and otherwise gives the cause, in words that hold no secret.
+     */
+    CompletableFuture<Optional<String>> post(SinkTarget target, String idempotencyKey, Bytes body);
+}

@@ -1,0 +1,156 @@
+package dev.millrace.cluster.sinks;
+
+import dev.millrace.cluster.alarms.RaisedAlarms;
+import dev.millrace.cluster.delivery.Delivery;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.cluster.runtime.Pulse;
+import dev.millrace.cluster.runtime.WorkQueue;
+import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.Parcel;
+import dev.millrace.cluster.view.Sink;
+import dev.millrace.cluster.view.Sinks;
+import dev.millrace.cluster.view.Tick;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.sql.plan.SinkTarget;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Runs the sinks that the view gives to this node. While there are none, it does nothing. */
+public final class SinkHost implements Ticks.Listener {
+    private static final long REVIEW_MS = 50;
+    private static final long FIRST_RETRY_MS = 100;
+    private static final long LONGEST_RETRY_MS = 5_000;
+
+    /** How many sinks the cluster has in each state, and what became of this node's posts. */
+    public record Counts(Map<Sink.State, Long> sinks, long received, long failed) {}
+
+    /** What an {@link Attempt} uses of its node. */
+    record Context(
+            Loop loop,
+            Ticks ticks,
+            Delivery delivery,
+            RaisedAlarms alarms,
+            Receivers receivers,
+            WorkQueue queue,
+            MemoryAccount.Share memory) {
+        ClusterView view() {
+            return ticks.view();
+        }
+
+        /** Either is called on a later turn of the loop. */
+        <T> CompletableFuture<T> replyTo(Consumer<T> then, Consumer<MillraceException> otherwise) {
+            CompletableFuture<T> reply = new CompletableFuture<>();
+            loop.whenDone(
+                    reply,
+                    (value, error) -> loop.execute(() -> {
+                        if (error == null) {
+                            then.accept(value);
+                        } else {
+                            otherwise.accept((MillraceException) error);
+                        }
+                    }));
+            return reply;
+        }
+
+        void post(SinkTarget target, String key, Bytes body, Consumer<Optional<String>> then) {
+            loop.whenDone(
+                    receivers.post(target, key, body), (refusal, never) -> loop.execute(() -> then.accept(refusal)));
+        }
+    }
+
+    private final String address;
+    private final Context context;
+    private final Pulse review;
+    private final Map<String, Attempt> attempts = new TreeMap<>();
+    private final AtomicLong received = new AtomicLong();
+    private final AtomicLong failed = new AtomicLong();
+
+    public SinkHost(Environment environment, Ticks ticks, Delivery delivery, RaisedAlarms alarms, Receivers receivers) {
+        address = environment.address();
+        Receivers counted =
+                (target, key, body) -> receivers.post(target, key, body).thenApply(refusal -> {
+                    (refusal.isEmpty() ? received : failed).incrementAndGet();
+                    return refusal;
+                });
+        context = new Context(
+                environment.loop(),
+                ticks,
+                delivery,
+                alarms,
+                counted,
+                environment.newCpuQueue(),
+                environment.memory().share(MemoryUse.SINKS));
+        review = new Pulse(environment.loop(), REVIEW_MS, this::review);
+    }
+
+    public Counts counts() {
+        Map<Sink.State, Long> sinks = new TreeMap<>();
+        Stream.of(Sink.State.values()).forEach(state -> sinks.put(state, 0L));
+        context.view().sinks().all().forEach(sink -> sinks.merge(sink.state(context.view()), 1L, Long::sum));
+        return new Counts(sinks, received.get(), failed.get());
+    }
+
+    @Override
+    public void onTick(Tick tick) {
+        onViewReplaced();
+    }
+
+    @Override
+    public void onViewReplaced() {
+        if (!context.view().sinks().all().isEmpty()) {
+            review.start();
+        }
+    }
+
+    private boolean review() {
+        Sinks sinks = context.view().sinks();
+        boolean isCurrent = context.ticks().self() != null && context.ticks().silenceMs() < Ticks.CUT_OFF_MS;
+        List<Member> runners = isCurrent ? sinks.runners() : List.of();
+        Map<String, Attempt> former = new TreeMap<>(attempts);
+        attempts.clear();
+        for (Sink sink : sinks.all()) {
+            String key = sink.name().key();
+            Attempt attempt = former.get(key);
+            if (!Sinks.runnerOf(sink, runners).equals(address)) {
+                continue;
+            }
+            if (attempt != null && attempt.isStillFor(sink)) {
+                attempts.put(key, former.remove(key));
+                attempt.proceed();
+            } else if (mayBegin(sink)) {
+                Attempt next = new Attempt(context, sink);
+                attempts.put(key, next);
+                next.start();
+            }
+        }
+        former.values().forEach(Attempt::close);
+        return !sinks.all().isEmpty();
+    }
+
+    private boolean mayBegin(Sink sink) {
+        Sink.Failure failure = sink.failure();
+        Parcel earlier = sink.progress().parcel();
+        return !sink.paused()
+                && sink.obstacle(context.view().catalog()).isEmpty()
+                && (failure == null || context.view().time() - failure.lastAt() >= retryAfterMs(failure.count()))
+                && (earlier == null
+                        || earlier.length() <= 3 * ParcelCutter.ASSURED_BYTES
+                        || !context.memory().isFull());
+    }
+
+    private static long retryAfterMs(int failures) {
+        return Math.min(LONGEST_RETRY_MS, FIRST_RETRY_MS << Math.min(failures - 1, Integer.SIZE));
+    }
+}

@@ -1,0 +1,8 @@
+/**
+ * Posts queries' results to webhooks and to Alertmanager.
+ *
+ * <p>A sink is a subscriber whose cursor is in the view. Its node cuts the next lines into a parcel, has the log record that, posts it,
+ * and has the log record the answer with the next parcel. So one parcel at most is in doubt, and any node can make it again from the stored
+ * results. A retry is done in the same way as a failover: the attempt ends, and a new one begins from the view.
+ */
+package dev.millrace.cluster.sinks;

@@ -1,0 +1,130 @@
+package dev.millrace.cluster.view;
+
+import dev.millrace.records.Name;
+import dev.millrace.sql.plan.SinkTarget;
+import java.util.Locale;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sink, with all that any node needs to go on with it.
+ *
+ * @param query the name that it follows, as a subscription would
+ * @param shelvedAt for Alertmanager, the time of the last SHELVE of that name since the sink was created, or 0
+ * @param turn picks the node that runs it. Each failure passes it on, since another node may reach the receiver
+ */
+public record Sink(
+        Name name,
+        Name query,
+        SinkTarget target,
+        long createdAt,
+        boolean paused,
+        long shelvedAt,
+        Progress progress,
+        @Nullable Failure failure,
+        int turn) {
+    private static final long BEHIND_AFTER_MS = 60_000;
+
+    /**
+     * How far it has come.
+     *
+     * @param movedAt the time of the tick that last moved it, which a further move must name
+     * @param parcel what follows the position, and may or may not have been received
+     */
+    public record Progress(
+            long movedAt, SinkPosition position, @Nullable Parcel parcel) {}
+
+    /** The attempts that have failed since it last moved. */
+    public record Failure(long since, long lastAt, int count, String cause) {}
+
+    public enum State {
+        RUNNING,
+        PAUSED,
+        /** It has an {@link Sink#obstacle}. */
+        WAITING,
+        FAILING,
+        BEHIND;
+
+        public String word() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    public SinkPosition position() {
+        return progress.position();
+    }
+
+    public boolean givesAlerts() {
+        return target.format() == SinkTarget.Format.ALERTMANAGER;
+    }
+
+    public Sink withPaused(boolean isPaused) {
+        return new Sink(name, query, target, createdAt, isPaused, shelvedAt, progress, null, turn);
+    }
+
+    public Sink withTarget(SinkTarget other) {
+        return new Sink(name, query, other, createdAt, paused, shelvedAt, progress, null, turn);
+    }
+
+    Sink shelvedAt(long time) {
+        return new Sink(name, query, target, createdAt, paused, time, progress, failure, turn);
+    }
+
+    Sink movedTo(Progress further) {
+        return new Sink(name, query, target, createdAt, paused, shelvedAt, further, null, turn);
+    }
+
+    Sink failedAt(long time, String cause) {
+        Failure all = failure == null
+                ? new Failure(time, time, 1, cause)
+                : new Failure(failure.since, time, failure.count + 1, cause);
+        return new Sink(name, query, target, createdAt, paused, shelvedAt, progress, all, turn + 1);
+    }
+
+    public boolean canFollow(QueryInfo life) {
+        return givesAlerts()
+                ? life.registration().isAlarm()
+                : !life.registration().keepsLatestRows();
+    }
+
+    /** The query that has had the name next after the one that the position is in. */
+    public Optional<QueryInfo> nextLife(Catalog catalog) {
+        return catalog.lives(query).stream()
+                .filter(life -> life.startsAt() > position().life() && canFollow(life))
+                .findFirst();
+    }
+
+    /** What only a statement can put right. */
+    public Optional<String> obstacle(Catalog catalog) {
+        if (target.lacksSecret()) {
+            return Optional.of("its secret was left out; give it with CREATE OR REPLACE SINK");
+        }
+        return position().isOver() && nextLife(catalog).isEmpty()
+                ? Optional.of(
+                        "there is no running " + (givesAlerts() ? "alarm" : "query") + " named " + query.written())
+                : Optional.empty();
+    }
+
+    public State state(ClusterView view) {
+        if (paused) {
+            return State.PAUSED;
+        } else if (obstacle(view.catalog()).isPresent()) {
+            return State.WAITING;
+        } else if (failure != null) {
+            return State.FAILING;
+        }
+        return view.time() - position().logTime() > BEHIND_AFTER_MS ? State.BEHIND : State.RUNNING;
+    }
+
+    /** Why it is in that state, unless it is running or paused. */
+    public Optional<String> problem(ClusterView view) {
+        return switch (state(view)) {
+            case RUNNING, PAUSED -> Optional.empty();
+            case WAITING -> obstacle(view.catalog());
+            case FAILING -> Optional.ofNullable(failure).map(Failure::cause);
+            case BEHIND ->
+                Optional.of("it has yet to send results from "
+                        + (view.time() - position().logTime()) / 1000 + " s ago");
+        };
+    }
+}

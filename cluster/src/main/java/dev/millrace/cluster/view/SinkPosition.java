@@ -1,0 +1,87 @@
+package dev.millrace.cluster.view;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * How far a sink's receiver has acknowledged. The first three are a subscription's cursor.
+ *
+ * @param partEnd the end of a window of which it has only the first {@code partRows} rows, or 0
+ * @param isOver whether it has heard of the life's DROP or stop
+ * @param logTime it has all that the log had closed by then
+ * @param refreshedAt when Alertmanager was last sent all that is raised, or 0
+ * @param told the checksums of the latest notices about streams. They have no cursor, so each new subscription gives them again
+ */
+public record SinkPosition(
+        long life,
+        long after,
+        long noticesAfter,
+        long partEnd,
+        int partRows,
+        boolean isOver,
+        long logTime,
+        long refreshedAt,
+        List<Integer> told) {
+    private static final int MOST_TOLD = 32;
+
+    public static SinkPosition atStartOf(QueryInfo query) {
+        return new SinkPosition(
+                query.startsAt(),
+                Math.max(0, query.givesEndsAfter()),
+                query.givesAfter(),
+                0,
+                0,
+                false,
+                query.givesAfter(),
+                0,
+                List.of());
+    }
+
+    /** Past every window that has closed. The query need not be in the view yet. */
+    public static SinkPosition now(QueryInfo query, ClusterView view) {
+        return query.startsAt() == view.time()
+                ? atStartOf(query)
+                : atStartOf(query)
+                        .past(query.clock().endAt(view.time(), view))
+                        .pastNotices(view.time())
+                        .atLogTime(view.time());
+    }
+
+    public SinkPosition inLife(long startsAt) {
+        return new SinkPosition(startsAt, after, noticesAfter, partEnd, partRows, isOver, logTime, refreshedAt, told);
+    }
+
+    public SinkPosition past(long end) {
+        SinkPosition moved = new SinkPosition(
+                life, Math.max(after, end), noticesAfter, partEnd, partRows, isOver, logTime, refreshedAt, told);
+        return end >= partEnd ? moved.within(0, 0) : moved;
+    }
+
+    public SinkPosition within(long end, int rows) {
+        return new SinkPosition(life, after, noticesAfter, end, rows, isOver, logTime, refreshedAt, told);
+    }
+
+    public SinkPosition pastNotices(long at) {
+        return new SinkPosition(
+                life, after, Math.max(noticesAfter, at), partEnd, partRows, isOver, logTime, refreshedAt, told);
+    }
+
+    public SinkPosition over() {
+        return new SinkPosition(life, after, noticesAfter, partEnd, partRows, true, logTime, refreshedAt, told);
+    }
+
+    public SinkPosition atLogTime(long time) {
+        return new SinkPosition(
+                life, after, noticesAfter, partEnd, partRows, isOver, Math.max(logTime, time), refreshedAt, told);
+    }
+
+    public SinkPosition refreshedAt(long time) {
+        return new SinkPosition(life, after, noticesAfter, partEnd, partRows, isOver, logTime, time, told);
+    }
+
+    public SinkPosition toldOf(int notice) {
+        List<Integer> latest =
+                Stream.concat(Stream.of(notice), told.stream()).limit(MOST_TOLD).toList();
+        return new SinkPosition(life, after, noticesAfter, partEnd, partRows, isOver, logTime, refreshedAt, latest);
+    }
+}

@@ -1,0 +1,93 @@
+package dev.millrace.server.runtime;
+
+import dev.millrace.cluster.sinks.Receivers;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.sql.plan.SinkTarget;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.channels.UnresolvedAddressException;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** Posts sinks' bodies with the JDK's client, which a node that runs no sink never loads. It uses no proxy, and follows no redirect. */
+public final class HttpReceivers implements Receivers {
+    private static final long ANSWER_WITHIN_MS = 10_000;
+    /** A large body has that much longer. */
+    private static final long SLOWEST_BYTES_A_SECOND = 256 << 10;
+
+    /** Making the client takes longer than the loop can wait. Failures go to each post's future. */
+    private final Executor starter = Pools.newPool("sinks", 1, failure -> {});
+
+    private @Nullable HttpClient client;
+
+    @Override
+    public CompletableFuture<Optional<String>> post(SinkTarget target, String idempotencyKey, Bytes body) {
+        long withinMs = ANSWER_WITHIN_MS + 1000 * (body.length() / SLOWEST_BYTES_A_SECOND);
+        return CompletableFuture.completedFuture(target)
+                .thenComposeAsync(to -> send(requestOf(to, idempotencyKey, body), withinMs), starter)
+                .handle((status, failure) ->
+                        failure == null ? refusalOf(status) : Optional.of(causeOf(failure, withinMs)));
+    }
+
+    /** The client's own timeout ends with the reply's head, and a body may never end. */
+    private CompletableFuture<Integer> send(HttpRequest request, long withinMs) {
+        if (client == null) {
+            client = HttpClient.newBuilder()
+                    .version(HttpClient.Version.HTTP_1_1)
+                    .followRedirects(HttpClient.Redirect.NEVER)
+                    .proxy(HttpClient.Builder.NO_PROXY)
+                    .build();
+        }
+        CompletableFuture<HttpResponse<Void>> exchange =
+                client.sendAsync(request, HttpResponse.BodyHandlers.discarding());
+        return exchange.thenApply(HttpResponse::statusCode)
+                .orTimeout(withinMs, TimeUnit.MILLISECONDS)
+                .whenComplete((status, failure) -> exchange.cancel(true));
+    }
+
+    private static HttpRequest requestOf(SinkTarget target, String idempotencyKey, Bytes body) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(target.url()))
+                .header("Content-Type", "application/json")
+                .header("User-Agent", "Millrace")
+                .header("Idempotency-Key", idempotencyKey)
+                .POST(HttpRequest.BodyPublishers.ofByteArray(body.array(), body.offset(), body.length()));
+        if (target.authorization() != null) {
+            request.header("Authorization", target.authorization());
+        }
+        return request.build();
+    }
+
+    private static Optional<String> refusalOf(int status) {
+        return status / 100 == 2
+                ? Optional.empty()
+                : Optional.of("its receiver answered " + status
+                        + (status / 100 == 3 ? ", and a sink follows no redirect" : ""));
+    }
+
+    /** An exception's message may quote the request or the reply, so only its kind is told. */
+    private static String causeOf(Throwable failure, long withinMs) {
+        Predicate<Class<?>> isDueTo = kind ->
+                Stream.iterate(failure, Objects::nonNull, Throwable::getCause).anyMatch(kind::isInstance);
+        if (isDueTo.test(TimeoutException.class)) {
+            return "its receiver did not answer within " + withinMs / 1000 + " s";
+        } else if (isDueTo.test(UnresolvedAddressException.class)) {
+            return "its receiver's host name is unknown";
+        } else if (isDueTo.test(SSLException.class)) {
+            return "TLS failed; its receiver needs a certificate for its host that the node's JVM trusts";
+        }
+        return isDueTo.test(ConnectException.class)
+                ? "its receiver cannot be reached"
+                : "its receiver broke the connection, or does not speak HTTP";
+    }
+}

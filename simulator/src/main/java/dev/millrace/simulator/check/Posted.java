@@ -1,0 +1,216 @@
+package dev.millrace.simulator.check;
+
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.simulator.fleet.Webhooks;
+import dev.millrace.simulator.history.AlarmOrders;
+import dev.millrace.simulator.history.AlarmSpec;
+import dev.millrace.simulator.history.History;
+import dev.millrace.simulator.history.Life;
+import dev.millrace.simulator.history.QuerySpec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sink's receiver gets the reference's results from the sink's creation on, in order, and once each if it leaves out the keys that it has
+ * seen. Alertmanager gets each key's changes, until the key is shelved.
+ */
+final class Posted implements Promise {
+    private record Line(long end, List<@Nullable Object> values) {}
+
+    private record Alert(boolean fires, long at) {}
+
+    private record Change(Life life, long end, List<@Nullable Object> row, Alert alert) {}
+
+    @Override
+    public void check(History history, Reference reference) {
+        for (History.SinkRun sink : history.sinks) {
+            long createdAt = Objects.requireNonNull(history.sinkStarts.get(sink.name()));
+            List<Map<String, @Nullable Object>> elements = elementsOnce(sink);
+            // Final judges the stops, and what comes before them is enough here.
+            long through = history.stops.stream()
+                    .mapToLong(stop -> stop.stop().at() - 1)
+                    .filter(at -> wasStopped(elements))
+                    .reduce(history.sinksAwaitedThrough, Math::min);
+            if (sink.givesAlerts()) {
+                checkAlerts(sink, elements, createdAt, through, history, reference);
+            } else {
+                checkLines(sink, elements, createdAt, through, reference);
+            }
+        }
+    }
+
+    private static boolean wasStopped(List<Map<String, @Nullable Object>> elements) {
+        return elements.stream()
+                .anyMatch(element -> element.containsKey("error")
+                        || String.valueOf(element.get("labels")).contains("cause=stopped"));
+    }
+
+    private List<Map<String, @Nullable Object>> elementsOnce(History.SinkRun sink) {
+        Map<String, Bytes> bodies = new HashMap<>();
+        Set<String> taken = new HashSet<>();
+        List<Map<String, @Nullable Object>> elements = new ArrayList<>();
+        for (Webhooks.Post post : sink.posts()) {
+            require(
+                    sink.givesAlerts() || bodies.containsKey(post.key()) || taken.size() == bodies.size(),
+                    () -> sink.name() + " sent " + post.key() + " in place of a retry");
+            require(
+                    bodies.computeIfAbsent(post.key(), key -> post.body()).equals(post.body()),
+                    () -> sink.name() + " sent two bodies as " + post.key());
+            if (post.answer() != Webhooks.Answer.REFUSES && taken.add(post.key())) {
+                elements.addAll(post.elements());
+            }
+        }
+        return elements;
+    }
+
+    private void checkLines(
+            History.SinkRun sink,
+            List<Map<String, @Nullable Object>> elements,
+            long after,
+            long through,
+            Reference reference) {
+        List<Line> got = new ArrayList<>();
+        List<@Nullable Object> values = new ArrayList<>();
+        for (Map<String, @Nullable Object> element : elements) {
+            if (element.get("window_end") instanceof Long end) {
+                Webhooks.objectsIn(element.get("rows")).forEach(row -> values.addAll(row.values()));
+                if (!element.containsKey("more")) {
+                    got.add(new Line(end, new ArrayList<>(values)));
+                    values.clear();
+                }
+            } else if (element.get("lost") instanceof Map<?, ?> lost && lost.get("to") instanceof Long end) {
+                got.add(new Line(end, List.of()));
+            }
+        }
+        got.removeIf(line -> line.end() > through);
+        List<Line> due = reference.lines(sink.query()).stream()
+                .filter(result -> result.end() > after && result.end() <= through)
+                .map(result -> new Line(result.end(), result.values()))
+                .toList();
+        int first = Arrays.mismatch(got.toArray(), due.toArray());
+        require(
+                first < 0,
+                () -> sink.name() + " sent " + got.stream().skip(first).findFirst() + ", not "
+                        + due.stream().skip(first).findFirst());
+    }
+
+    private void checkAlerts(
+            History.SinkRun sink,
+            List<Map<String, @Nullable Object>> elements,
+            long after,
+            long through,
+            History history,
+            Reference reference) {
+        Map<String, List<Alert>> got = new HashMap<>();
+        for (Map<String, @Nullable Object> element : elements) {
+            if (element.get("labels") instanceof Map<?, ?> labels
+                    && sink.query().equals(labels.get("alertname"))
+                    && element.get("annotations") instanceof Map<?, ?> notes) {
+                boolean fires = !notes.containsKey("shelved_until")
+                        && !Objects.equals(element.get("startsAt"), element.get("endsAt"));
+                String key = labels.containsKey("tag_is_empty")
+                        ? "[]"
+                        : labels.values().stream()
+                                .skip(1)
+                                .map(List::of)
+                                .map(List::toString)
+                                .findAny()
+                                .orElse("");
+                got.computeIfAbsent(key, unused -> new ArrayList<>())
+                        .add(new Alert(fires, Long.parseLong(String.valueOf(notes.get("at")))));
+            }
+        }
+        Map<String, List<Change>> changes = changesByKey(reference.results(sink.query()));
+        require(
+                changes.keySet().containsAll(got.keySet()),
+                () -> sink.name() + " paged for " + got.keySet() + ", not " + changes.keySet());
+        changes.forEach((key, ofKey) -> {
+            List<Alert> sent = withoutRepeats(got.getOrDefault(key, List.of()).stream());
+            String where = sink.name() + " sent " + sent + " for " + key;
+            List<Change> shelved = fromFirstShelf(ofKey, history);
+            if (shelved.isEmpty()) {
+                List<Alert> due = withoutRepeats(ofKey.stream()
+                        .filter(change -> change.end() > after && change.end() <= through)
+                        .map(Change::alert));
+                require(Collections.indexOfSubList(sent, due) >= 0, () -> where + ", not " + due);
+                require(
+                        Collections.indexOfSubList(withoutRepeats(ofKey.stream().map(Change::alert)), sent) >= 0,
+                        () -> where + ", of " + ofKey);
+            } else {
+                Alert first = shelved.get(0).alert();
+                require(
+                        shelved.stream()
+                                .map(Change::alert)
+                                .noneMatch(later -> later.fires() && !later.equals(first) && sent.contains(later)),
+                        () -> where + ", which was shelved after " + first);
+                require(
+                        sent.isEmpty()
+                                || !sent.get(sent.size() - 1).fires()
+                                || shelved.get(0).life().isDropped()
+                                || wasStopped(elements),
+                        () -> where + ", which is shelved and still fires");
+            }
+        });
+    }
+
+    private static Map<String, List<Change>> changesByKey(List<Reference.Result> results) {
+        Map<String, List<Change>> changes = new TreeMap<>();
+        for (Reference.Result result : results) {
+            AlarmSpec alarm = result.life().spec().alarm();
+            if (alarm != null) {
+                int keyCount = alarm.key() == QuerySpec.Grouping.NONE ? 0 : 1;
+                for (List<@Nullable Object> row : RaisedIsExact.rowsOf(result.values(), result.rowCount())) {
+                    Alert alert = new Alert(
+                            "raised".equals(row.get(keyCount)), (Long) Objects.requireNonNull(row.get(keyCount + 1)));
+                    changes.computeIfAbsent(
+                                    keyCount == 0 || row.get(0) == null ? "" : "[" + row.get(0) + "]",
+                                    key -> new ArrayList<>())
+                            .add(new Change(result.life(), result.end(), row, alert));
+                }
+            }
+        }
+        return changes;
+    }
+
+    /** The first raise of a key that a SHELVE found standing, and the key's later changes in that life. A shelf outlasts the run. */
+    private static List<Change> fromFirstShelf(List<Change> ofKey, History history) {
+        for (Life life : ofKey.stream().map(Change::life).distinct().toList()) {
+            List<Change> inLife =
+                    ofKey.stream().filter(change -> change.life().equals(life)).toList();
+            for (AlarmOrders.Applied applied :
+                    history.alarmOrders.of(life.spec().name(), life.startsAt())) {
+                int last = (int) inLife.stream()
+                                .filter(change -> change.end() <= applied.after())
+                                .count()
+                        - 1;
+                if (applied.order().kind() == AlarmOrders.Kind.SHELVE
+                        && last >= 0
+                        && inLife.get(last).alert().fires()
+                        && applied.order().isFor(inLife.get(last).row())) {
+                    return inLife.subList(last, inLife.size());
+                }
+            }
+        }
+        return List.of();
+    }
+
+    private static List<Alert> withoutRepeats(Stream<Alert> alerts) {
+        List<Alert> kept = new ArrayList<>();
+        alerts.forEachOrdered(alert -> {
+            if (kept.isEmpty() || !kept.get(kept.size() - 1).equals(alert)) {
+                kept.add(alert);
+            }
+        });
+        return kept;
+    }
+}

@@ -1,0 +1,117 @@
+package dev.millrace.simulator.fleet;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.millrace.cluster.sinks.Receivers;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.simulator.world.World;
+import dev.millrace.sql.plan.SinkTarget;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The servers that sinks post to. They keep all that arrives, whatever they answer. */
+public final class Webhooks {
+    public enum Answer {
+        TAKES,
+        REFUSES,
+        /** It takes the post, and the node hears nothing until it gives up. */
+        HANGS
+    }
+
+    /** The elements are those of the body's array. */
+    public record Post(
+            String node,
+            SinkTarget target,
+            String key,
+            Bytes body,
+            List<Map<String, @Nullable Object>> elements,
+            Answer answer,
+            long at) {}
+
+    private static final long TIMEOUT_MS = 10_000;
+    private static final JsonFactory JSON = new JsonFactory();
+
+    private final World world;
+    private final Map<String, List<Post>> postsByUrl = new HashMap<>();
+    private BiFunction<String, String, Answer> answers = (node, url) -> Answer.TAKES;
+
+    Webhooks(World world) {
+        this.world = world;
+    }
+
+    /** The rule is given the node's address and the URL. */
+    public void answerWith(BiFunction<String, String, Answer> rule) {
+        answers = rule;
+    }
+
+    /** In order of arrival. The list grows. */
+    public List<Post> postsTo(String url) {
+        return postsByUrl.computeIfAbsent(url, unused -> new ArrayList<>());
+    }
+
+    Receivers from(String node) {
+        return (target, key, body) -> {
+            CompletableFuture<Optional<String>> reply = new CompletableFuture<>();
+            Answer answer = answers.apply(node, target.url());
+            postsTo(target.url()).add(new Post(node, target, key, body, elementsOf(body), answer, world.wallMs()));
+            world.after(
+                    answer == Answer.HANGS ? TIMEOUT_MS : 3,
+                    () -> reply.complete(
+                            answer == Answer.TAKES
+                                    ? Optional.empty()
+                                    : Optional.of(
+                                            "its receiver " + answer.name().toLowerCase(Locale.ROOT))));
+            return reply;
+        };
+    }
+
+    /** The objects of an array that a body has. */
+    @SuppressWarnings("unchecked")
+    public static List<Map<String, @Nullable Object>> objectsIn(@Nullable Object array) {
+        return (List<Map<String, @Nullable Object>>) Objects.requireNonNull(array);
+    }
+
+    private static List<Map<String, @Nullable Object>> elementsOf(Bytes body) {
+        try (JsonParser in = JSON.createParser(body.toArray())) {
+            in.nextToken();
+            return objectsIn(read(in));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static @Nullable Object read(JsonParser in) throws IOException {
+        if (in.isExpectedStartArrayToken()) {
+            List<@Nullable Object> array = new ArrayList<>();
+            while (in.nextToken() != JsonToken.END_ARRAY) {
+                array.add(read(in));
+            }
+            return array;
+        } else if (in.isExpectedStartObjectToken()) {
+            Map<String, @Nullable Object> object = new LinkedHashMap<>();
+            for (String field = in.nextFieldName(); field != null; field = in.nextFieldName()) {
+                in.nextToken();
+                object.put(field, read(in));
+            }
+            return object;
+        }
+        return switch (in.currentToken()) {
+            case VALUE_NUMBER_INT -> in.getLongValue();
+            case VALUE_NUMBER_FLOAT -> in.getDoubleValue();
+            case VALUE_TRUE, VALUE_FALSE -> in.getBooleanValue();
+            default -> in.getValueAsString();
+        };
+    }
+}

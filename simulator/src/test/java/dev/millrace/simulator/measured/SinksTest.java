@@ -1,0 +1,356 @@
+package dev.millrace.simulator.measured;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.cluster.view.Listing;
+import dev.millrace.records.Limits;
+import dev.millrace.simulator.fleet.Host;
+import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.simulator.fleet.Webhooks;
+import dev.millrace.simulator.fleet.Webhooks.Answer;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Sinks on three nodes. Changes are shown as their meters, with + for one that is raised or fires, and - for one that is cleared or resolved. */
+class SinksTest {
+    private static final String URL = "http://127.0.0.1/hook";
+    private static final String ALARM =
+            "CREATE STREAM s (m INT, v INT, tag VARCHAR); CREATE ALARM off ON s PER m RAISE WHEN v = 0;";
+    private static final String JSON = sink("feed", "off", URL, "json");
+    private static final String PAGE = sink("page", "off", URL, "alertmanager");
+
+    @ParameterizedTest
+    @ValueSource(strings = {"json", "alertmanager"})
+    void aRaiseIsTriedAgainUnderOneKeyWhicheverNodeDiesWhenever(String format) {
+        for (int step = 0; step < 30; step++) {
+            Desk desk = new Desk(ALARM + sink("k", "off", URL, format));
+            desk.fleet.webhooks().answerWith((node, url) -> posts(desk).size() < 2 ? Answer.REFUSES : Answer.TAKES);
+            send(desk, 7, 0);
+            desk.world.runFor(6L * (step / 3) * (step / 3));
+            Host victim = desk.fleet.hosts().get(step % 3);
+            victim.hold();
+            victim.machine().kill();
+            desk.world.runFor(10_000);
+            assertThat(posts(desk)).hasSizeGreaterThan(2);
+            assertThat(posts(desk).stream()
+                            .map(post -> List.of(post.key(), post.body()))
+                            .distinct())
+                    .hasSize(1);
+            victim.release();
+            desk.world.runFor(5_000);
+            send(desk, 7, 230);
+            desk.world.runFor(1_000);
+            assertThat(shown(desk)).isEqualTo("+7 -7");
+        }
+    }
+
+    @Test
+    void itBeginsAtItsCreationAndKeepsItsPlaceThroughAPauseARestartAndANewAddress() {
+        Desk desk = new Desk(ALARM);
+        send(desk, 1, 0);
+        desk.sql(JSON.replace(URL, URL + "/old") + "ALTER SINK feed PAUSE");
+        send(desk, 2, 0);
+        desk.restartFromCheckpoints();
+        assertThat(listed(desk, "state")).isEqualTo("paused");
+        desk.sql(JSON.replace("CREATE", "CREATE OR REPLACE") + "ALTER SINK feed RESUME");
+        send(desk, 3, 0);
+        desk.world.runFor(1_000);
+        desk.sql("DROP SINK feed");
+        send(desk, 4, 0);
+        desk.world.runFor(1_000);
+        assertThat(shown(desk)).isEqualTo("+2 +3");
+        assertThat(desk.fleet.webhooks().postsTo(URL + "/old")).isEmpty();
+    }
+
+    @Test
+    void alertmanagerHearsAgainOfAllThatIsRaisedEvenFromBeforeTheSink() {
+        Desk desk = new Desk(ALARM);
+        send(desk, 1, 0);
+        desk.sql(PAGE);
+        desk.world.runFor(65_000);
+        send(desk, 1, 230);
+        desk.world.runFor(65_000);
+        assertThat(shown(desk)).isEqualTo("+1 +1 +1 -1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "s PER m RAISE WHEN v = 0",
+                "TUMBLE(s, accepted_at, INTERVAL '1' SECOND) PER m RAISE WHEN MIN(v) = 0",
+                "(SELECT m, MIN(v) AS v FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end, m) PER m RAISE WHEN v = 0"
+            })
+    void aShelvedKeyIsResolvedAndPagesNobodyUntilItsShelfEnds(String alarm) {
+        Desk desk = new Desk("CREATE STREAM s (m INT, v INT); CREATE ALARM off ON " + alarm + ";" + PAGE);
+        desk.world.runFor(3_000);
+        sendSlowly(desk, 1, 0);
+        desk.sql("SHELVE ALARM off FOR 100 SECONDS");
+        desk.world.runFor(4_000);
+        assertThat(shown(desk)).isEqualTo("+1 -1");
+        sendSlowly(desk, 1, 230, 0, 230);
+        desk.restartFromCheckpoints();
+        sendSlowly(desk, 1, 0, 230, 0);
+        desk.world.runFor(30_000);
+        assertThat(shown(desk)).isEqualTo("+1 -1");
+        desk.world.runFor(20_000);
+        assertThat(shown(desk)).isEqualTo("+1 -1 +1");
+    }
+
+    @Test
+    void keysThatAlertmanagerWouldRefuseOrConfuseGetLabelsOfTheirOwn() {
+        Desk desk = new Desk("CREATE STREAM s (v INT, tag VARCHAR);"
+                + "CREATE ALARM off ON s PER tag AS alertname, v + 1, v AS \"1st\" RAISE WHEN v = 0 REPORT 0.5 AS half;"
+                + PAGE);
+        desk.send(null, "{\"v\":0}\n{\"v\":0,\"tag\":\"\"}\n{\"v\":0,\"tag\":\"\u00e9\"}");
+        desk.world.runFor(1_000);
+        assertThat(elements(desk).map(alert -> String.valueOf(alert.get("labels"))))
+                .containsExactly(
+                        "{alertname=off, v___1=1, _1st=0}",
+                        "{alertname=off, alertname_is_empty=true, v___1=1, _1st=0}",
+                        "{alertname=off, alertname_=\u00e9, v___1=1, _1st=0}");
+        assertThat(elements(desk))
+                .allMatch(alert -> String.valueOf(alert.get("annotations")).contains("half=0.5"));
+    }
+
+    @Test
+    void aDeadReceiverShowsAndHoldsUpNoOtherSink() {
+        Desk desk = new Desk(ALARM + sink("dead", "off", URL + "/dead", "json") + JSON);
+        desk.fleet.webhooks().answerWith((node, url) -> url.equals(URL) ? Answer.TAKES : Answer.HANGS);
+        for (int meter = 0; meter < 40; meter++) {
+            send(desk, meter, 0);
+            desk.world.runFor(1_000);
+            assertThat(shown(desk)).endsWith("+" + meter);
+        }
+        assertThat(desk.status().problems()).containsExactly("Sink dead is failing: its receiver hangs.");
+        desk.fleet.webhooks().answerWith((node, url) -> Answer.TAKES);
+        desk.world.runFor(15_000);
+        assertThat(desk.status().problems()).isEmpty();
+    }
+
+    @Test
+    void aSinkStaysWithTheOneNodeThatReachesItsReceiver() {
+        Desk desk = new Desk(ALARM + JSON);
+        String last = desk.view(0).members().get(2).address();
+        desk.fleet.webhooks().answerWith((node, url) -> node.equals(last) ? Answer.TAKES : Answer.REFUSES);
+        sendSlowly(desk, 1, 0, 230, 0);
+        assertThat(shown(desk)).isEqualTo("+1 -1 +1");
+        assertThat(posts(desk)).hasSize(5);
+    }
+
+    @Test
+    void aLargeWindowComesInPartsThatAreTheSameEachTime() {
+        Desk desk = new Desk(
+                Shape.ofNodes(3).withHeap(1 << 30),
+                ALARM + "CREATE QUERY q AS SELECT m, tag AS " + "x".repeat(100) + " FROM s;"
+                        + sink("feed", "q", URL, "json"));
+        desk.fleet.webhooks().answerWith((node, url) -> posts(desk).size() % 2 == 0 ? Answer.REFUSES : Answer.TAKES);
+        desk.send(
+                null,
+                IntStream.range(0, 90_000)
+                        .mapToObj(m -> "{\"m\":" + m + ",\"tag\":\"some text\"}\n")
+                        .collect(Collectors.joining()));
+        desk.world.runFor(15_000);
+        assertThat(elements(desk).map(line -> line.containsKey("more")))
+                .startsWith(true, true)
+                .endsWith(false);
+        assertThat(elements(desk)
+                        .flatMap(line -> Webhooks.objectsIn(line.get("rows")).stream())
+                        .map(row -> row.get("m"))
+                        .toList())
+                .isEqualTo(LongStream.range(0, 90_000).boxed().toList());
+        assertThat(posts(desk).stream()
+                        .collect(Collectors.groupingBy(Webhooks.Post::key, Collectors.counting()))
+                        .values())
+                .containsOnly(2L);
+    }
+
+    @Test
+    void lateRowsAreToldOnceInBothFormats() {
+        Desk desk = new Desk(
+                "CREATE STREAM s (ts TIMESTAMP, kw INT, WATERMARK FOR ts AS accepted_at - INTERVAL '1' SECOND);"
+                        + "CREATE ALARM off ON s RAISE WHEN kw > 0;" + JSON + PAGE);
+        desk.fleet.webhooks().answerWith((node, url) -> posts(desk).size() < 3 ? Answer.REFUSES : Answer.TAKES);
+        desk.world.runFor(5_000);
+        desk.send(desk.now() - 3_000);
+        desk.world.runFor(25_000);
+        assertThat(elements(desk).map(Object::toString))
+                .hasSize(2)
+                .allMatch(text -> text.contains("cause=late"))
+                .anyMatch(text -> text.contains("MillraceNotice"));
+    }
+
+    @Test
+    void aStallIsToldWithItsMarkAndItsNotice() {
+        Desk desk = new Desk(ALARM
+                + "CREATE QUERY q AS SELECT COUNT(*) FROM TUMBLE(s, accepted_at, INTERVAL '2' MINUTE) GROUP BY window_end;"
+                + sink("feed", "q", URL, "json"));
+        desk.fleet.webhooks().answerWith((node, url) -> posts(desk).size() % 2 == 0 ? Answer.REFUSES : Answer.TAKES);
+        send(desk, 1, 0);
+        desk.restartFromCheckpoints();
+        desk.world.runFor(120_000);
+        assertThat(elements(desk).map(Object::toString))
+                .doesNotHaveDuplicates()
+                .anyMatch(line -> line.contains("cause=delayed"))
+                .anyMatch(line -> line.contains("partial=true, gap=true"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"PURGE ALARM off", "SHOW SINKS", "DROP ALARM off"})
+    void resultsThatAreDeletedBeforeTheyAreSentAreToldAsLost(String meanwhile) {
+        String alarm = "CREATE ALARM IF NOT EXISTS off WITH (retention = '"
+                + (meanwhile.startsWith("PURGE") ? "1 day" : "5 seconds") + "') ON s PER m RAISE WHEN v = 0;";
+        Desk desk = new Desk("CREATE STREAM s (m INT, v INT);" + alarm + JSON);
+        desk.fleet.webhooks().answerWith((node, url) -> Answer.REFUSES);
+        sendSlowly(desk, 1, 0, 230);
+        desk.sql(meanwhile);
+        desk.world.runFor(200_000);
+        desk.sql(alarm);
+        desk.fleet.webhooks().answerWith((node, url) -> Answer.TAKES);
+        desk.world.runFor(10_000);
+        sendSlowly(desk, 2, 0);
+        assertThat(elements(desk).findFirst().orElseThrow().toString()).contains("cause=lost");
+        assertThat(shown(desk)).isEqualTo("+2");
+    }
+
+    @Test
+    void itTellsOfADropOrAStopAndGoesOnWithTheNextQueryOfTheName() {
+        Desk desk = new Desk(ALARM + JSON);
+        send(desk, 1, 0);
+        assertThat(desk.sql("DROP ALARM off").get(0).notice()).endsWith("same name: feed");
+        assertThat(desk.status().problems())
+                .containsExactly("Sink feed is waiting: there is no running query named off.");
+        desk.sql(ALARM);
+        sendSlowly(desk, 2, 0);
+        desk.stop("off");
+        desk.world.runFor(20_000);
+        desk.sql("CREATE OR REPLACE ALARM off ON s PER m RAISE WHEN v = 0");
+        sendSlowly(desk, 3, 0);
+        assertThat(shown(desk)).isEqualTo("+1 +2 +3");
+        assertThat(elements(desk).map(line -> List.copyOf(line.keySet()).get(1)))
+                .containsExactly("window_start", "ends_at", "window_start", "error", "window_start");
+    }
+
+    @Test
+    void anExportHasNoSecretAndReplays() {
+        Desk desk = new Desk(ALARM + JSON.replace(URL + "'", URL + "?key=sesame', authorization = 'Bearer sesame'")
+                + "ALTER SINK feed PAUSE");
+        String export = rowsOf(desk, "SHOW CREATE ALL").stream()
+                .map(row -> row.get(0) + "\n")
+                .collect(Collectors.joining());
+        assertThat(export + rowsOf(desk, "SHOW SINKS")).contains(URL).doesNotContain("sesame");
+        desk.sql(export + "ALTER SINK feed RESUME");
+        sendSlowly(desk, 1, 0);
+        assertThat(desk.fleet
+                        .webhooks()
+                        .postsTo(URL + "?key=sesame")
+                        .get(0)
+                        .target()
+                        .authorization())
+                .isEqualTo("Bearer sesame");
+
+        Desk copy = new Desk(export + "ALTER SINK feed RESUME");
+        sendSlowly(copy, 1, 0);
+        assertThat(listed(copy, "problem")).asString().contains("its secret was left out");
+        copy.sql(JSON.replace("CREATE", "CREATE OR REPLACE"));
+        copy.world.runFor(1_000);
+        assertThat(shown(copy)).isEqualTo("+1");
+    }
+
+    @Test
+    void whatCannotBeDoneIsRefusedWhole() {
+        Desk desk = new Desk(ALARM
+                + "CREATE QUERY q AS SELECT m FROM s; CREATE QUERY latest AS SELECT DISTINCT ON (m) m, v FROM s ORDER BY m, accepted_at DESC;"
+                + JSON);
+        Map.of(
+                        sink("k", "s", URL, "json"),
+                        "a sink reads a stream through a query on it",
+                        sink("k", "q", URL, "alertmanager"),
+                        "q is no alarm",
+                        sink("k", "latest", URL, "json"),
+                        "DISTINCT ON",
+                        sink("feed", "q", URL, "json"),
+                        "sink feed already exists with another definition",
+                        "ALTER SINK other PAUSE",
+                        "no such sink: other",
+                        IntStream.range(0, Limits.SINKS)
+                                .mapToObj(k -> sink("k" + k, "q", URL, "json"))
+                                .collect(Collectors.joining()),
+                        "past the limit of 256 sinks")
+                .forEach((sql, message) ->
+                        assertThatThrownBy(() -> desk.sql(PAGE + sql)).hasMessageContaining(message));
+        desk.sql(JSON + "DROP SINK IF EXISTS other;" + sink("IF NOT EXISTS feed", "q", URL, "json"));
+        assertThat(listed(desk, "query")).isEqualTo("off");
+    }
+
+    private static String sink(String name, String query, String url, String format) {
+        return "CREATE SINK %s FROM %s WITH (connector = 'http', url = '%s', format = '%s');"
+                .formatted(name, query, url, format);
+    }
+
+    private static void send(Desk desk, int meter, int volts) {
+        desk.send(null, "{\"m\":" + meter + ",\"v\":" + volts + "}");
+    }
+
+    private static void sendSlowly(Desk desk, int meter, int... readings) {
+        for (int volts : readings) {
+            send(desk, meter, volts);
+            desk.world.runFor(2_000);
+        }
+    }
+
+    private static List<List<@Nullable Object>> rowsOf(Desk desk, String inquiry) {
+        return Objects.requireNonNull(desk.sql(inquiry).get(0).listing()).rows();
+    }
+
+    /** Of the only sink. */
+    private static @Nullable Object listed(Desk desk, String column) {
+        Listing listing = Objects.requireNonNull(desk.sql("SHOW SINKS").get(0).listing());
+        assertThat(listing.rows()).hasSize(1);
+        return listing.rows()
+                .get(0)
+                .get(listing.columns().stream()
+                        .map(each -> each.name().key())
+                        .toList()
+                        .indexOf(column));
+    }
+
+    private static List<Webhooks.Post> posts(Desk desk) {
+        return desk.fleet.webhooks().postsTo(URL);
+    }
+
+    /** As a receiver has them that leaves out the keys it has seen. */
+    private static Stream<Map<String, @Nullable Object>> elements(Desk desk) {
+        Set<String> seen = new HashSet<>();
+        return posts(desk).stream()
+                .filter(post -> post.answer() != Answer.REFUSES && seen.add(post.key()))
+                .flatMap(post -> post.elements().stream());
+    }
+
+    private static String shown(Desk desk) {
+        return elements(desk)
+                .flatMap(element -> {
+                    if (element.get("labels") instanceof Map<?, ?> labels && labels.containsKey("m")) {
+                        Duration length = Duration.between(
+                                Instant.parse("" + element.get("startsAt")), Instant.parse("" + element.get("endsAt")));
+                        return Stream.of((length.toMinutes() >= 4 ? "+" : "-") + labels.get("m"));
+                    }
+                    return Webhooks.objectsIn(element.getOrDefault("rows", List.of())).stream()
+                            .map(row -> ("raised".equals(row.get("alarm")) ? "+" : "-") + row.get("m"));
+                })
+                .collect(Collectors.joining(" "));
+    }
+}
