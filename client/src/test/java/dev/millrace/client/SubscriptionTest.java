@@ -1,5 +1,8 @@
 package dev.millrace.client;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -177,6 +180,33 @@ class SubscriptionTest {
             assertThat(second.json())
                     .isEqualTo("{'queries':[{'name':'replay','after':10},{'name':'live','after':900}]}");
             assertThat(events).containsExactly("stale", "live", "replay ended 960", "live ended 960");
+        }
+    }
+
+    /** If this thread stalls, the node is silent indeed. So it tries until it sees a subscription wait. */
+    @Test
+    void waitsLongerForANodeThatAnswersOtherRequests() throws Exception {
+        for (long waitedMs = 0; waitedMs < 900; ) {
+            try (FakeCluster cluster = new FakeCluster(1)) {
+                BlockingQueue<String> reasons = new LinkedBlockingQueue<>();
+                cluster.client.subscribe(List.of(Cursor.fromNow("b")), new SubscriptionListener() {
+                    @Override
+                    public void onWindow(Window window) {}
+
+                    @Override
+                    public void onStale(String reason) {
+                        reasons.add(reason);
+                    }
+                });
+                cluster.next().write("{'progress':1}\n");
+                String reason = null;
+                while (reason == null) {
+                    cluster.client.describe("s");
+                    reason = reasons.poll(5, TimeUnit.MILLISECONDS);
+                }
+                assertThat(reason).contains("has sent nothing for");
+                waitedMs = Long.parseLong(reason.replaceAll(".* for (\\d+) ms", "$1"));
+            }
         }
     }
 
