@@ -43,11 +43,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A shard going forward from one checkpoint. It reads ticks to learn which batches each epoch has, and closes the epochs in
+ * A shard going forward from one checkpoint. Its {@link TickReader} tells which batches each epoch has, and it closes the epochs in
  * order as their partials come to cover them.
  */
 final class ShardRun {
-    private static final int MOST_TICKS_AHEAD = 400;
 
     /** So far into a long epoch, the last one's results are out. Partitions then prepare their windows in turn. */
     static final long LULL_MS = 300;
@@ -70,12 +69,11 @@ final class ShardRun {
 
     private final ShardId shard;
     private final Ticks ticks;
-    private final TickHistory history;
+    private final TickReader reader;
     private final Chaser chaser;
     private final CheckpointSchedule checkpoints;
     private final Inbox inbox;
     private final Windows windows;
-    private final ExpectedTables tables;
     private final ShardContext context;
     private final ShardMap map;
     private final @Nullable Fork fork;
@@ -85,23 +83,13 @@ final class ShardRun {
     private final Leeway leeway;
     private final CostMeter meter;
 
-    /** The times of the ticks that have been read and are later than {@code advancedTo}. */
-    private final Deque<Long> openTickTimes = new ArrayDeque<>();
 
     private final long startedAt;
-    private long nextTickIndex;
-    private long readThrough;
 
-    /** Earlier than that while a stall is in doubt. See {@link Change.Unsealed}. */
-    private long sealedThrough;
 
-    /** Whether it has had windows, or timers, that a stall would mark. If not, it does not wait for the verdict. */
-    private boolean awaitsSeal;
 
     private long advancedTo;
 
-    /** Where dropped queries' twins have their last windows. Those may be inside an epoch, and come only once it is over. */
-    private final NavigableSet<Long> twinEnds = new TreeSet<>();
 
     /** The end of the last epoch that the windows have any records of. */
     private long mergedThrough;
@@ -113,8 +101,6 @@ final class ShardRun {
     /** A fork's only. */
     private long alarmCount;
 
-    private boolean readingHistory;
-    private boolean awaitsTable;
     private boolean stopped;
     private boolean hasTurn;
 
@@ -126,8 +112,6 @@ final class ShardRun {
         this.shard = shard;
         this.inbox = inbox;
         ticks = context.ticks();
-        history = context.history();
-        tables = new ExpectedTables(ticks.view(), context.tables());
         checkpoints = new CheckpointSchedule(shard.partition(), start.time());
         chaser = new Chaser(shard, ticks, inbox.epochs(), inbox::takes);
         map = ticks.view().shardMap();
@@ -137,26 +121,9 @@ final class ShardRun {
         windows = new Windows(shard, context, limiter, departures, start.time(), host, this::run);
         meter = new CostMeter(shard, context, windows, start.time(), checkpoints::hasten);
         startedAt = start.time();
-        awaitsSeal = shard.lane().hasWindows();
-        nextTickIndex = start.nextTickIndex();
-        readThrough = sealedThrough = advancedTo = start.time();
+        advancedTo = start.time();
         inbox.closeThrough(start.time());
-        ticks.view().editions().forEach(windows::changeRulesAt);
-        for (StreamInfo stream : ticks.view().catalog().streams()) {
-            ticks.view().spells(stream.id()).holds().all().stream()
-                    .filter(hold -> hold.until() >= start.time())
-                    .forEach(hold -> windows.hold(stream.id(), hold));
-            ticks.view().spells(stream.id()).markedTimers().forEach(spell -> windows.markTimers(stream.id(), spell));
-        }
-        for (QueryInfo query : map.queriesOf(shard)) {
-            if (query.registration().startsAt() <= start.time() && start.time() < namedUntil(query)) {
-                add(query, ticks.view().catalog().replacedRules().asOf(query.registration(), start.time()));
-                tables.add(query.registration(), start.nextTickIndex() - 1);
-            }
-        }
-        ticks.view().catalog().stops().stream()
-                .filter(stop -> isOurs(stop.queryId(), stop.shard()) && stop.time() <= start.time())
-                .forEach(windows::stop);
+        reader = new TickReader(shard, start, context, inbox, windows, departures, this::run);
         departures.refresh();
         // Those that leave at this very time stay for now, since a checkpoint of it must have them.
         departures.takeDue(start.time() - 1, windows::shed);
@@ -165,23 +132,9 @@ final class ShardRun {
         }
     }
 
-    private void add(QueryInfo query, RegisteredQuery registration) {
-        List<Gap> missed = new ArrayList<>(ticks.view().losses().missedBy(query, ticks.view()));
-        missed.addAll(ticks.view().missedRows().spansOf(query));
-        windows.add(registration, missed);
-        ticks.view().catalog().tookOverAt(query).ifPresent(time -> windows.takeOver(query.id(), time));
-        if (registration.keepsLatestRows()) {
-            Optional.ofNullable(ticks.view().catalog().stream(registration.streamId())
-                            .schema()
-                            .watermark())
-                    .ifPresent(watermark -> windows.useWatermark(query.id(), watermark));
-        }
-        awaitsSeal = awaitsSeal || registration.timesArrivals();
-    }
-
     /** Saves what it has taken from its parent's checkpoint. Call it before the first {@link #run}. */
     void checkpointStart() {
-        windows.checkpoint(advancedTo, nextTickIndex);
+        windows.checkpoint(advancedTo, reader.nextTickIndex());
     }
 
     /** Runs the action once the steps so far are done. */
@@ -204,7 +157,7 @@ final class ShardRun {
     }
 
     boolean awaitsSeal() {
-        return awaitsSeal;
+        return reader.awaitsSeal();
     }
 
     long advancedTo() {
@@ -254,13 +207,14 @@ final class ShardRun {
     }
 
     void onTableProgress() {
-        if (awaitsTable) {
+        if (reader.awaitsTable()) {
             run();
         }
     }
 
     void stop() {
         stopped = true;
+        reader.stop();
         context.oversized().leave(this);
         windows.close();
     }
@@ -280,7 +234,11 @@ final class ShardRun {
             return;
         }
         do {
-            readTicks();
+            if (isEmptied()) {
+                reader.skipAll();
+            } else {
+                reader.readOn();
+            }
             departures.takeDue(advancedTo, windows::shed);
         } while (windows.hasRoom() && host.hasRoomForResults() && mayStep() && closeNext());
         endTurnIfIdle();
@@ -288,21 +246,20 @@ final class ShardRun {
         meter.review(advancedTo);
         // But for those of twins, no window ends inside an epoch, so subscribers can be told of progress through a long
         // one.
-        twinEnds.headSet(advancedTo, true).clear();
         long nextEnd =
-                Math.min(shard.lane().epochEnd(advancedTo), twinEnds.isEmpty() ? Long.MAX_VALUE : twinEnds.first());
-        long quietThrough = Math.min(sealedThrough, nextEnd - 1);
+                Math.min(shard.lane().epochEnd(advancedTo), reader.nextTwinEnd());
+        long quietThrough = Math.min(reader.sealedThrough(), nextEnd - 1);
         windows.passTime(quietThrough - Math.floorMod(quietThrough, PROGRESS_STEP_MS));
         long epochEnd = shard.lane().epochEnd(advancedTo);
-        if (sealedThrough >= advancedTo + LULL_MS + shard.partition() % ClusterView.PARTITIONS * Topology.TURN_MS
-                && sealedThrough < epochEnd) {
+        if (reader.sealedThrough() >= advancedTo + LULL_MS + shard.partition() % ClusterView.PARTITIONS * Topology.TURN_MS
+                && reader.sealedThrough() < epochEnd) {
             windows.prepare(epochEnd);
         }
     }
 
     /** See {@link Chaser#chase}. */
     boolean chase(RerunRequests reruns) {
-        return chaser.chase(readThrough, shard.isForked() ? turnDelayMs() : 0, reruns);
+        return chaser.chase(reader.readThrough(), shard.isForked() ? turnDelayMs() : 0, reruns);
     }
 
     private boolean mayStep() {
@@ -352,145 +309,11 @@ final class ShardRun {
         limiter.review();
     }
 
-    private void readTicks() {
-        if (isEmptied()) {
-            // Nothing in them can matter any more, and a thousand dropped forks would each decode them all.
-            nextTickIndex = ticks.view().tickIndex() + 1;
-            readThrough = sealedThrough = ticks.view().time();
-            openTickTimes.clear();
-            return;
-        }
-        while (nextTickIndex <= ticks.view().tickIndex() && openTickTimes.size() < MOST_TICKS_AHEAD) {
-            Tick tick = ticks.recent(nextTickIndex);
-            if (tick == null) {
-                readHistory();
-                return;
-            }
-            if (!hasTablesFor(tick)) {
-                return;
-            }
-            read(tick);
-        }
-    }
-
-    private void readHistory() {
-        if (readingHistory) {
-            return;
-        }
-        readingHistory = true;
-        history.read(nextTickIndex, old -> {
-            readingHistory = false;
-            for (Tick tick : old) {
-                if (!stopped
-                        && tick.index() == nextTickIndex
-                        && tick.index() <= ticks.view().tickIndex()
-                        && hasTablesFor(tick)) {
-                    read(tick);
-                }
-            }
-            if (!old.isEmpty() && !awaitsTable) {
-                run();
-            }
-        });
-    }
-
-    private boolean hasTablesFor(Tick tick) {
-        for (Change change : tick.changes()) {
-            if (change instanceof Change.QueryCreated created && map.hasHad(shard, created.query())) {
-                tables.add(created.query().registration(), tick.index());
-            }
-        }
-        awaitsTable = !tables.areReady(advancedTo, tick.index());
-        return !awaitsTable;
-    }
-
-    private void read(Tick tick) {
-        for (int position = 0; position < tick.batches().size(); position++) {
-            TickBatch batch = tick.batches().get(position);
-            if (map.needs(shard, batch)) {
-                inbox.expect(new BatchRef(tick.index(), position, tick.acceptedAt(), batch));
-            }
-        }
-        List<Long> ended = new ArrayList<>(0);
-        long sealed = tick.time();
-        for (Change change : tick.changes()) {
-            if (change instanceof Change.QueryCreated created && map.hasHad(shard, created.query())) {
-                add(created.query(), created.query().registration());
-                departures.check(created.query().id());
-            } else if (change instanceof Change.ShardSplit split
-                    && split.child().parent().equals(shard)) {
-                for (long queryId : split.child().queryIds()) {
-                    windows.end(queryId, tick.time());
-                    ended.add(queryId);
-                }
-            } else if (change instanceof Change.QueryDropped dropped && isOurs(dropped.queryId(), dropped.shard())) {
-                windows.end(dropped.queryId(), dropped.endsAt());
-                QueryInfo query = ticks.view().catalog().query(dropped.queryId());
-                if (query != null && query.hasTwin()) {
-                    twinEnds.add(dropped.endsAt());
-                }
-                ended.add(dropped.queryId());
-            } else if (change instanceof Change.NewRules changed) {
-                windows.changeRulesAt(changed.edition(), changed.time());
-            } else if (change instanceof Change.QueryStopped stop && isOurs(stop.queryId(), stop.shard())) {
-                windows.stop(stop);
-                ended.add(stop.queryId());
-            } else if (change instanceof Change.RuleReplaced rule && isOurs(rule.queryId())) {
-                windows.changeRule(rule);
-                awaitsSeal = awaitsSeal || timesArrivals(rule);
-            } else if (change instanceof Change.QueryHandedOver handover && isOurs(handover.understudyId())) {
-                windows.takeOver(handover.understudyId(), handover.time());
-            } else if (change instanceof Change.HandoverBackdated backdated && isOurs(backdated.queryId())) {
-                windows.handOver(backdated, tick.time());
-            } else if (change instanceof Change.AlarmHandled handled && isOurs(handled.queryId())) {
-                windows.handle(handled);
-            } else if (change instanceof Change.TimeSkipped skipped) {
-                windows.gap(skipped.gap());
-            } else if (change instanceof Change.TimeBent bent) {
-                windows.markWindows(bent.span());
-            } else if (change instanceof Change.RowsDelayed delayed
-                    && (shard.lane().hasWindows() || tick.time() >= ticks.view().rulesChangedAt(Edition.FIFTH))) {
-                windows.markDelay(delayed);
-            } else if (change instanceof Change.Unsealed unsealed) {
-                sealed = unsealed.sealedThrough();
-            } else if (change instanceof Change.TailLost lost) {
-                inbox.expectNothingFor(new Gap(lost.since(), tick.time()));
-            } else if (change instanceof Change.WatermarkHeld held) {
-                windows.hold(held.streamId(), held.hold());
-            } else if (change instanceof Change.WindowsMarked marked) {
-                windows.markOpenWindows(marked);
-            } else if (change instanceof Change.WatermarkMoved moved && followsMoves(moved.streamId())) {
-                windows.moveWatermark(moved);
-            } else if (change instanceof Change.TimersMarked marked) {
-                windows.markTimers(marked.streamId(), marked.spell());
-            } else if (change instanceof Change.WindowsLost lost) {
-                windows.markOpenWindowsLost(lost);
-            }
-        }
-        tables.supply(advancedTo, tick.index(), windows::useTable);
-        ended.forEach(tables::remove);
-        nextTickIndex++;
-        readThrough = tick.time();
-        sealedThrough = Math.max(sealedThrough, awaitsSeal ? sealed : tick.time());
-        openTickTimes.add(tick.time());
-    }
-
-    private boolean timesArrivals(Change.RuleReplaced rule) {
-        QueryInfo alarm = Objects.requireNonNull(ticks.view().catalog().query(rule.queryId()));
-        return alarm.registration().withPlan(rule.encodedPlan()).timesArrivals();
-    }
-
-    private boolean followsMoves(int streamId) {
-        return ticks.view().catalog().stream(streamId).schema().isDerived()
-                ? shard.lane() == Lane.SHORT_PANES
-                : shard.lane() == Lane.LONG_PANES || !shard.lane().hasWindows();
-    }
-
     /** Takes one step: past time with no records, or past the next epoch if it is covered. */
     private boolean closeNext() {
         Map.Entry<Long, Epoch> first = inbox.epochs().firstEntry();
         long emptyUntil =
-                shard.lane().epochStart(first == null ? sealedThrough : Math.min(sealedThrough, first.getKey() - 1));
+                shard.lane().epochStart(first == null ? reader.sealedThrough() : Math.min(reader.sealedThrough(), first.getKey() - 1));
         long heldBytes = first == null ? 0 : first.getValue().heldBytes();
         long alarmBytes = alarmGrowth(heldBytes);
         if (alarmBytes > 0 && waitsForRoom(alarmBytes)) {
@@ -511,7 +334,7 @@ final class ShardRun {
             return advanceIfLater(emptyUntil);
         }
         Epoch epoch = first.getValue();
-        boolean covered = end <= sealedThrough && epoch.settle().isEmpty();
+        boolean covered = end <= reader.sealedThrough() && epoch.settle().isEmpty();
         // Alerts have no windows that could end between two ticks, which spares them a second advance for each.
         boolean mergesEarly = shard.lane().hasWindows() || (!covered && inbox.isBulky());
         if (mergesEarly && advancedTo < emptyUntil) {
@@ -528,7 +351,7 @@ final class ShardRun {
 
     /** Only when no step can end before this epoch does, or that step's checkpoint would have records which a replay adds again. */
     private void merge(long end) {
-        inbox.drain(end, nextTickIndex, partial -> {
+        inbox.drain(end, reader.nextTickIndex(), partial -> {
             mergedThrough = end;
             windows.merge(end, partial, limiter.limitsAfter(advancedTo, retainedBytes()));
         });
@@ -554,7 +377,7 @@ final class ShardRun {
 
     /** Alarms grow when an epoch or a window closes, and not when it is merged. Each may keep a key for every row or group. */
     private long alarmGrowth(long heldBytes) {
-        if (alarmCount == 0 || (heldBytes == 0 && windows.quietUntil() > sealedThrough)) {
+        if (alarmCount == 0 || (heldBytes == 0 && windows.quietUntil() > reader.sealedThrough())) {
             return 0;
         }
         long readBytes = heldBytes + windows.mergingBytes() + windows.retainedBytes();
@@ -606,9 +429,7 @@ final class ShardRun {
             return false;
         }
         first.run();
-        while (!openTickTimes.isEmpty() && openTickTimes.element() <= time) {
-            openTickTimes.remove();
-        }
+        reader.closeThrough(time);
         long cutTime = ticks.view().cut().time();
         Long checkpointTickIndex = null;
         if (mustSave
@@ -617,27 +438,12 @@ final class ShardRun {
                         && host.admitCheckpoint(windows.retainedBytes()))) {
             Invariants.check(mergedThrough <= time, "a checkpoint has no record that is later than itself");
             checkpoints.onTaken(time);
-            checkpointTickIndex = nextTickIndex - openTickTimes.size();
+            checkpointTickIndex = reader.firstOpenTickIndex();
         }
         long from = advancedTo;
         advancedTo = time;
         inbox.closeThrough(time);
         windows.advance(from, time, alarmGrowth(0), checkpointTickIndex);
         return true;
-    }
-
-    private boolean isOurs(long queryId) {
-        QueryInfo query = ticks.view().catalog().query(queryId);
-        return query != null && isOurs(queryId, query.shard());
-    }
-
-    private boolean isOurs(long queryId, ShardId foundingShard) {
-        return fork == null ? foundingShard.equals(shard) : fork.has(queryId);
-    }
-
-    /** A folder that has yet to hear of a departure goes on naming the query in its partials. */
-    private long namedUntil(QueryInfo query) {
-        Fork next = map.departure(shard, query.id());
-        return Math.min(ticks.view().catalog().worksUntil(query), next == null ? Long.MAX_VALUE : next.splitAt());
     }
 }
