@@ -1,5 +1,8 @@
 package dev.millrace.server.http;
 
+import org.jspecify.annotations.Nullable;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelFuture;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.text.JsonValues;
@@ -30,6 +33,10 @@ final class LineStream {
     private static final int UNSENT_BYTES = 128 << 10;
 
     private static final int FIRST_CHUNK_BYTES = 1 << 10;
+    /** For a chunk's length in hexadecimal, and a line's end. */
+    private static final int HEAD_ROOM = 10;
+
+    private static final int CRLF = '\r' << 8 | '\n';
     private static final long LAST_LINE_MS = 1_000;
 
     /** Text that is rendered a little at a time. */
@@ -49,6 +56,8 @@ final class LineStream {
     private final Sink sink = new Sink();
     private final JsonGenerator json;
     private final ArrayDeque<Sending> waiting = new ArrayDeque<>();
+    private @Nullable ChannelHandlerContext pastEncoder;
+    private boolean isInAccount;
     private boolean writing;
     private boolean ended;
     private long chunksLeft = Long.MAX_VALUE;
@@ -62,6 +71,11 @@ final class LineStream {
         Sockets.limitUnsent(channel, UNSENT_BYTES);
     }
 
+    /** Netty's encoder makes three buffers of a chunk, which costs more than a short line does. */
+    void frameChunksFor(ChannelHandlerContext encoder) {
+        pastEncoder = encoder;
+    }
+
     /** The connection's thread, on which everything else here must be called. */
     Executor thread() {
         return channel.eventLoop();
@@ -73,8 +87,14 @@ final class LineStream {
 
     /** Runs {@code sent} once the socket has taken all of the text, or never if the connection closes first. */
     void send(Source source, Runnable sent) {
-        waiting.add(new Sending(source, sent));
+        isInAccount = true;
         outlet.account();
+        sendUncounted(source, sent);
+    }
+
+    /** The same, for text that adds nothing to what its reply holds. */
+    void sendUncounted(Source source, Runnable sent) {
+        waiting.add(new Sending(source, sent));
         if (!writing) {
             writing = true;
             turns.await(turn);
@@ -115,11 +135,14 @@ final class LineStream {
             return;
         }
         try {
-            sink.chunk = channel.alloc().directBuffer(FIRST_CHUNK_BYTES);
+            sink.chunk = channel.alloc().directBuffer(FIRST_CHUNK_BYTES).setIndex(HEAD_ROOM, HEAD_ROOM);
             List<Runnable> finished = render(sink.chunk);
             int bytes = sink.chunk.readableBytes();
-            if (outlet.flush(
-                    channel.write(new DefaultHttpContent(sink.chunk.retain())), bytes, () -> onWritten(finished))) {
+            Runnable afterWaiting = () -> {
+                isInAccount = true;
+                onWritten(finished);
+            };
+            if (outlet.flush(write(sink.chunk), bytes, afterWaiting)) {
                 onWritten(finished);
             }
         } catch (IOException | RuntimeException | OutOfMemoryError failure) {
@@ -128,6 +151,19 @@ final class LineStream {
             sink.chunk.release();
             sink.chunk = Unpooled.EMPTY_BUFFER;
         }
+    }
+
+    private ChannelFuture write(ByteBuf chunk) {
+        // An empty chunk would end the reply.
+        if (pastEncoder == null || !chunk.isReadable()) {
+            return channel.write(new DefaultHttpContent(chunk.retain()));
+        }
+        int start = HEAD_ROOM - 2;
+        chunk.setShort(start, CRLF);
+        for (int rest = chunk.readableBytes(); rest > 0; rest >>= 4) {
+            chunk.setByte(--start, Character.forDigit(rest & 15, 16));
+        }
+        return pastEncoder.write(chunk.writeShort(CRLF).readerIndex(start).retain());
     }
 
     private List<Runnable> render(ByteBuf chunk) throws IOException {
@@ -149,7 +185,10 @@ final class LineStream {
         }
         try {
             finished.forEach(Runnable::run);
-            outlet.account();
+            if (isInAccount) {
+                isInAccount = writing;
+                outlet.account();
+            }
         } catch (RuntimeException bug) {
             fail(bug);
         }

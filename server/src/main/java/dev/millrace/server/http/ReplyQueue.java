@@ -1,5 +1,7 @@
 package dev.millrace.server.http;
 
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpResponse;
 import dev.millrace.cluster.tables.TableVersion;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.server.runtime.ReplyBudget;
@@ -143,7 +145,11 @@ final class ReplyQueue {
             stream = out;
             if (exchange.reply() instanceof Reply.Streamed reply) {
                 counts.count(HttpResponseStatus.OK.code());
-                channel.writeAndFlush(exchange.streamHead(reply.contentType()));
+                HttpResponse head = exchange.streamHead(reply.contentType());
+                if (HttpUtil.isTransferEncodingChunked(head)) {
+                    out.frameChunksFor(pastEncoder());
+                }
+                channel.writeAndFlush(head);
                 TableVersion table = reply.table();
                 pin = table == null ? null : outlet.reader().pin(table);
                 reply.start(out);

@@ -68,21 +68,27 @@ final class SubscriptionReply implements Reply.Streamed, Subscriber {
     @Override
     public void deliver(List<ResultLine> lines, Runnable sent) {
         boolean isLast = !lines.isEmpty() && lines.get(lines.size() - 1) instanceof ResultLine.Failed;
+        long raised = ResultText.bytesOf(lines, ResultLine.Raised.class::isInstance);
+        long other = ResultText.bytesOf(lines, line -> true) - raised;
         Runnable handOver = () -> {
             LineStream out = Objects.requireNonNull(stream);
-            long raised = ResultText.bytesOf(lines, ResultLine.Raised.class::isInstance);
-            long other = ResultText.bytesOf(lines, line -> true) - raised;
             raisedBytes += raised;
             otherBytes += other;
             failed |= isLast;
-            out.send(Objects.requireNonNull(text).sourceOf(lines), () -> {
+            LineStream.Source source = Objects.requireNonNull(text).sourceOf(lines);
+            Runnable onSent = () -> {
                 raisedBytes -= raised;
                 otherBytes -= other;
                 sent.run();
                 if (isLast) {
                     out.end();
                 }
-            });
+            };
+            if (raised > 0 || isLast) {
+                out.send(source, onSent);
+            } else {
+                out.sendUncounted(source, onSent);
+            }
         };
         thread.execute(() -> TaskCpu.OF_PROCESS.charge(SubscriptionReply.class, handOver));
     }
