@@ -192,7 +192,8 @@ public final class LineFeed {
             int patience = Math.max(doublings, begun && checksInAll < CHECKS_WHILE_NEW ? 1 : 0);
             // A node that answers this client's other requests is only late, and to move would make work for another.
             boolean isOnlyLate = begun && node.silentForMs() < CHECKS_BETWEEN_LINES * CHECK_MS;
-            boolean isOverdue = checksSinceHeartbeat++ >= Math.max(allowed << patience, isOnlyLate ? CHECKS_FOR_FIRST_LINE : 0);
+            boolean isOverdue =
+                    checksSinceHeartbeat++ >= Math.max(allowed << patience, isOnlyLate ? CHECKS_FOR_FIRST_LINE : 0);
             if (silentChecks++ >= CHECKS_BETWEEN_LINES << patience && isOverdue) {
                 node.onSilent();
                 losePatience("has sent nothing for " + (silentChecks - 1) * CHECK_MS + " ms");

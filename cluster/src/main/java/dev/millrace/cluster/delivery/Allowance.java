@@ -47,9 +47,13 @@ final class Allowance {
         return heldBytes() > evenBytes();
     }
 
+    boolean isShort() {
+        return share.usedBytes() > share.limitBytes() / 2;
+    }
+
     /** Live windows come unasked. While memory is short their rows stay on the replica until the subscriber is ready. */
     StoredWindow fit(StoredWindow window) {
-        return window.body().length() > SMALL_BYTES && share.usedBytes() > share.limitBytes() / 2 && isOverItsPart()
+        return window.body().length() > SMALL_BYTES && isShort() && isOverItsPart()
                 ? window.within(SMALL_BYTES)
                 : window;
     }

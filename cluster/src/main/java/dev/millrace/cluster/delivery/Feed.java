@@ -30,6 +30,11 @@ final class Feed {
     private static final long NOWHERE = -1;
     private static final int MOST_EARLY_SPANS = 64;
 
+    interface Seconds {
+        /** Runs the action, which hands out the feed's windows of the whole second with this end. */
+        void take(Feed feed, long end, Runnable dispatch);
+    }
+
     private record Early(String replica, ResultSpan span) {}
 
     private final ShardId shard;
@@ -37,6 +42,7 @@ final class Feed {
     private final Timings timings;
     private final Messenger messenger;
     private final LongSupplier newVersion;
+    private final Seconds seconds;
     private final ClusterView view;
     private final Sources sources;
     private final Set<Leg> legs = new LinkedHashSet<>();
@@ -57,7 +63,14 @@ final class Feed {
     private boolean askedSinceReview;
 
     /** Versions must be positive and rise, and no earlier feed or start of this node may have used them. */
-    Feed(ShardId shard, Environment environment, Messenger messenger, ClusterView view, LongSupplier newVersion) {
+    Feed(
+            ShardId shard,
+            Environment environment,
+            Messenger messenger,
+            ClusterView view,
+            LongSupplier newVersion,
+            Seconds seconds) {
+        this.seconds = seconds;
         this.shard = shard;
         loop = environment.loop();
         timings = environment.timings();
@@ -151,11 +164,10 @@ final class Feed {
         oldestAcceptedVersion = span.version();
         confirmedVersion = span.version();
         if (span.to() > position) {
-            for (ResultBlock block : span.blocks()) {
-                if (block.windowCount() > 0 && block.windowEnds()[0] > position) {
-                    timings.reach(Timings.Stage.PUBLISHED, shard.lane(), block.windowEnds()[0]);
-                }
-                dispatch(block, Math.max(position, span.from()), span.to());
+            if (FeedMessages.endsASecond(shard, position, span.to())) {
+                seconds.take(this, shard.lane().epochStart(span.to()), () -> dispatch(span));
+            } else {
+                dispatch(span);
             }
             position = span.to();
         }
@@ -178,6 +190,15 @@ final class Feed {
         } else if (sources.silenceMs() >= Delivery.CUT_OFF_MS) {
             MillraceException error = StoredReader.unreachable(shard);
             List.copyOf(legs).forEach(leg -> leg.fail(error));
+        }
+    }
+
+    private void dispatch(ResultSpan span) {
+        for (ResultBlock block : span.blocks()) {
+            if (block.windowCount() > 0 && block.windowEnds()[0] > position) {
+                timings.reach(Timings.Stage.PUBLISHED, shard.lane(), block.windowEnds()[0]);
+            }
+            dispatch(block, Math.max(position, span.from()), span.to());
         }
     }
 

@@ -2,6 +2,7 @@ package dev.millrace.cluster.delivery;
 
 import dev.millrace.cluster.results.ReadReply;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.engine.Lane;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.ResultBlock;
 import java.util.List;
@@ -15,6 +16,13 @@ final class FeedMessages {
     static final long RENEWAL_MS = 2_000;
 
     private FeedMessages() {}
+
+    /** Whether a {@link Gathering} waits for this span, even if it is empty. */
+    static boolean endsASecond(ShardId shard, long from, long to) {
+        return shard.lane() == Lane.WHOLE_SECONDS
+                && !shard.isForked()
+                && shard.lane().epochStart(to) > from;
+    }
 
     /**
      * Asks for the shard's results after a time, in place of what this node asked before.

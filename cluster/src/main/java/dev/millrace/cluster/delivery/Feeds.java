@@ -8,6 +8,7 @@ import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.Pulse;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.engine.Lane;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +23,7 @@ final class Feeds {
     private final Messenger messenger;
     private final ClusterView view;
     private final Map<ShardId, Feed> feeds = new LinkedHashMap<>();
+    private final Gathering gathering;
     private final Pulse review;
     private Map<String, List<ShardId>> leases = Map.of();
     private long renewedAtMs;
@@ -31,6 +33,7 @@ final class Feeds {
         this.environment = environment;
         this.messenger = messenger;
         this.view = view;
+        gathering = new Gathering(environment.loop());
         review = new Pulse(environment.loop(), REVIEW_MS, this::review);
         // A span meant for this node's previous start must not match a new version.
         lastVersion = environment.random().nextLong(1L << 62);
@@ -39,7 +42,20 @@ final class Feeds {
 
     Feed of(ShardId shard) {
         review.start();
-        return feeds.computeIfAbsent(shard, id -> new Feed(id, environment, messenger, view, () -> ++lastVersion));
+        return feeds.computeIfAbsent(
+                shard, id -> new Feed(id, environment, messenger, view, () -> ++lastVersion, this::takeSecond));
+    }
+
+    Gathering gathering() {
+        return gathering;
+    }
+
+    private void takeSecond(Feed first, long end, Runnable dispatch) {
+        gathering.take(
+                ShardId.allOf(Lane.WHOLE_SECONDS)
+                        .map(feeds::get)
+                        .allMatch(feed -> feed == null || feed.equals(first) || feed.position() >= end),
+                dispatch);
     }
 
     /** The shard's replicas, the likeliest to answer first. */

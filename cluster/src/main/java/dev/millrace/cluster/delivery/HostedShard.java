@@ -57,7 +57,7 @@ final class HostedShard implements ShardResults {
         for (Watch watch : watches.values()) {
             watch.cover(from, to);
             // Other slices wait for a fork, and so does a query that leaves it, so even its silence is news.
-            if (shard.isForked() && !isLocal(watch)) {
+            if ((shard.isForked() || FeedMessages.endsASecond(shard, from, to)) && !isLocal(watch)) {
                 publisher.sendSoon(watch.follower);
             }
         }

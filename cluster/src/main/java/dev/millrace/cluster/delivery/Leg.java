@@ -49,6 +49,7 @@ final class Leg {
         });
         readThrough = earliestCursor();
         feedVersion = feed.add(this, members);
+        subscription.onLegPaused();
     }
 
     boolean isLive() {
@@ -69,7 +70,7 @@ final class Leg {
         if (isLive()) {
             readThrough = through();
             strands.forEach(strand -> strand.skipThrough(readThrough));
-            state = State.PAUSED;
+            pause();
         }
     }
 
@@ -79,7 +80,7 @@ final class Leg {
             return;
         }
         if (subscription.isBacklogged() || strands.iterator().next().isFarAhead()) {
-            state = State.PAUSED;
+            pause();
             return;
         }
         // The earliest strand may have left since the last page.
@@ -111,6 +112,11 @@ final class Leg {
         if (!isClosed()) {
             subscription.fail(error);
         }
+    }
+
+    private void pause() {
+        state = State.PAUSED;
+        subscription.onLegPaused();
     }
 
     private void read() {
@@ -166,7 +172,7 @@ final class Leg {
             byQuery.of(stop.queryId()).forEach(strand -> strand.onStop(stop));
         }
         readThrough = earliestCursor();
-        state = State.PAUSED;
+        pause();
         strands.iterator().next().onMoved();
         subscription.settle();
         advance();

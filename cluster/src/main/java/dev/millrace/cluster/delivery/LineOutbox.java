@@ -21,6 +21,9 @@ final class LineOutbox {
     /** A subscriber that has not taken a line in this time is slow. */
     private static final long LATE_MS = 500;
 
+    /** So much is worth a write of its own. */
+    private static final long MOST_GATHERED_BYTES = 32 << 10;
+
     private static final long BYTES_PER_LINE = 64;
     private static final int LARGEST_PIECE_BYTES = 512 << 10;
 
@@ -58,6 +61,7 @@ final class LineOutbox {
     private final Timings timings;
     private final long openedAtWallMs;
     private final Allowance allowance;
+    private final @Nullable Gathering gathering;
     private final RowSource rows;
     private final Runnable onSent;
 
@@ -74,15 +78,24 @@ final class LineOutbox {
     private long lineBytes;
     private long pieceBytes;
     private long unaskedBytes;
+    private boolean isGathering;
+    private boolean isHandingOver;
     private boolean closed;
 
-    LineOutbox(Subscriber subscriber, Environment environment, Allowance allowance, RowSource rows, Runnable onSent) {
+    LineOutbox(
+            Subscriber subscriber,
+            Environment environment,
+            Allowance allowance,
+            Gathering gathering,
+            RowSource rows,
+            Runnable onSent) {
         this.subscriber = subscriber;
         loop = environment.loop().ahead();
         clock = environment.clock();
         timings = environment.timings();
         openedAtWallMs = clock.wallMs();
         this.allowance = allowance;
+        this.gathering = subscriber.isUser() ? gathering : null;
         this.rows = rows;
         this.onSent = onSent;
     }
@@ -202,13 +215,30 @@ final class LineOutbox {
     }
 
     private void makeReady(ResultLine line) {
-        if (ready.isEmpty()) {
+        ready.add(line);
+        if (gathering == null
+                || !gathering.isMoreComing()
+                || readyLineBytes > MOST_GATHERED_BYTES
+                || allowance.isShort()) {
+            handOverSoon();
+        } else if (!isGathering) {
+            isGathering = true;
+            gathering.await(() -> {
+                isGathering = false;
+                handOverSoon();
+            });
+        }
+    }
+
+    private void handOverSoon() {
+        if (!isHandingOver && !ready.isEmpty()) {
+            isHandingOver = true;
             loop.execute(this::handOver);
         }
-        ready.add(line);
     }
 
     private void handOver() {
+        isHandingOver = false;
         if (ready.isEmpty()) {
             return;
         }

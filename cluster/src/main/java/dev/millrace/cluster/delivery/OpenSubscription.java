@@ -46,6 +46,7 @@ final class OpenSubscription implements Subscription {
     /** Whether a name has a new life, which a progress line must tell before any of its windows. */
     private boolean owesLives;
 
+    private boolean mayHavePausedLegs;
     private boolean started;
     private boolean closed;
 
@@ -69,6 +70,7 @@ final class OpenSubscription implements Subscription {
                 subscriber,
                 environment,
                 allowance,
+                all.gathering(),
                 (request, then) -> all.reader().read(request, then, this::fail),
                 this::resumeLegs);
         lateNotices = new LateNotices(this, all.followers(), twinLegs);
@@ -235,6 +237,10 @@ final class OpenSubscription implements Subscription {
         }
     }
 
+    void onLegPaused() {
+        mayHavePausedLegs = true;
+    }
+
     void onLivesChanged() {
         progress.onLivesChanged();
     }
@@ -366,8 +372,11 @@ final class OpenSubscription implements Subscription {
     }
 
     private void resumeLegs() {
-        legs.resume();
-        twinLegs.resume();
+        if (mayHavePausedLegs) {
+            mayHavePausedLegs = false;
+            legs.resume();
+            twinLegs.resume();
+        }
     }
 
     private void close() {

@@ -59,6 +59,10 @@ final class Sources {
     private final long openedAtMs;
     private long heardAtMs;
     private long lateAtMs;
+    private List<String> replicas = List.of();
+
+    /** While nothing is late and this layout lasts, the choice stays as it is. */
+    private long wellInLayout = -1;
 
     Sources(ShardId shard, ClusterView view, Clock clock, Messenger messenger) {
         this.shard = shard;
@@ -117,7 +121,14 @@ final class Sources {
                 messenger.health().suspect(address);
             }
         });
-        choose();
+        boolean allIsWell = nowMs - lateAtMs >= CALM_MS;
+        for (String replica : replicas) {
+            allIsWell &= messenger.health().isPrompt(replica);
+        }
+        if (!allIsWell || wellInLayout != view.layoutVersion()) {
+            choose();
+        }
+        wellInLayout = allIsWell ? view.layoutVersion() : -1;
     }
 
     /** The replicas that must be sent the feed's wishes now, which the caller does. */
@@ -159,11 +170,10 @@ final class Sources {
     }
 
     private void choose() {
-        List<String> replicas = ranked(shard, view, messenger);
-        if (clock.steadyMs() - lateAtMs >= CALM_MS) {
-            replicas = replicas.subList(0, Math.min(FOLLOWED, replicas.size()));
-        }
-        followed.keySet().retainAll(replicas);
-        replicas.forEach(replica -> followed.computeIfAbsent(replica, address -> new Source(clock.steadyMs())));
+        replicas = ranked(shard, view, messenger);
+        boolean isCalm = clock.steadyMs() - lateAtMs >= CALM_MS;
+        List<String> chosen = isCalm ? replicas.subList(0, Math.min(FOLLOWED, replicas.size())) : replicas;
+        followed.keySet().retainAll(chosen);
+        chosen.forEach(replica -> followed.computeIfAbsent(replica, address -> new Source(clock.steadyMs())));
     }
 }

@@ -198,6 +198,10 @@ final class Subscriptions implements Ticks.Listener {
         return new Allowance(memory, open::size, this::shedSoonIfOverdrawn);
     }
 
+    Gathering gathering() {
+        return feeds.gathering();
+    }
+
     Instalments instalments() {
         return instalments;
     }

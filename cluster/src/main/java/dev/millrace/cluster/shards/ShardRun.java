@@ -1,8 +1,6 @@
 package dev.millrace.cluster.shards;
 
-import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.coverage.Epoch;
-import dev.millrace.cluster.log.TickHistory;
 import dev.millrace.cluster.placement.ShardBudget;
 import dev.millrace.cluster.reruns.Chaser;
 import dev.millrace.cluster.reruns.RerunRequests;
@@ -12,33 +10,19 @@ import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Catalog;
-import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Fork;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.ShardMap;
-import dev.millrace.cluster.view.StreamInfo;
-import dev.millrace.cluster.view.Tick;
-import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.cluster.view.Topology;
-import dev.millrace.engine.Lane;
 import dev.millrace.engine.QueryStop;
-import dev.millrace.engine.RegisteredQuery;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.records.Invariants;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -83,13 +67,9 @@ final class ShardRun {
     private final Leeway leeway;
     private final CostMeter meter;
 
-
     private final long startedAt;
 
-
-
     private long advancedTo;
-
 
     /** The end of the last epoch that the windows have any records of. */
     private long mergedThrough;
@@ -246,12 +226,12 @@ final class ShardRun {
         meter.review(advancedTo);
         // But for those of twins, no window ends inside an epoch, so subscribers can be told of progress through a long
         // one.
-        long nextEnd =
-                Math.min(shard.lane().epochEnd(advancedTo), reader.nextTwinEnd());
+        long nextEnd = Math.min(shard.lane().epochEnd(advancedTo), reader.nextTwinEnd());
         long quietThrough = Math.min(reader.sealedThrough(), nextEnd - 1);
         windows.passTime(quietThrough - Math.floorMod(quietThrough, PROGRESS_STEP_MS));
         long epochEnd = shard.lane().epochEnd(advancedTo);
-        if (reader.sealedThrough() >= advancedTo + LULL_MS + shard.partition() % ClusterView.PARTITIONS * Topology.TURN_MS
+        if (reader.sealedThrough()
+                        >= advancedTo + LULL_MS + shard.partition() % ClusterView.PARTITIONS * Topology.TURN_MS
                 && reader.sealedThrough() < epochEnd) {
             windows.prepare(epochEnd);
         }
@@ -312,8 +292,9 @@ final class ShardRun {
     /** Takes one step: past time with no records, or past the next epoch if it is covered. */
     private boolean closeNext() {
         Map.Entry<Long, Epoch> first = inbox.epochs().firstEntry();
-        long emptyUntil =
-                shard.lane().epochStart(first == null ? reader.sealedThrough() : Math.min(reader.sealedThrough(), first.getKey() - 1));
+        long emptyUntil = shard.lane()
+                .epochStart(
+                        first == null ? reader.sealedThrough() : Math.min(reader.sealedThrough(), first.getKey() - 1));
         long heldBytes = first == null ? 0 : first.getValue().heldBytes();
         long alarmBytes = alarmGrowth(heldBytes);
         if (alarmBytes > 0 && waitsForRoom(alarmBytes)) {

@@ -1,45 +1,28 @@
 package dev.millrace.cluster.shards;
 
 import dev.millrace.cluster.coverage.BatchRef;
-import dev.millrace.cluster.coverage.Epoch;
 import dev.millrace.cluster.log.TickHistory;
-import dev.millrace.cluster.placement.ShardBudget;
-import dev.millrace.cluster.reruns.Chaser;
-import dev.millrace.cluster.reruns.RerunRequests;
-import dev.millrace.cluster.runtime.Clock;
-import dev.millrace.cluster.runtime.MemoryAccount;
-import dev.millrace.cluster.runtime.MemoryUse;
-import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Ticks;
-import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.Change;
-import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Fork;
-import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.ShardMap;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
-import dev.millrace.cluster.view.Topology;
 import dev.millrace.engine.Lane;
-import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
-import dev.millrace.records.Invariants;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the ticks for one {@link ShardRun}. Their batches go to its inbox, and their changes to its windows. */
@@ -76,7 +59,14 @@ final class TickReader {
     private boolean stopped;
 
     /** It first tells the windows all that the ticks before the checkpoint would have. */
-    TickReader(ShardId shard, Checkpoint start, ShardContext context, Inbox inbox, Windows windows, Departures departures, Runnable onHistoryRead) {
+    TickReader(
+            ShardId shard,
+            Checkpoint start,
+            ShardContext context,
+            Inbox inbox,
+            Windows windows,
+            Departures departures,
+            Runnable onHistoryRead) {
         this.shard = shard;
         this.inbox = inbox;
         this.windows = windows;

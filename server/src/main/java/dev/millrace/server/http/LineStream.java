@@ -1,8 +1,5 @@
 package dev.millrace.server.http;
 
-import org.jspecify.annotations.Nullable;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelFuture;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.text.JsonValues;
@@ -11,7 +8,9 @@ import dev.millrace.server.runtime.TaskCpu;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The body of a streamed reply. Text is rendered one chunk at a time, and the next only once the socket has taken the

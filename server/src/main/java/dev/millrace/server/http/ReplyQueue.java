@@ -1,15 +1,15 @@
 package dev.millrace.server.http;
 
-import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpResponse;
 import dev.millrace.cluster.tables.TableVersion;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.server.runtime.ReplyBudget;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.io.UncheckedIOException;
