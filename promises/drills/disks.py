@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -10,7 +11,8 @@ from contextlib import ExitStack
 from .. import api
 from ..checks.evidence import unless
 from ..limits.target import MIB, Target, accepted, equal
-from .site import command, eventually, execute, exits, log_of, require, results
+from ..local import MILLRACE, LocalCluster
+from .site import beside, command, eventually, execute, exits, log_of, require, results
 from .steady import Steady, by_end, end_of, read_back, serial_run
 
 _DISK_MIB = 256
@@ -41,6 +43,45 @@ def backup(site):
                 lambda: f"the loss at {abandoned_end} is in no line on {url}: {lines}",
             )
         yield equal("the next offset", Target(cluster.urls).ingest("steady", b"{}").body["first_offset"], len(before))
+
+
+def standby(site):
+    """P96, P97 and P98. The standby is paused and the leader is killed. Then the site is lost under load."""
+    vault = site.folder / "vault"
+    with site.cluster() as cluster, Steady(cluster) as load:
+        yield exits(command("backup", "--to", vault, "--url", cluster.urls[0]), 0)
+        with beside(MILLRACE, "backup", "--to", vault, "--url", cluster.urls[0], "--follow") as follower:
+            time.sleep(5)
+            follower.send_signal(signal.SIGSTOP)
+            since = api.now()
+            time.sleep(35)
+            yield from load.goes_on(since)
+            follower.send_signal(signal.SIGCONT)
+            time.sleep(5)
+            cluster.leader().kill()
+            time.sleep(site.random.uniform(3, 8))
+            for node in cluster.nodes:
+                if node.is_running():
+                    node.kill()
+            lost_at = api.now()
+    shutil.rmtree(cluster.folder)
+    times = [ack.body["accepted_at"] for ack in load.acks]
+    size = site.random.choice((1, 2, 4, 5))
+    with LocalCluster(site.folder / "new", size, site.port + 10, False, flags=("--restore-from", vault)) as restored:
+        kept = read_back(restored.urls[0])
+        kept_times = [accepted_at for _, accepted_at in kept]
+        missing = times[len(kept) :]
+        yield equal("the restored log", kept[: len(times)], list(enumerate(times))[: len(kept)])
+        yield unless(all(lost_at - each <= 5000 for each in missing), lambda: f"at {lost_at}, {missing} were lost")
+        for url in restored.urls:
+            lines = results(url, "seconds", api.now() + 1000)
+            yield equal(f"the windows on {url}", by_end(line for line in lines if "rows" in line), serial_run(kept_times))
+            for end in {end_of(each) for each in (*missing, lost_at)}:
+                yield unless(any(_tells_of_loss(line, end) for line in lines), lambda: f"no loss at {end}: {lines}")
+        for n in (len(kept) - 1, len(kept)):
+            headers = api.NDJSON | api.numbered("steady", n)
+            reply = api.call(restored.urls[-1], "POST", api.records_path("steady"), b'{"n": %d}' % n, headers)
+            yield equal(f"the offset of request {n}, sent again", reply.body.get("first_offset"), n)
 
 
 def two_lost_disks(site):
@@ -86,7 +127,7 @@ def two_lost_disks(site):
 def _tells_of_loss(line, end):
     if "lost" in line:
         return line["lost"]["from"] < end <= line["lost"]["to"]
-    return line["window_end"] == end and "gap" in line
+    return line.get("window_end") == end and "gap" in line
 
 
 def full_disks(site):
@@ -138,4 +179,4 @@ def _fill(site, url, stream):
     raise AssertionError("the disks never filled")
 
 
-DRILLS = [backup, two_lost_disks, full_disks]
+DRILLS = [backup, standby, two_lost_disks, full_disks]

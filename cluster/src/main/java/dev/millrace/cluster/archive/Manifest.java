@@ -1,5 +1,6 @@
 package dev.millrace.cluster.archive;
 
+import dev.millrace.cluster.storage.FolderFormat;
 import dev.millrace.cluster.ticks.Head;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
@@ -19,7 +20,9 @@ import org.jspecify.annotations.Nullable;
 record Manifest(long clusterId, long writer, @Nullable Head end, List<Blob> indexes) {
     static final String NAME = "manifest";
 
-    private static final int FORMAT = 1;
+    /** An archive holds what a data folder does, so it is as new. */
+    private static final int FORMAT = FolderFormat.VERSION;
+
     private static final Codec<Manifest> CODEC = Codec.of(Manifest.class);
 
     record Index(List<Entry> entries) {}

@@ -8,7 +8,7 @@ import dev.millrace.cluster.runtime.Disk;
  */
 public final class FolderFormat {
     /** Raise this with the version of any file, or with a new kind of file that an older release must not ignore. */
-    private static final int VERSION = 7;
+    public static final int VERSION = 7;
 
     private FolderFormat() {}
 

@@ -41,6 +41,9 @@ class BackupTest {
               FROM HOP(s, accepted_at, INTERVAL '1' SECOND, INTERVAL '10' MINUTE) GROUP BY window_end;
             CREATE QUERY briefly AS SELECT COUNT(*) AS n
               FROM HOP(brief, accepted_at, INTERVAL '1' SECOND, INTERVAL '10' MINUTE) GROUP BY window_end;
+            CREATE STREAM stamped (ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '2' SECOND);
+            CREATE QUERY measured AS SELECT COUNT(*) AS n
+              FROM HOP(stamped, ts, INTERVAL '1' SECOND, INTERVAL '10' MINUTE) GROUP BY window_end;
             CREATE QUERY owned AS SELECT id, owner FROM s JOIN owners USING (id);
             CREATE ALARM negative ON s PER id RAISE WHEN id < 0""";
 
@@ -413,6 +416,8 @@ class BackupTest {
         for (int second = 0; second < seconds; second++) {
             send(source, "s", ++sequence, LongStream.range(0, 10));
             send(source, "brief", ++sequence, LongStream.range(0, 10));
+            Bytes reading = Bytes.of(("{\"ts\": " + world.wallMs() + "}").getBytes(StandardCharsets.UTF_8));
+            source.ask(node -> node.ingest("stamped", RecordFormat.NDJSON, reading, null));
             world.runFor(1000);
         }
     }

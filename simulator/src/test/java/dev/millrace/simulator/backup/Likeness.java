@@ -93,7 +93,7 @@ record Likeness(Site source, Site restored, ClusterView archived) {
         return expected.size();
     }
 
-    /** A reader of results may be well behind the log. */
+    /** A watermark, or a reader of results, may be well behind the log. */
     private long closedThrough(Name name) {
         return archived.catalog().lives(name).stream()
                 .mapToLong(life -> life.clock().endAt(archived.sealedThrough(), archived))
@@ -110,7 +110,7 @@ record Likeness(Site source, Site restored, ClusterView archived) {
         for (ResultLine line : site.read(name.written(), after, through)) {
             assertThat(line).isNotInstanceOf(ResultLine.Failed.class);
             if (line instanceof ResultLine.Window window && window.end() <= through && window.rowCount() > 0) {
-                boolean gap = window.gap() && window.end() <= archived.sealedThrough();
+                boolean gap = window.gap() && window.end() <= closedThrough(name);
                 results.add(new Result(window.query().id(), window.start(), window.end(), gap, window.rows()));
             }
         }
