@@ -26,7 +26,7 @@ class ArchitectureTest {
             "records", "sql", "engine", "cluster", "rivals", "server", "client", "kafka", "bench", "cli", "simulator");
     private static final List<String> CLUSTER_LAYERS = Stream.of(
                     "runtime storage view consensus ticks placement sequencer control",
-                    "log admission coverage fold tables reruns routing",
+                    "log admission coverage fold tables reduce reruns routing",
                     "results delivery derived shards alarms sinks definitions status overview backup archive access")
             .flatMap(line -> Stream.of(line.split(" ")))
             .map(name -> "cluster." + name)

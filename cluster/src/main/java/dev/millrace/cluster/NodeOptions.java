@@ -12,11 +12,24 @@ import org.jspecify.annotations.Nullable;
  * @param shardBudget the units of work a second that the large queries of an ordinary shard may cost together, past
  *     which the costliest are split off
  * @param awaitsInit whether a new cluster is founded only on an operator's word
+ * @param leastFoldersReduced once so many nodes fold, their partials go through reducers
  */
 public record NodeOptions(
-        List<String> join, @Nullable String rack, String router, long shardBudget, boolean awaitsInit) {
+        List<String> join,
+        @Nullable String rack,
+        String router,
+        long shardBudget,
+        boolean awaitsInit,
+        int leastFoldersReduced) {
     /** About 50 ms of a core. */
     public static final long DEFAULT_SHARD_BUDGET = 300_000;
+
+    /** With fewer, a replica merges their partials in less time than dealing them and another hop would take. */
+    public static final int DEFAULT_LEAST_FOLDERS_REDUCED = 16;
+
+    public NodeOptions(List<String> join, @Nullable String rack, String router, long shardBudget, boolean awaitsInit) {
+        this(join, rack, router, shardBudget, awaitsInit, DEFAULT_LEAST_FOLDERS_REDUCED);
+    }
 
     /** For a node that founds a cluster unasked. */
     public NodeOptions(List<String> join, @Nullable String rack, String router, long shardBudget) {

@@ -18,6 +18,11 @@ import dev.millrace.cluster.fold.ShardMail;
 import dev.millrace.cluster.log.Log;
 import dev.millrace.cluster.log.TimedProducers;
 import dev.millrace.cluster.overview.OverviewService;
+import dev.millrace.cluster.reduce.Collector;
+import dev.millrace.cluster.reduce.Dealing;
+import dev.millrace.cluster.reduce.Reducer;
+import dev.millrace.cluster.reruns.Outbox;
+import dev.millrace.cluster.reruns.RerunRequests;
 import dev.millrace.cluster.reruns.RerunService;
 import dev.millrace.cluster.routing.Entrance;
 import dev.millrace.cluster.routing.LocalEntry;
@@ -26,6 +31,7 @@ import dev.millrace.cluster.routing.Routers;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.RollCall;
 import dev.millrace.cluster.runtime.Transfers;
 import dev.millrace.cluster.sequencer.DefinitionTexts;
 import dev.millrace.cluster.sequencer.Sequencer;
@@ -58,6 +64,8 @@ final class Parts {
     final OwnBatches ownBatches;
     final TableHost tables;
     final Combiner combiner;
+    final Dealing dealing;
+    final Reducer reducer;
     final RerunService reruns;
     final ShardHost shards;
     final Delivery delivery;
@@ -83,7 +91,8 @@ final class Parts {
     Parts(Environment environment, NodeOptions options, Receivers receivers) {
         messenger = new Messenger(environment);
         SequencerState state = new SequencerState();
-        control = new Controllers(environment.clock(), messenger, state.view(), options.shardBudget());
+        control = new Controllers(
+                environment.clock(), messenger, state.view(), options.shardBudget(), options.leastFoldersReduced());
         sequencer = new Sequencer(environment, state, control);
         ticks = new TickLink(environment, messenger, sequencer, options.join());
         log = new Log(environment, messenger, ticks);
@@ -94,7 +103,12 @@ final class Parts {
         ShardMail mail = new ShardMail(environment.loop(), messenger, ticks.view());
 
         combiner = new Combiner(environment, messenger, ticks, mail);
-        FoldStage folds = new FoldStage(environment, ticks, tables, combiner::send);
+        dealing = new Dealing(environment, messenger, ticks.view());
+        reducer = new Reducer(environment, messenger, ticks, mail);
+        RollCall rollCall = new RollCall(messenger, environment.clock());
+        Collector collector = new Collector(environment, messenger, ticks, rollCall);
+        Outbox outbox = new Outbox(environment, mail, combiner, dealing);
+        FoldStage folds = new FoldStage(environment, ticks, tables, outbox::sendFirstRun);
         ownBatches = new OwnBatches(environment.clock(), ticks, log.batches(), folds);
         RequestMemory requests = new RequestMemory(environment.memory().share(MemoryUse.INGEST));
         admission =
@@ -102,7 +116,7 @@ final class Parts {
         local = new LocalEntry(environment.loop(), admission, tables, log, ownBatches);
         entrance = new Entrance(
                 environment, messenger, ticks, log.holdUps(), local, requests, Routers.named(options.router()));
-        reruns = new RerunService(environment, messenger, ticks, log.batches(), folds, mail);
+        reruns = new RerunService(environment, messenger, ticks, log.batches(), folds, outbox);
 
         delivery = new Delivery(environment, messenger, ticks);
         shards = new ShardHost(
@@ -113,7 +127,14 @@ final class Parts {
                 tables,
                 transfers,
                 delivery,
-                ownBatches::delayMs,
+                new RerunRequests(
+                        messenger,
+                        environment.clock(),
+                        ticks.view(),
+                        log.batches(),
+                        rollCall,
+                        collector,
+                        ownBatches::delayMs),
                 options.shardBudget());
         derivers = new Derivers(environment, ticks, delivery, entrance, tables);
         alarms = new RaisedAlarms(environment, messenger, ticks, delivery);
@@ -126,7 +147,7 @@ final class Parts {
         delays = new DelayMeter(environment.clock());
         eventLog = new EventLog(ticks);
         // They hear each tick in this order.
-        Stream.of(tables, eventLog, admission, ownBatches, combiner, shards, derivers, sinks)
+        Stream.of(tables, eventLog, admission, ownBatches, combiner, reducer, collector, shards, derivers, sinks)
                 .forEach(ticks::addListener);
 
         consensus = sequencer.start(

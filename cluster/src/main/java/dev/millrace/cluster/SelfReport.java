@@ -79,7 +79,8 @@ final class SelfReport {
                 parts.entrance.counts(),
                 parts.ownBatches.counts(),
                 new StepCounts("rerun", 0, 0, parts.reruns.rowsRun()),
-                parts.combiner.counts());
+                parts.combiner.counts(),
+                new StepCounts("reduce", 0, parts.dealing.batchesDealt(), parts.reducer.batchesTaken()));
         return new NodeReport.Health(
                 ready,
                 parts.log.auditedThrough(),

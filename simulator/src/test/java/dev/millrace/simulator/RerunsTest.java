@@ -147,7 +147,7 @@ class RerunsTest {
         return acceptedAt - acceptedAt % 1000 + 1000;
     }
 
-    private static long total(Scene scene, String step, ToLongFunction<StepCounts> count) {
+    static long total(Scene scene, String step, ToLongFunction<StepCounts> count) {
         scene.world.runFor(1000);
         return scene.await(scene.node(0).status()).nodes().stream()
                 .flatMap(node -> node.steps().stream())

@@ -39,6 +39,7 @@ public final class Controllers implements Control {
     private final NodeHealth health;
 
     private final PlacementController placement;
+    private final ReducerChoice reducers;
     private final VoterChoice voters;
     private final Farewells farewells;
     private final StatementGate statements;
@@ -46,7 +47,7 @@ public final class Controllers implements Control {
     private long lastReviewTime;
 
     /** The view is the sequencer's own. */
-    public Controllers(Clock clock, Messenger messenger, ClusterView view, long shardBudget) {
+    public Controllers(Clock clock, Messenger messenger, ClusterView view, long shardBudget, int leastFoldersReduced) {
         this.clock = clock;
         this.messenger = messenger;
         this.view = view;
@@ -58,6 +59,7 @@ public final class Controllers implements Control {
         health = new NodeHealth(view, reports);
 
         placement = new PlacementController(view, reports, health::isLastinglySlow, shardBudget);
+        reducers = new ReducerChoice(view, reports, leastFoldersReduced);
         voters = new VoterChoice(view, reports);
         farewells = new Farewells(view, messenger);
         statements = new StatementGate(view, reports, clock);
@@ -87,6 +89,7 @@ public final class Controllers implements Control {
         silenceWatch.onLeaderChanged();
         doubts.onLeaderChanged();
         health.forget();
+        reducers.onLeaderChanged();
     }
 
     @Override
@@ -120,6 +123,7 @@ public final class Controllers implements Control {
         pace.review(make);
 
         health.review(make);
+        reducers.review(time, make);
         placement.review(
                 new PlacementOrders(decisions), decisions.stream().noneMatch(Decision.ShardsSaved.class::isInstance));
         List<Decision> made = List.copyOf(decisions);

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -154,18 +155,33 @@ public final class Epoch {
 
     /** The chosen batches, of those named so far, that no partial or spare covers. It settles nothing. */
     public List<BatchRef> lacking(Predicate<BatchRef> chosen) {
-        List<BatchRef> lacking = new ArrayList<>();
-        for (BatchRef batch : expected) {
-            if (chosen.test(batch) && !covered.contains(batch.key())) {
-                lacking.add(batch);
+        return batchesAt(lackingPositions(chosen));
+    }
+
+    /** The same, as positions among the epoch's batches. Those are alike in every account of a lane's founding shards. */
+    public BitSet lackingPositions(Predicate<BatchRef> chosen) {
+        LongSet spared = new LongOpenHashSet(0);
+        spares.forEach(spare -> Arrays.stream(spare.covered()).forEach(spared::add));
+        BitSet lacking = new BitSet();
+        for (int position = 0; position < expected.size(); position++) {
+            BatchRef batch = expected.get(position);
+            if (chosen.test(batch) && !covered.contains(batch.key()) && !spared.contains(batch.key())) {
+                lacking.set(position);
             }
         }
-        if (!lacking.isEmpty()) {
-            LongSet spared = new LongOpenHashSet();
-            spares.forEach(spare -> Arrays.stream(spare.covered()).forEach(spared::add));
-            lacking.removeIf(batch -> spared.contains(batch.key()));
-        }
         return lacking;
+    }
+
+    /** Of those named so far. */
+    public List<BatchRef> batchesAt(BitSet positions) {
+        return positions.get(0, expected.size()).stream()
+                .mapToObj(expected::get)
+                .toList();
+    }
+
+    /** Whether it has had no partial, and has written nothing off. */
+    public boolean isUntouched() {
+        return covered.isEmpty() && spares.isEmpty();
     }
 
     /** Hands over, once each, the accepted partials whose ticks the shard has read. */

@@ -72,14 +72,21 @@ public record LanePartial(
     }
 
     public LanePartial only(IntPredicate partitions) {
-        List<Piece> wanted = pieces.stream()
+        return with(pieces.stream()
                 .filter(piece -> partitions.test(piece.partition()))
-                .toList();
-        return new LanePartial(lane, epochEnd, covered, lost, spare, mapChangedAt, wanted);
+                .toList());
+    }
+
+    public LanePartial with(List<Piece> others) {
+        return new LanePartial(lane, epochEnd, covered, lost, spare, mapChangedAt, others);
     }
 
     public LanePartial asFirstRun() {
         return new LanePartial(lane, epochEnd, covered, lost, false, mapChangedAt, pieces);
+    }
+
+    public LanePartial asSpare() {
+        return new LanePartial(lane, epochEnd, covered, lost, true, mapChangedAt, pieces);
     }
 
     public long byteCount() {

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The way from a finished partial to its shards. Those of single ticks are many and small, and are merged up a {@link CombiningTree}
- * where many nodes fold. Those of longer epochs are few and large, so a combiner would only be their slowest step.
+ * where many nodes fold. Those of longer epochs are few and large, so they go to reducers instead, which share them out by key.
  *
  * <p>The tick says what a combiner is owed, so it waits no longer than it must. Nothing is acknowledged: what is lost is rerun.
  */
@@ -83,8 +83,8 @@ public final class Combiner implements Ticks.Listener {
         });
     }
 
-    /** Takes a partial of this node's own live batches. */
-    public void send(LanePartial partial) {
+    /** Takes a partial of this node's own live batches. Returns whether it may wait for others on its way. */
+    public boolean send(LanePartial partial) {
         CombiningTree.Place place = partial.lane().closesEveryTick() && !partial.isForForks()
                 ? placeIn(partial.newestTickIndex(), partial.lane())
                 : null;
@@ -93,6 +93,7 @@ public final class Combiner implements Ticks.Listener {
         } else {
             forward(partial, place);
         }
+        return place != null && (place.combines() || place.parent() != CombiningTree.SHARDS);
     }
 
     public StepCounts counts() {

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Sends a partial to every replica of its shards, each getting only its own pieces. */
@@ -41,19 +42,28 @@ public final class ShardMail {
 
     /** An empty partial goes too: a shard never takes silence to mean that nothing matched. */
     public void send(LanePartial partial) {
+        send(partial, ShardMail::messageOf);
+    }
+
+    /** The same, inside a message of the caller's. */
+    public void send(LanePartial partial, Function<LanePartial, Record> wrap) {
         for (Round round : roundsByShards.get().computeIfAbsent(partial.shards(), this::roundsFor)) {
-            LanePartial theirs = partial.only(round.partitions()::contains);
+            Record theirs = wrap.apply(partial.only(round.partitions()::contains));
             if (round.delayMs() > 0 && partial.isForForks()) {
                 // They would not use it before their turn, and the links are at their busiest now.
-                loop.schedule(round.delayMs(), () -> sendTo(round.addresses(), theirs));
+                loop.schedule(round.delayMs(), () -> messenger.sendAll(round.addresses(), theirs));
             } else {
-                sendTo(round.addresses(), theirs);
+                messenger.sendAll(round.addresses(), theirs);
             }
         }
     }
 
     public void sendTo(List<String> addresses, LanePartial partial) {
-        messenger.sendAll(addresses, partial.isForForks() ? new ForkPartial(partial) : partial);
+        messenger.sendAll(addresses, messageOf(partial));
+    }
+
+    private static Record messageOf(LanePartial partial) {
+        return partial.isForForks() ? new ForkPartial(partial) : partial;
     }
 
     /** A long epoch's pieces are large, so those that subscribers wait for go ahead of the rest. */

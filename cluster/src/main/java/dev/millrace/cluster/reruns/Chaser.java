@@ -50,7 +50,7 @@ public final class Chaser {
             if (!missing.isEmpty() && !hasRoomFor.test(epoch.getKey())) {
                 return lost;
             }
-            lost |= reruns.want(shard, missing);
+            lost |= reruns.want(shard, epoch.getKey(), epoch.getValue(), missing);
             rows += BatchRef.rowsIn(missing);
             batches += missing.size();
             if (rows > MOST_ROWS_CHASED / slower || batches > MOST_BATCHES_CHASED || ++count == MOST_EPOCHS_CHASED) {
@@ -72,7 +72,7 @@ public final class Chaser {
             epochs.tailMap(overdueThrough, false).forEach((end, epoch) -> {
                 List<BatchRef> missing = epoch.lacking(batch -> asksAll || silent.contains(batch.entryNode()));
                 if (!missing.isEmpty() && hasRoomFor.test(end)) {
-                    reruns.want(shard, missing);
+                    reruns.want(shard, end, epoch, missing);
                 }
             });
         }

@@ -10,9 +10,11 @@ import java.util.List;
  * Asks about batches of one epoch that some of a node's replicas lack: one fork's, or founding shards' of one lane.
  *
  * @param insists they are to be folded again unless their first run is still under way. Otherwise it only asks whether it is
+ * @param forReducers it is the epoch's reducers that lack them, and are to be sent them
  * @param wantedForMs the asker will have asked again by then, if it still lacks them
  */
-public record Rerun(Lane lane, int[] partitions, List<BatchRef> batches, boolean insists, long wantedForMs) {
+public record Rerun(
+        Lane lane, int[] partitions, List<BatchRef> batches, boolean insists, boolean forReducers, long wantedForMs) {
     private static final int FORKS_SLOWER = 4;
 
     public enum Status {

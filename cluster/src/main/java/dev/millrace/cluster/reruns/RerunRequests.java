@@ -1,9 +1,12 @@
 package dev.millrace.cluster.reruns;
 
 import dev.millrace.cluster.coverage.BatchRef;
+import dev.millrace.cluster.coverage.Epoch;
 import dev.millrace.cluster.log.BatchSource;
+import dev.millrace.cluster.reduce.Collector;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.RollCall;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
@@ -48,7 +51,7 @@ public final class RerunRequests {
 
     private static final long NOT_AWAITED = Long.MAX_VALUE;
 
-    private record Wanted(ShardId served, long firstKey) {}
+    private record Wanted(ShardId served, long firstKey, boolean forReducers) {}
 
     private static final class Chase {
         final Set<Integer> partitions = new TreeSet<>();
@@ -70,6 +73,7 @@ public final class RerunRequests {
     private final BatchSource source;
     private final DoubleSupplier ownFoldsMs;
     private final RollCall rollCall;
+    private final Collector collector;
     private final Map<Wanted, Chase> chases = new LinkedHashMap<>();
 
     /** The entry nodes that have been passed over for their silence, and have said nothing since. */
@@ -82,13 +86,20 @@ public final class RerunRequests {
 
     /** @param ownFoldsMs how long this node now takes to fold a batch of its own */
     public RerunRequests(
-            Messenger messenger, Clock clock, ClusterView view, BatchSource source, DoubleSupplier ownFoldsMs) {
+            Messenger messenger,
+            Clock clock,
+            ClusterView view,
+            BatchSource source,
+            RollCall rollCall,
+            Collector collector,
+            DoubleSupplier ownFoldsMs) {
         this.ownFoldsMs = ownFoldsMs;
         this.messenger = messenger;
         this.clock = clock;
         this.view = view;
         this.source = source;
-        rollCall = new RollCall(messenger, clock);
+        this.rollCall = rollCall;
+        this.collector = collector;
     }
 
     /** How long a healthy node may take over a partial, or over an answer. */
@@ -119,15 +130,16 @@ public final class RerunRequests {
      *
      * @return whether every copy of one of them seems to be gone
      */
-    boolean want(ShardId shard, List<BatchRef> missing) {
+    boolean want(ShardId shard, long end, Epoch epoch, List<BatchRef> missing) {
+        Collector.Need need = collector.needOf(shard, end, epoch, missing, patienceMs());
+        boolean forReducers = need.way() == Collector.Way.THROUGH_REDUCERS;
         boolean gone = false;
-        for (List<BatchRef> group : groups(missing)) {
+        for (List<BatchRef> group : groups(need.batches())) {
             Chase chase = chases.computeIfAbsent(
-                    new Wanted(Rerun.servedAs(shard), group.get(0).key()), absent -> {
+                    new Wanted(Rerun.servedAs(shard), group.get(0).key(), forReducers), absent -> {
                         Chase begun = new Chase();
                         begun.turnBeganMs = clock.steadyMs();
-                        begun.insists =
-                                view.time() - shard.lane().epochEnd(group.get(0).acceptedAt()) > turnMs();
+                        begun.insists = need.way() == Collector.Way.AROUND_REDUCERS || view.time() - end > turnMs();
                         begun.isBacklog = shard.isForked() && begun.insists;
                         return begun;
                     });
@@ -158,6 +170,7 @@ public final class RerunRequests {
                                         partitions,
                                         chase.batches,
                                         chase.insists,
+                                        wanted.forReducers(),
                                         TURN_MS + 2L * Rerun.timeFactorOf(wanted.served()) * patienceMs()));
             }
             chase.partitions.clear();
@@ -193,7 +206,7 @@ public final class RerunRequests {
                 slower == 1 && suspects.contains(chase.batches.get(0).entryNode());
         long turnMs =
                 isOrphaned ? PATIENCES_IN_A_SHORT_TURN * patienceMs() : turnMs() * Math.max(crowd, slower * slower);
-        boolean silent = chase.awaitedSinceMs != NOT_AWAITED && isSilentFor(chase.asked, patience * patienceMs());
+        boolean silent = chase.awaitedSinceMs != NOT_AWAITED && rollCall.isSilent(chase.asked, patience * patienceMs());
         if (silent || nowMs - chase.turnBeganMs >= patience * turnMs) {
             chase.doublings = Math.min(MOST_DOUBLINGS, chase.doublings + (chase.passedOver == 0 && silent ? 0 : 1));
             passOver(chase);
@@ -290,12 +303,7 @@ public final class RerunRequests {
     }
 
     private boolean isSilent(String address) {
-        return isSilentFor(address, patienceMs());
-    }
-
-    private boolean isSilentFor(String address, long ms) {
-        rollCall.call(address);
-        return rollCall.silentMs(address) >= ms;
+        return rollCall.isSilent(address, patienceMs());
     }
 
     /** One entry node's batches are lost together and mostly have the same holders, so they are rerun together. */

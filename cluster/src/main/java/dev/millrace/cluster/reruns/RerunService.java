@@ -4,11 +4,9 @@ import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.fold.FoldStage;
 import dev.millrace.cluster.fold.LoadedBatch;
-import dev.millrace.cluster.fold.ShardMail;
 import dev.millrace.cluster.log.BatchSource;
+import dev.millrace.cluster.reruns.Outbox.Item;
 import dev.millrace.cluster.runtime.Environment;
-import dev.millrace.cluster.runtime.MemoryAccount;
-import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.view.ShardId;
@@ -17,7 +15,6 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,7 +27,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs batches again for replicas that lack them. Each run serves all who ask for it around that time. One that has yet to begin is
@@ -43,17 +39,6 @@ public final class RerunService {
 
     private static final Comparator<Run> OLDEST_FIRST =
             Comparator.comparingLong(run -> run.batches.get(0).key());
-
-    /** A partial goes to the same node again only after this long, since it may still be on its way. */
-    private static final long RESEND_MS = 200;
-
-    private static final long KEEP_MS = 1000;
-
-    /** Slices that are catching up are a few seconds apart. */
-    private static final long KEEP_FOR_SLICES_MS = 6000;
-
-    /** One batch, for the shards that one run serves. */
-    private record Item(ShardId served, long key) {}
 
     private static final class Run {
         final ShardId served;
@@ -78,23 +63,12 @@ public final class RerunService {
         }
     }
 
-    /** A finished partial, which is null if there was no room to keep it. */
-    private record Kept(
-            long[] covered,
-            Set<Integer> partitions,
-            @Nullable LanePartial partial,
-            Map<Recipient, Long> sentAtMs) {}
-
-    private record Recipient(String address, int partition) {}
-
     private final Environment environment;
     private final TickLink ticks;
     private final BatchSource source;
     private final FoldStage stage;
-    private final ShardMail mail;
-    private final MemoryAccount.Share memory;
+    private final Outbox outbox;
     private final Map<Item, Run> runs = new HashMap<>();
-    private final Map<Item, Kept> kept = new HashMap<>();
 
     /** Each fork has one run at a time, and the founding shards a few. The oldest goes first, since epochs close in order. */
     private final Map<ShardId, Queue<Run>> waiting = new LinkedHashMap<>();
@@ -114,13 +88,12 @@ public final class RerunService {
             TickLink ticks,
             BatchSource source,
             FoldStage stage,
-            ShardMail mail) {
+            Outbox outbox) {
         this.environment = environment;
         this.ticks = ticks;
         this.source = source;
         this.stage = stage;
-        this.mail = mail;
-        memory = environment.memory().share(MemoryUse.FOLDS);
+        this.outbox = outbox;
         messenger.answer(Rerun.RerunRequest.class, Rerun.RerunReply.class, (asker, request, reply) -> {
             reply.accept(new Rerun.RerunReply(
                     request.reruns().stream().map(rerun -> take(asker, rerun)).toList()));
@@ -132,14 +105,17 @@ public final class RerunService {
         return rowsRun;
     }
 
-    private Rerun.Status take(String asker, Rerun rerun) {
+    private Rerun.Status take(String from, Rerun rerun) {
         if (rerun.batches().get(rerun.batches().size() - 1).tickIndex()
                 > ticks.view().tickIndex()) {
             ticks.hurry();
             return Rerun.Status.WORKING;
         }
         ShardId served = stage.servedAs(rerun.served());
-        Set<Integer> partitions = Arrays.stream(rerun.partitions()).boxed().collect(Collectors.toSet());
+        String asker = rerun.forReducers() ? Outbox.REDUCERS : from;
+        Set<Integer> partitions = rerun.forReducers()
+                ? Outbox.FOUNDING_PARTITIONS
+                : Arrays.stream(rerun.partitions()).boxed().collect(Collectors.toSet());
         LongSet wanted = LongOpenHashSet.toSet(rerun.batches().stream().mapToLong(BatchRef::key));
         boolean anyGone = wanted.longStream().anyMatch(gone::contains);
         boolean working = false;
@@ -152,7 +128,9 @@ public final class RerunService {
                 working = true;
             } else if (stage.isWorkingOn(served, batch)) {
                 working = true;
-            } else if (rerun.insists() && wanted.contains(batch.key()) && !sendKept(item, asker, partitions, wanted)) {
+            } else if (rerun.insists()
+                    && wanted.contains(batch.key())
+                    && !outbox.sendAgain(item, asker, partitions, wanted)) {
                 fresh.add(batch);
             }
         }
@@ -171,28 +149,6 @@ public final class RerunService {
     private void enrol(String asker, Set<Integer> partitions, Rerun rerun, Run run) {
         run.askers.computeIfAbsent(asker, absent -> new HashSet<>()).addAll(partitions);
         run.wantedUntilMs = Math.max(run.wantedUntilMs, nowMs() + rerun.wantedForMs());
-    }
-
-    /** A partial is of no use to a replica that has some of its batches. Those that it settles are wanted no longer. */
-    private boolean sendKept(Item item, String asker, Set<Integer> partitions, LongSet wanted) {
-        Kept earlier = kept.get(item);
-        if (earlier == null
-                || !earlier.partitions().containsAll(partitions)
-                || !Arrays.stream(earlier.covered()).allMatch(wanted::contains)) {
-            return false;
-        }
-        long resendMs = RESEND_MS * Rerun.timeFactorOf(item.served());
-        if (partitions.stream()
-                .anyMatch(partition -> earlier.sentAtMs().getOrDefault(new Recipient(asker, partition), Long.MIN_VALUE)
-                        <= nowMs() - resendMs)) {
-            if (earlier.partial() == null) {
-                return false;
-            }
-            noteSent(earlier, asker, partitions);
-            mail.sendTo(List.of(asker), earlier.partial().only(partitions::contains));
-        }
-        Arrays.stream(earlier.covered()).forEach(wanted::remove);
-        return true;
     }
 
     private void startSoon() {
@@ -266,39 +222,8 @@ public final class RerunService {
     }
 
     private void deliver(Run run, LanePartial partial) {
-        long bytes = stage.hasRoomForForks() ? partial.byteCount() : 0;
-        Kept result = new Kept(
-                partial.covered(),
-                partial.pieces().stream().map(LanePartial.Piece::partition).collect(Collectors.toSet()),
-                bytes > 0 ? partial : null,
-                new HashMap<>());
-        Map<Set<Integer>, List<String>> alike = new LinkedHashMap<>();
-        run.askers.forEach((asker, partitions) -> {
-            if (!Collections.disjoint(partitions, result.partitions())) {
-                alike.computeIfAbsent(partitions, absent -> new ArrayList<>()).add(asker);
-                noteSent(result, asker, partitions);
-            }
-        });
-        alike.forEach((partitions, askers) -> mail.sendTo(askers, partial.only(partitions::contains)));
-        List<Item> items = Arrays.stream(partial.covered())
-                .mapToObj(key -> new Item(run.served, key))
-                .toList();
-        items.forEach(item -> {
-            runs.remove(item, run);
-            kept.put(item, result);
-        });
-        memory.take(bytes);
-        environment
-                .loop()
-                .schedule(
-                        result.partitions().size() > 1 && run.served.isForked() ? KEEP_FOR_SLICES_MS : KEEP_MS, () -> {
-                            memory.giveBack(bytes);
-                            items.forEach(item -> kept.remove(item, result));
-                        });
-    }
-
-    private void noteSent(Kept result, String asker, Set<Integer> partitions) {
-        partitions.forEach(partition -> result.sentAtMs().put(new Recipient(asker, partition), nowMs()));
+        Arrays.stream(partial.covered()).forEach(key -> runs.remove(new Item(run.served, key), run));
+        outbox.send(run.served, partial, run.askers, stage.hasRoomForForks());
     }
 
     private void forget(Run run) {

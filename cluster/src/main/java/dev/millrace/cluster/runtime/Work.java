@@ -10,6 +10,8 @@ public enum Work {
     FINISHED_BYTE,
     /** Of a partial that has been merged into another, or into windows. */
     MERGED_BYTE,
+    /** Of a partial that has been dealt into hands. */
+    DEALT_BYTE,
     /** Of a shard's state, each time that it closes windows. */
     CLOSED_BYTE,
     CHECKPOINT_BYTE

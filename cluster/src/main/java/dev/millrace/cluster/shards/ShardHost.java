@@ -35,7 +35,6 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.DoubleSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -89,13 +88,13 @@ public final class ShardHost implements Ticks.Listener {
             TableHost tables,
             Transfers transfers,
             Delivery delivery,
-            DoubleSupplier ownFoldsMs,
+            RerunRequests reruns,
             long shardBudget) {
         this.environment = environment;
         this.ticks = ticks;
         this.delivery = delivery;
         news = new TickNews(ticks.view());
-        reruns = new RerunRequests(messenger, environment.clock(), ticks.view(), log.batches(), ownFoldsMs);
+        this.reruns = reruns;
         stallWatch = new Pulse(
                 environment.loop(),
                 () -> Math.max(STALLED_CHASE_GAP_MS, Chaser.STALLED_AFTER_MS + 1 - ticks.silenceMs()),

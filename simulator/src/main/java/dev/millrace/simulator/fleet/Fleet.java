@@ -94,7 +94,8 @@ public final class Fleet {
 
         Host host = new Host(
                 machine,
-                () -> new NodeOptions(seeds, rack, Routers.DEFAULT, shape.shardBudget()),
+                () -> new NodeOptions(
+                        seeds, rack, Routers.DEFAULT, shape.shardBudget(), false, shape.leastFoldersReduced()),
                 webhooks.from(machine.address()));
 
         hosts.add(host);

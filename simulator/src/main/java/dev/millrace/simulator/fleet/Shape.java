@@ -7,13 +7,25 @@ import dev.millrace.cluster.NodeOptions;
  *
  * @param racks 0 if every node is a failure domain of its own
  * @param memoryBytes what the queues and caches are sized by
+ * @param leastFoldersReduced as in {@link NodeOptions}
  */
-public record Shape(int nodes, int racks, int mostCpus, long memoryBytes, long heapBytes, long shardBudget) {
+public record Shape(
+        int nodes,
+        int racks,
+        int mostCpus,
+        long memoryBytes,
+        long heapBytes,
+        long shardBudget,
+        int leastFoldersReduced) {
     /** Far below a real heap, so that a small load fills the caches and queues. */
     private static final long LEAST_MEMORY_BYTES = 128 << 10;
 
     /** No query of a run comes near the limits of a heap this large. */
     private static final long AMPLE_HEAP_BYTES = 64 << 20;
+
+    public Shape(int nodes, int racks, int mostCpus, long memoryBytes, long heapBytes, long shardBudget) {
+        this(nodes, racks, mostCpus, memoryBytes, heapBytes, shardBudget, NodeOptions.DEFAULT_LEAST_FOLDERS_REDUCED);
+    }
 
     public Shape(int nodes, int racks, int mostCpus, long memoryBytes, long shardBudget) {
         this(nodes, racks, mostCpus, memoryBytes, Math.max(AMPLE_HEAP_BYTES, memoryBytes), shardBudget);
@@ -29,7 +41,9 @@ public record Shape(int nodes, int racks, int mostCpus, long memoryBytes, long h
 
         long memoryBytes = dice.anyScale(LEAST_MEMORY_BYTES, 256 << 20);
         long heapBytes = dice.chance(0.3) ? dice.anyScale(1 << 20, 8 << 20) : Math.max(AMPLE_HEAP_BYTES, memoryBytes);
-        return new Shape(nodes, racks, dice.between(1, 4), Math.min(memoryBytes, heapBytes), heapBytes, shardBudget);
+        Shape shape =
+                new Shape(nodes, racks, dice.between(1, 4), Math.min(memoryBytes, heapBytes), heapBytes, shardBudget);
+        return roll % 2 == 0 ? shape.withReducers() : shape;
     }
 
     /** With less memory a node may have none to spare for forks' live partials, and they then ask for each batch once it is overdue. */
@@ -43,7 +57,7 @@ public record Shape(int nodes, int racks, int mostCpus, long memoryBytes, long h
     }
 
     public Shape withHeap(long bytes) {
-        return new Shape(nodes, racks, mostCpus, bytes, bytes, shardBudget);
+        return new Shape(nodes, racks, mostCpus, bytes, bytes, shardBudget, leastFoldersReduced);
     }
 
     private static int sizeFor(int roll, Dice dice) {
@@ -55,7 +69,12 @@ public record Shape(int nodes, int racks, int mostCpus, long memoryBytes, long h
     }
 
     public Shape withShardBudget(long budget) {
-        return new Shape(nodes, racks, mostCpus, memoryBytes, heapBytes, budget);
+        return new Shape(nodes, racks, mostCpus, memoryBytes, heapBytes, budget, leastFoldersReduced);
+    }
+
+    /** However few nodes fold. */
+    public Shape withReducers() {
+        return new Shape(nodes, racks, mostCpus, memoryBytes, heapBytes, shardBudget, 1);
     }
 
     public static Shape ofNodes(int nodes) {

@@ -24,6 +24,7 @@ record CostTable(double slowdown) implements CpuCosts {
             case FOLD_UNIT -> 1;
             case FINISHED_BYTE -> 3.5;
             case MERGED_BYTE -> 5;
+            case DEALT_BYTE -> 8.5;
             case CLOSED_BYTE -> 1;
             case CHECKPOINT_BYTE -> 3;
         };

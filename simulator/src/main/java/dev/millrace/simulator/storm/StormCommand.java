@@ -76,7 +76,8 @@ public final class StormCommand implements Callable<Integer> {
             split = ",",
             paramLabel = "AT_MS:ACTION:ROLE:LASTS_MS",
             description =
-                    "AT_MS counts from the onset. ACTION is pause, kill or power. ROLE is leader, folder, replica or rack.")
+                    "AT_MS counts from the onset. ACTION is pause, kill or power. ROLE is leader, folder, replica,"
+                            + " reducer, hand (both of its reducers) or rack.")
     private List<String> faults = new ArrayList<>();
 
     @Option(names = "--racks")

@@ -25,6 +25,10 @@ record Strike(long atMs, Action action, Target target, long lastsMs) {
         FOLDER,
         /** The primary of a shard of whole seconds, other than the leader. */
         REPLICA,
+        /** A reducer, other than the leader. */
+        REDUCER,
+        /** Both reducers of one hand. */
+        HAND,
         /** All the nodes in that folder's rack, which may include the leader. */
         RACK
     }
@@ -32,10 +36,10 @@ record Strike(long atMs, Action action, Target target, long lastsMs) {
     /** From text such as {@code 2900:kill:leader:2000}. */
     static Strike parse(String text) {
         String[] parts = text.toUpperCase(Locale.ROOT).split(":", -1);
-        if (!text.matches("(?i)\\d{1,9}:(pause|kill|power):(leader|folder|replica|rack):[1-9]\\d{0,8}")) {
+        if (!text.matches("(?i)\\d{1,9}:(pause|kill|power):(leader|folder|replica|reducer|hand|rack):[1-9]\\d{0,8}")) {
             throw new MillraceException(
                     ErrorCode.BAD_REQUEST,
-                    "a fault is AT_MS:pause|kill|power:leader|folder|replica|rack:LASTS_MS, which '" + text
+                    "a fault is AT_MS:pause|kill|power:leader|folder|replica|reducer|hand|rack:LASTS_MS, which '" + text
                             + "' is not");
         }
         return new Strike(

@@ -2,6 +2,8 @@ package dev.millrace.simulator.storm;
 
 import dev.millrace.bench.fault.Disruption;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.ReducerPlan;
 import dev.millrace.engine.Lane;
 import dev.millrace.simulator.world.Machine;
 import dev.millrace.simulator.world.World;
@@ -76,12 +78,21 @@ final class Striker {
             case LEADER -> running.stream().filter(node -> node.address().equals(leader));
             case FOLDER -> folder.stream();
             case REPLICA -> others.stream().filter(Striker::isPrimary).limit(1);
+            case REDUCER -> others.stream().filter(node -> seatOf(node) >= 0).limit(1);
+            case HAND -> running.stream().filter(node -> Math.floorDiv(seatOf(node), ReducerPlan.COPIES) == 0);
             case RACK ->
                 folder.stream()
                         .flatMap(one ->
                                 running.stream().filter(node -> node.rack().equals(one.rack())));
         };
         return victims.toList();
+    }
+
+    /** Its place among the reducers, or -1. */
+    private static int seatOf(StormNode node) {
+        ClusterView view = Objects.requireNonNull(node.running()).view();
+        Member member = view.member(node.address());
+        return member == null ? -1 : view.reducers().newest().memberIds().indexOf(member.id());
     }
 
     private static boolean isPrimary(StormNode node) {

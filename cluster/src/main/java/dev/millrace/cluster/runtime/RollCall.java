@@ -1,8 +1,5 @@
-package dev.millrace.cluster.reruns;
+package dev.millrace.cluster.runtime;
 
-import dev.millrace.cluster.runtime.Clock;
-import dev.millrace.cluster.runtime.Messenger;
-import dev.millrace.cluster.runtime.Urgent;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -33,8 +30,11 @@ public final class RollCall {
         messenger.on(IAmHere.class, (from, answer) -> unanswered.remove(from));
     }
 
-    /** Call it again and again while something is awaited from the node. The longer that is silent, the fewer calls go out. */
-    public void call(String address) {
+    /**
+     * Whether the node has been called for this long, with nothing coming from it. Ask again and again while something is awaited, since
+     * that makes the calls. The longer a node is silent, the fewer go out.
+     */
+    public boolean isSilent(String address, long forMs) {
         long nowMs = clock.steadyMs();
         long silentMs = silentMs(address);
         Calls calls = unanswered.get(address);
@@ -43,10 +43,10 @@ public final class RollCall {
             unanswered.put(address, new Calls(nowMs - silentMs, nowMs));
             messenger.send(address, new AreYouThere());
         }
+        return silentMs >= forMs;
     }
 
-    /** For how long the node has been called, with nothing coming from it. */
-    public long silentMs(String address) {
+    private long silentMs(String address) {
         Calls calls = unanswered.get(address);
         if (calls == null) {
             return 0;

@@ -1,0 +1,173 @@
+package dev.millrace.cluster.control;
+
+import dev.millrace.cluster.runtime.PeerHealth;
+import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.ReducerPlan;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.Topology;
+import dev.millrace.engine.Lane;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Chooses how many hands an epoch has, and their reducers. The leader chooses for everybody, so folders cannot herd onto a node that merely
+ * looked idle. A reducer keeps its seat while it keeps up, since its connections are open and its code is compiled.
+ */
+final class ReducerChoice {
+    private static final int FOLDERS_PER_HAND = 2;
+
+    /** Each hand takes two nodes. The rest leave room to choose. */
+    private static final int NODES_PER_HAND = 3;
+
+    private static final int FEWEST_HANDS = 2;
+
+    /** Every folder sends a message to each reducer for each epoch. */
+    private static final int MOST_HANDS = 64;
+
+    /** A node counts as a folder for this long after it last took records in. */
+    private static final long FOLDS_FOR_MS = 2000;
+
+    private static final long SHRINK_AFTER_MS = 10_000;
+
+    /** Reports must have had time to show what the last choice did. */
+    private static final long SETTLES_IN_MS = 2000;
+
+    /** Each duty that results wait for at an epoch's end weighs as much as this much backlog. */
+    private static final long DUTY_MS = 10;
+
+    private record Intake(long records, long grewAt) {}
+
+    private final ClusterView view;
+    private final Reports reports;
+    private final int leastFolders;
+    private final Map<Integer, Intake> intakes = new HashMap<>();
+    private long neededAt;
+    private long chosenAt;
+
+    ReducerChoice(ClusterView view, Reports reports, int leastFolders) {
+        this.view = view;
+        this.reports = reports;
+        this.leastFolders = leastFolders;
+    }
+
+    void onLeaderChanged() {
+        intakes.clear();
+        neededAt = view.time();
+    }
+
+    /** Call a few times a second, with the time of the tick that is being made. */
+    void review(long time, Consumer<Change> make) {
+        ReducerPlan current = view.reducers().newest();
+        List<Member> heard = view.topology().active().stream()
+                .filter(member -> member.up()
+                        && reports.silenceMs(member.address())
+                                < 2 * view.topology().usualReportPeriodMs())
+                .toList();
+        int hands = handsFor(countFolders(), heard.size());
+        if (hands >= current.hands()) {
+            neededAt = view.time();
+        } else if (view.time() - neededAt < SHRINK_AFTER_MS) {
+            hands = current.hands();
+        }
+        ReducerPlan plan = hands == 0 || heard.isEmpty() ? ReducerPlan.NONE : seat(current, hands, heard);
+        if (!plan.equals(current)) {
+            chosenAt = time;
+            make.accept(new Change.ReducersChosen(time, plan));
+        }
+    }
+
+    private int handsFor(int folders, int nodes) {
+        int affordable = Math.min(MOST_HANDS, Math.min(folders / FOLDERS_PER_HAND, nodes / NODES_PER_HAND));
+        return folders < leastFolders ? 0 : Math.max(FEWEST_HANDS, affordable);
+    }
+
+    private int countFolders() {
+        int folders = 0;
+        for (Member member : view.topology().active()) {
+            NodeReport report = reports.of(member);
+            if (report != null) {
+                long records = report.health().recordsEntered();
+                Intake intake = intakes.merge(
+                        member.id(),
+                        new Intake(records, Long.MIN_VALUE),
+                        (old, unused) -> old.records() == records ? old : new Intake(records, view.time()));
+                folders += intake.grewAt() > view.time() - FOLDS_FOR_MS ? 1 : 0;
+            }
+        }
+        return folders;
+    }
+
+    private ReducerPlan seat(ReducerPlan current, int hands, List<Member> heard) {
+        Map<Integer, Long> delays = delaysOf(heard);
+        List<Integer> earlier = current.memberIds().stream()
+                .limit((long) hands * ReducerPlan.COPIES)
+                .toList();
+        int[] seats = new int[view.members().size()];
+        earlier.forEach(id -> seats[id]++);
+        ToLongFunction<Member> delay = member -> delays.getOrDefault(member.id(), Long.MAX_VALUE);
+        List<Integer> chosen = new ArrayList<>();
+        for (int at = 0; at < hands * ReducerPlan.COPIES; at++) {
+            List<Integer> others = new ArrayList<>(chosen.subList(at - at % ReducerPlan.COPIES, at));
+            earlier.stream()
+                    .skip(at + 1L)
+                    .limit(ReducerPlan.COPIES - 1L - others.size())
+                    .forEach(others::add);
+            List<String> racks =
+                    others.stream().map(id -> view.member(id).rack()).toList();
+            Member best = Collections.min(
+                    heard,
+                    Comparator.comparing((Member member) -> others.contains(member.id()))
+                            .thenComparingInt(member -> seats[member.id()])
+                            .thenComparing(member -> racks.contains(member.rack()))
+                            .thenComparingLong(delay));
+            Member sitting = at < earlier.size() ? view.member(earlier.get(at)) : null;
+            boolean isOutdone = sitting != null
+                    && view.time() - chosenAt >= SETTLES_IN_MS
+                    && seats[best.id()] == 0
+                    && delay.applyAsLong(sitting) > 2 * delay.applyAsLong(best) + PeerHealth.SLACK_MS;
+            if (sitting != null && delays.containsKey(sitting.id()) && !isOutdone) {
+                chosen.add(sitting.id());
+            } else {
+                seats[best.id()]++;
+                chosen.add(best.id());
+            }
+        }
+        return new ReducerPlan(List.copyOf(chosen));
+    }
+
+    /** By id. A node that is degraded, or has yet to become ready, goes behind all that are not. */
+    private Map<Integer, Long> delaysOf(List<Member> members) {
+        Topology topology = view.topology();
+        Set<String> primaries =
+                ShardId.allOf(Lane.WHOLE_SECONDS).map(topology::primaryOf).collect(Collectors.toSet());
+        Map<Integer, Long> delays = new HashMap<>();
+        for (Member member : members) {
+            long duties = Stream.of(
+                            view.voters().contains(member.address()),
+                            topology.isRelay(member),
+                            topology.isOwner(member),
+                            primaries.contains(member.address()))
+                    .filter(Boolean::booleanValue)
+                    .count();
+            NodeReport report = reports.of(member);
+            NodeReport.Health health = report == null ? NodeReport.Health.UNKNOWN : report.health();
+            boolean isUnfit = view.isDegraded(member) || (report != null && !health.ready());
+            delays.put(
+                    member.id(),
+                    duties * DUTY_MS + health.backlogMs() + health.slownessMs() + (isUnfit ? ReducerPlan.LASTS_MS : 0));
+        }
+        return delays;
+    }
+}

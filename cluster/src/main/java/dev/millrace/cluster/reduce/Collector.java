@@ -1,0 +1,158 @@
+package dev.millrace.cluster.reduce;
+
+import dev.millrace.cluster.coverage.BatchRef;
+import dev.millrace.cluster.coverage.Epoch;
+import dev.millrace.cluster.coverage.LanePartial;
+import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.RollCall;
+import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.ReducerPlan;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.Tick;
+import dev.millrace.engine.Lane;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** On a replica's node, it joins each epoch's reduced hands into one partial for the shards, and finds out what holds up those that are overdue. */
+public final class Collector implements Ticks.Listener {
+    /** How the batches that a shard lacks are to reach it. */
+    public enum Way {
+        /** The epoch has no reducers. */
+        DIRECT,
+        THROUGH_REDUCERS,
+        /** They will not deliver, so nothing that has been sent is worth waiting for. */
+        AROUND_REDUCERS
+    }
+
+    /** The batches to ask their folders for. */
+    public record Need(Way way, List<BatchRef> batches) {}
+
+    private final Messenger messenger;
+    private final Ticks ticks;
+    private final ClusterView view;
+    private final Clock clock;
+    private final RollCall rollCall;
+    private final HandRoom room;
+
+    /** By their first hands. */
+    private final NavigableMap<Hand, Collecting> epochs = new TreeMap<>(Hand.OLDEST_FIRST);
+
+    public Collector(Environment environment, Messenger messenger, Ticks ticks, RollCall rollCall) {
+        this.messenger = messenger;
+        this.ticks = ticks;
+        this.rollCall = rollCall;
+        view = ticks.view();
+        clock = environment.clock();
+        room = new HandRoom(environment.memory());
+        messenger.on(Hand.ReducedHand.class, (from, reduced) -> take(reduced));
+    }
+
+    @Override
+    public void onTick(Tick tick) {
+        if (!epochs.isEmpty() && Hand.areVoidedBy(tick)) {
+            onViewReplaced();
+        }
+        while (!epochs.isEmpty() && view.reducers().isOver(epochs.firstKey().epochEnd())) {
+            room.resize(room.bytes() - epochs.pollFirstEntry().getValue().heldBytes());
+        }
+    }
+
+    @Override
+    public void onViewReplaced() {
+        epochs.clear();
+        room.resize(0);
+    }
+
+    private void take(Hand.ReducedHand reduced) {
+        Hand hand = reduced.hand();
+        if (!view.reducers().isNear(hand.epochEnd())) {
+            return;
+        }
+        Collecting epoch = epochOf(hand.lane(), hand.epochEnd(), hand.count());
+        long bytesBefore = epoch.heldBytes();
+        LanePartial whole = epoch.add(reduced, room.fits(reduced.partial().byteCount()), clock.steadyMs());
+        room.resize(room.bytes() + epoch.heldBytes() - bytesBefore);
+        if (whole != null) {
+            messenger.send(messenger.address(), whole);
+        }
+    }
+
+    /**
+     * Call it again and again while the shard waits for these batches of the epoch.
+     *
+     * @param patienceMs how long a healthy node may take over an answer
+     */
+    public Need needOf(ShardId shard, long end, Epoch account, List<BatchRef> missing, long patienceMs) {
+        ReducerPlan plan = view.reducers().of(shard.lane(), end);
+        if (shard.isForked() || plan.hands() == 0 || missing.isEmpty()) {
+            return new Need(Way.DIRECT, missing);
+        }
+        Collecting epoch = epochOf(shard.lane(), end, plan.hands());
+        if (epoch.wasJoinedAfter(clock.steadyMs() - patienceMs)) {
+            return new Need(Way.THROUGH_REDUCERS, List.of());
+        }
+        // The joined partial covers the whole epoch, so a shard that has any of it must get the rest another way.
+        BitSet lacking = account.isUntouched() && epoch.resume() ? lackedByReducers(epoch, plan, patienceMs) : null;
+        if (lacking == null) {
+            return new Need(Way.AROUND_REDUCERS, missing);
+        }
+        return new Need(Way.THROUGH_REDUCERS, among(missing, account.batchesAt(lacking)));
+    }
+
+    /** What the better reducer of each hand lacks. Null if some hand will come from neither. */
+    private @Nullable BitSet lackedByReducers(Collecting epoch, ReducerPlan plan, long patienceMs) {
+        BitSet all = new BitSet();
+        for (Hand hand : epoch.awaitedHands()) {
+            boolean mayCome = false;
+            BitSet least = null;
+            for (String address : plan.addressesOf(hand.index(), view)) {
+                Inquiry inquiry = epoch.inquiryOf(hand, address);
+                inquiry.askIfDue(messenger, clock, patienceMs, view.time(), this::ownPartitions);
+                if (!inquiry.isUnable() && !(inquiry.isAwaited() && rollCall.isSilent(address, 2 * patienceMs))) {
+                    mayCome = true;
+                    BitSet lacking = inquiry.lacking();
+                    if (lacking != null && (least == null || lacking.cardinality() < least.cardinality())) {
+                        least = lacking;
+                    }
+                }
+            }
+            if (!mayCome) {
+                return null;
+            }
+            if (least != null) {
+                all.or(least);
+            }
+        }
+        return all;
+    }
+
+    /** Both are in the order of the log. */
+    private static List<BatchRef> among(List<BatchRef> missing, List<BatchRef> lacked) {
+        Comparator<BatchRef> order = Comparator.comparingLong(BatchRef::key);
+        return lacked.stream()
+                .filter(batch -> Collections.binarySearch(missing, batch, order) >= 0)
+                .toList();
+    }
+
+    private List<Integer> ownPartitions() {
+        Member self = ticks.self();
+        return IntStream.range(0, ClusterView.PARTITIONS)
+                .filter(partition -> self != null && view.replicas(partition).contains(self.id()))
+                .boxed()
+                .toList();
+    }
+
+    private Collecting epochOf(Lane lane, long end, int hands) {
+        return epochs.computeIfAbsent(new Hand(lane, end, 0, hands), Collecting::new);
+    }
+}
