@@ -404,6 +404,24 @@ paths:
         "200": {description: '{"accepted": true}', content: {application/json: {}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/upgrade:
+    get:
+      operationId: upgradeStatus
+      summary: Show the cluster's level, and each member's release and highest level
+      x-roles: [read]
+      responses:
+        "200": {description: '{"level": 7, "nodes": [{"address": "a:7400", "release": "0.4.0", "level": 7}]}', content: {application/json: {}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/upgrade/finalize:
+    post:
+      operationId: finalizeUpgrade
+      summary: Begin the new level, if every member has it
+      x-roles: [admin]
+      responses:
+        "200": {description: As from GET /v1/upgrade, content: {application/json: {}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/tokens:
     get:
       operationId: listTokens

@@ -15,6 +15,7 @@ import dev.millrace.cli.client.StatusCommand;
 import dev.millrace.cli.client.TableCommand;
 import dev.millrace.cli.client.TailCommand;
 import dev.millrace.cli.client.TokenCommand;
+import dev.millrace.cli.client.UpgradeCommand;
 import dev.millrace.cli.local.ClusterCommand;
 import dev.millrace.cli.local.NodeCommand;
 import dev.millrace.cli.output.Terminal;
@@ -22,6 +23,7 @@ import dev.millrace.cli.run.RunCommand;
 import dev.millrace.cli.security.SecureCommand;
 import dev.millrace.cli.storm.BenchCommand;
 import dev.millrace.cli.storm.DemoCommand;
+import dev.millrace.cluster.runtime.Build;
 import dev.millrace.records.MillraceException;
 import dev.millrace.server.runtime.StartFailure;
 import java.io.FileDescriptor;
@@ -43,7 +45,7 @@ import picocli.CommandLine.ScopeType;
         name = "millrace",
         description = "A parallel continuous query engine that routes work by backlog.",
         mixinStandardHelpOptions = true,
-        version = "millrace 0.4.0",
+        version = "millrace " + Build.RELEASE,
         scope = ScopeType.INHERIT,
         sortOptions = false,
         usageHelpWidth = 100,
@@ -70,6 +72,7 @@ public final class Millrace {
             StandingCommand.DeclareLost.class,
             StandingCommand.Activate.class,
             AcceptLossCommand.class,
+            UpgradeCommand.class,
             BackupCommand.class,
             SecureCommand.class,
             TokenCommand.class,

@@ -95,6 +95,7 @@ final class Parts {
                 environment.clock(), messenger, state.view(), options.shardBudget(), options.leastFoldersReduced());
         sequencer = new Sequencer(environment, state, control);
         ticks = new TickLink(environment, messenger, sequencer, options.join());
+        ticks.addListener(new LevelWatch(environment, messenger, ticks.view()));
         log = new Log(environment, messenger, ticks);
         Transfers transfers = new Transfers(environment, messenger);
         tables = new TableHost(environment, ticks, log, messenger);

@@ -6,6 +6,8 @@ import dev.millrace.cli.archive.RestoreFlags;
 import dev.millrace.cli.output.JsonText;
 import dev.millrace.cli.output.Reporter;
 import dev.millrace.cli.security.CredentialFlags;
+import dev.millrace.client.ClientOptions;
+import dev.millrace.client.MillraceClient;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -120,6 +122,15 @@ public final class ClusterCommand {
                 description = "Seconds to wait between one node and the next. Default: ${DEFAULT-VALUE}.")
         private int restSeconds = 15;
 
+        /**
+         * Gains a way back to the older release. It is off because the new level's features wait meanwhile. Turn it on to try a release.
+         * See journal/one-level.md.
+         */
+        @Option(
+                names = "--no-finalize",
+                description = "Keep the cluster's level, so that the older release can still run.")
+        private boolean keepsLevel;
+
         @Mixin
         private LaunchFlags flags = new LaunchFlags();
 
@@ -139,7 +150,18 @@ public final class ClusterCommand {
                         "Restarted " + node.url(),
                         out -> out.writeStringField("restarted", node.url().toString()));
             }
+            if (!keepsLevel) {
+                finalizeUpgrade(cluster);
+            }
             return ExitCode.OK;
+        }
+
+        private static void finalizeUpgrade(LocalCluster cluster) {
+            List<URI> urls = cluster.nodes().stream().map(LocalNode::url).toList();
+            try (MillraceClient client =
+                    MillraceClient.connect(urls, ClientOptions.DEFAULTS.withCredentials(cluster.credentials()))) {
+                client.post("/v1/upgrade/finalize", "");
+            }
         }
     }
 

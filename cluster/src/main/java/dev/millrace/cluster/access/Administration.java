@@ -7,6 +7,7 @@ import dev.millrace.cluster.sequencer.AuditEntry;
 import dev.millrace.cluster.sequencer.AuditLog;
 import dev.millrace.cluster.sequencer.Sequencer;
 import dev.millrace.cluster.ticks.TickLink;
+import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Token;
@@ -16,7 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
-/** Takes an administrator's requests about tokens and the audit record to the sequencer. Safe from any thread. */
+/** Takes an administrator's requests about tokens, upgrades and the audit record to the sequencer. Safe from any thread. */
 public final class Administration {
     private static final long LEADER_REPLY_WITHIN_MS = 2000;
 
@@ -26,12 +27,14 @@ public final class Administration {
     private final Messenger messenger;
     private final TickLink ticks;
     private final TickHistory history;
+    private final Upgrades upgrades;
 
     public Administration(Loop loop, Messenger messenger, TickLink ticks, TickHistory history, Sequencer sequencer) {
         this.history = history;
         this.loop = loop;
         this.messenger = messenger;
         this.ticks = ticks;
+        upgrades = new Upgrades(messenger, ticks);
         messenger.answer(AuditRequest.class, AuditLog.Page.class, (from, request, reply) -> {
             if (messenger.address().equals(sequencer.leader())) {
                 reply.accept(sequencer.audit().page(request.from()));
@@ -42,6 +45,18 @@ public final class Administration {
     CompletableFuture<List<Token>> tokens() {
         return loop.call(reply -> ticks.afterFreshTick(
                 () -> reply.complete(List.copyOf(ticks.view().tokens().all())), reply::completeExceptionally));
+    }
+
+    CompletableFuture<Upgrades.Status> upgradeStatus() {
+        return loop.call(upgrades::status);
+    }
+
+    CompletableFuture<Upgrades.Status> finalizeUpgrade(Caller caller) {
+        return upgradeStatus().thenCompose(status -> {
+            int level = status.finalLevel();
+            return submit(new Submission.FinalizeUpgrade(caller, level))
+                    .thenApply(done -> new Upgrades.Status(level, status.nodes()));
+        });
     }
 
     /** For a submission that is safe to repeat. */

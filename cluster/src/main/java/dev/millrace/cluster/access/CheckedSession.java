@@ -223,6 +223,16 @@ final class CheckedSession implements Session {
     }
 
     @Override
+    public CompletableFuture<Upgrades.Status> upgradeStatus() {
+        return checked(() -> node.administration().upgradeStatus(), Role.READ);
+    }
+
+    @Override
+    public CompletableFuture<Upgrades.Status> finalizeUpgrade() {
+        return checked(() -> node.administration().finalizeUpgrade(caller), Role.ADMIN);
+    }
+
+    @Override
     public CompletableFuture<List<Token>> tokens() {
         return administer(Administration::tokens);
     }

@@ -37,6 +37,11 @@ public interface Session extends NodeApi {
     /** This node's own figures, which need no leader. */
     CompletableFuture<Vitals> vitals();
 
+    CompletableFuture<Upgrades.Status> upgradeStatus();
+
+    /** Begins the newest level that the members have, if they all do. */
+    CompletableFuture<Upgrades.Status> finalizeUpgrade();
+
     CompletableFuture<List<Token>> tokens();
 
     /** See {@link Token#wanted}. */

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.archive;
 
+import dev.millrace.cluster.runtime.Build;
 import dev.millrace.cluster.storage.FolderFormat;
 import dev.millrace.cluster.ticks.Head;
 import dev.millrace.records.wire.ByteReader;
@@ -21,7 +22,7 @@ record Manifest(long clusterId, long writer, @Nullable Head end, List<Blob> inde
     static final String NAME = "manifest";
 
     /** An archive holds what a data folder does, so it is as new. */
-    private static final int FORMAT = FolderFormat.VERSION;
+    private static final int FORMAT = Build.THIS.level();
 
     private static final Codec<Manifest> CODEC = Codec.of(Manifest.class);
 

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * frame = kind (4 bytes: hash of the name, or REPLY) | call id (8 bytes, 0 if no reply is wanted)
- *       | the sender's cluster id (8 bytes, 0 until it has one) | the record
+ *       | the sender's cluster id (8 bytes, 0 until it has one) | the cluster's level (1 byte) | the record
  * </pre>
  */
 public final class Messenger {
@@ -66,6 +66,8 @@ public final class Messenger {
     private long lastCallId;
     private long framesSent;
     private long clusterId;
+    private int level = Build.THIS.lowestLevel();
+    private boolean isOutdated;
     private int greetingKind = REPLY;
     private Consumer<String> onStranger = from -> {};
 
@@ -92,6 +94,11 @@ public final class Messenger {
 
     public void joinCluster(long id) {
         clusterId = id;
+    }
+
+    /** A build that lacks this level hears nothing further from this node. */
+    public void speakAt(int begun) {
+        level = begun;
     }
 
     /** Of what comes from outside this node's cluster, only a greeting is delivered. For the rest, the sender is named. */
@@ -208,7 +215,11 @@ public final class Messenger {
     /** Null if the heap has no room. The message is then lost, as any may be. */
     private <T> @Nullable Bytes encode(int kind, long callId, Class<T> type, Object message) {
         return LargeArrays.tryToMake("a message to another node", () -> {
-            ByteWriter out = new ByteWriter(128).putInt(kind).putLong(callId).putLong(clusterId);
+            ByteWriter out = new ByteWriter(128)
+                    .putInt(kind)
+                    .putLong(callId)
+                    .putLong(clusterId)
+                    .putUnsigned(level);
             Codec.of(type).write(type.cast(message), out);
             return out.view();
         });
@@ -228,7 +239,11 @@ public final class Messenger {
     private Runnable decode(String from, ByteReader in) {
         int kind = in.getInt();
         long callId = in.getLong();
-        if (in.getLong() == clusterId) {
+        long sendersCluster = in.getLong();
+        long sendersLevel = in.getUnsigned();
+        if (sendersLevel > Build.THIS.level()) {
+            return () -> noteOutdated(from, sendersLevel);
+        } else if (sendersCluster == clusterId) {
             heardAtMs.put(from, environment.clock().steadyMs());
         } else if (kind == REPLY || kind != greetingKind) {
             return () -> onStranger.accept(from);
@@ -247,6 +262,17 @@ public final class Messenger {
         }
         Object message = Codec.of(route.type()).read(in);
         return () -> dispatch(route, from, message, callId);
+    }
+
+    private void noteOutdated(String from, long needed) {
+        if (!isOutdated) {
+            LOG.error(
+                    "{} is at level {}, which release {} lacks. Start this node with a newer release",
+                    from,
+                    needed,
+                    Build.RELEASE);
+        }
+        isOutdated = true;
     }
 
     private <Q, R> void dispatch(Route<Q, R> route, String from, Object message, long callId) {

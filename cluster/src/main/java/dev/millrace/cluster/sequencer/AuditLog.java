@@ -251,6 +251,8 @@ public final class AuditLog {
         } else if (change instanceof Change.MemberChanged changed) {
             return new Deed(
                     actionOf(changed.member().standing()), changed.member().address());
+        } else if (change instanceof Change.EditionBegun begun) {
+            return new Deed("finalize_upgrade", "level " + begun.edition().level());
         } else if (change instanceof Change.LossAccepted accepted) {
             return new Deed("accept_loss", "through tick " + accepted.throughTick());
         }

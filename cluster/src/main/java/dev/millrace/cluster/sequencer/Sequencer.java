@@ -16,7 +16,6 @@ import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Tick;
-import dev.millrace.engine.time.Edition;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.MalformedBytesException;
@@ -305,11 +304,7 @@ public final class Sequencer implements Root {
         List<Decision> decisions = new ArrayList<>(admissions.values());
         decisions.add(
                 new Decision.Confirm(state.view().tickIndex(), state.view().checksum()));
-        for (Edition edition : Edition.values()) {
-            if (!state.view().follows(edition)) {
-                decisions.add(new Decision.BeginEdition(edition));
-            }
-        }
+        LevelRule.review(state.view(), decisions::add);
         if (outOfStep != null) {
             decisions.add(outOfStep);
         }

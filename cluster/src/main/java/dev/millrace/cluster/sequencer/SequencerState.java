@@ -326,6 +326,8 @@ public final class SequencerState {
                 lossRule.accept();
                 return new Outcome.Done();
             });
+        } else if (submission instanceof Submission.FinalizeUpgrade upgrade) {
+            return audited(upgrade.caller(), () -> LevelRule.apply(upgrade, view, this::make));
         } else if (submission instanceof Submission.Outgrown outgrown) {
             split(outgrown);
         } else if (submission instanceof Submission.OutOfDisk outOfDisk) {

@@ -293,6 +293,11 @@ public final class ClusterView {
         return log.editionStarts.containsKey(edition);
     }
 
+    /** That of the newest edition that the log has come to. */
+    public int level() {
+        return log.editionStarts.keySet().stream().mapToInt(Edition::level).reduce(1, Math::max);
+    }
+
     /** A copy of {@link #rulesChangedAt} for every edition, in order. */
     public Map<Edition, Long> editions() {
         Map<Edition, Long> all = new EnumMap<>(Edition.class);

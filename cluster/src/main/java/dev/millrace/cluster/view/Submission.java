@@ -36,7 +36,8 @@ public sealed interface Submission
                 Submission.StampedBatch,
                 Submission.RenewLease,
                 Submission.MoveSink,
-                Submission.FailSink {
+                Submission.FailSink,
+                Submission.FinalizeUpgrade {
     /** Changes nothing. Its receipt is a tick that was committed after it was made. */
     record Barrier() implements Submission {}
 
@@ -82,6 +83,9 @@ public sealed interface Submission
     record RevokeToken(Caller caller, String name) implements Submission, OnBehalf {}
 
     record AcceptLoss(Caller caller) implements Submission, OnBehalf {}
+
+    /** Begins every edition up to this level. */
+    record FinalizeUpgrade(Caller caller, int level) implements Submission, OnBehalf {}
 
     /** Unlike {@link SetStanding}, which older logs hold, it is refused if it would end fault tolerance. */
     record Drain(Caller caller, String address) implements Submission, OnBehalf {}

@@ -1,5 +1,7 @@
 package dev.millrace.engine.time;
 
+import java.util.List;
+
 /**
  * A set of rules by which the log is judged. Each is named for the data format that brought it, and begins at a tick that the log
  * records. Stored by position, so a new one goes last.
@@ -16,5 +18,16 @@ public enum Edition {
     /** The rules of release 0.3.0 with data format 6. */
     SIXTH,
     /** The rules of release 0.4.0. */
-    SEVENTH
+    SEVENTH;
+
+    private static final List<Edition> ALL = List.of(values());
+
+    public static Edition newest() {
+        return ALL.get(ALL.size() - 1);
+    }
+
+    /** The number in its name. From the seventh on, it is also the version of the protocol and of data folders. */
+    public int level() {
+        return 2 + ALL.indexOf(this);
+    }
 }

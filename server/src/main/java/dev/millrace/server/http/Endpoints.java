@@ -42,6 +42,8 @@ final class Endpoints {
             post("/v1/backup", NodeEndpoints::backup, ADMIN),
             post("/v1/restore", NodeEndpoints::restore, ADMIN),
             post("/v1/accept-loss", NodeEndpoints::acceptLoss, ADMIN),
+            get("/v1/upgrade", UpgradeEndpoints::status, READ),
+            post("/v1/upgrade/finalize", UpgradeEndpoints::finalizeUpgrade, ADMIN),
             get("/v1/tokens", AccessEndpoints::listTokens, ADMIN),
             post("/v1/tokens", AccessEndpoints::createToken, ADMIN),
             post("/v1/tokens/{name}/revoke", AccessEndpoints::revokeToken, ADMIN),

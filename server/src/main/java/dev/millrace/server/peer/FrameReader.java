@@ -1,5 +1,6 @@
 package dev.millrace.server.peer;
 
+import dev.millrace.cluster.runtime.Build;
 import dev.millrace.cluster.runtime.LargeArrays;
 import dev.millrace.cluster.runtime.Network;
 import dev.millrace.records.wire.Bytes;
@@ -66,7 +67,9 @@ final class FrameReader {
         bulk = header.getInt(0) == Wire.BULK_MAGIC;
         require(bulk || header.getInt(0) == Wire.MAGIC, "it is not a Millrace node, and this is not the HTTP port");
         int version = header.getChar(4);
-        require(version == Wire.VERSION, "it speaks protocol " + version + ", and this node speaks " + Wire.VERSION);
+        require(
+                Build.THIS.speaksWith(version),
+                "it speaks protocol " + version + ", and this node speaks " + Build.THIS.level());
         int addressLength = header.getChar(6);
         require(addressLength <= Wire.MAX_ADDRESS_BYTES, "its address is too long");
         return addressLength;

@@ -1,5 +1,6 @@
 package dev.millrace.server.peer;
 
+import dev.millrace.cluster.runtime.Build;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.server.runtime.Address;
 import io.netty.buffer.ByteBuf;
@@ -11,7 +12,7 @@ import java.nio.charset.StandardCharsets;
  *
  * <pre>
  * connection = greeting, frame*
- * greeting   = magic (4) | protocol version (2) | length (2) | the sender's address, in ASCII
+ * greeting   = magic (4) | its build's level (2) | length (2) | the sender's address, in ASCII
  * frame      = length (4) | CRC-32C of the payload (4) | payload
  * </pre>
  */
@@ -21,9 +22,6 @@ final class Wire {
 
     /** "MLRB", for a connection that carries bulk frames. */
     static final int BULK_MAGIC = 0x4D4C5242;
-
-    /** Raise this with any change to the layout above, or to a message. */
-    static final int VERSION = 7;
 
     /** The fixed part of a greeting, and also of a frame. */
     static final int HEADER_BYTES = 8;
@@ -40,7 +38,7 @@ final class Wire {
         byte[] address = sender.toString().getBytes(StandardCharsets.US_ASCII);
         return Unpooled.buffer(HEADER_BYTES + address.length)
                 .writeInt(magic)
-                .writeShort(VERSION)
+                .writeShort(Build.THIS.level())
                 .writeShort(address.length)
                 .writeBytes(address);
     }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.millrace.cluster.access.Gate;
 import dev.millrace.cluster.access.Session;
+import dev.millrace.cluster.access.Upgrades;
 import dev.millrace.cluster.admission.Client;
 import dev.millrace.cluster.definitions.KeptResults;
 import dev.millrace.cluster.definitions.LiveNames;
@@ -308,6 +309,16 @@ final class FakeNode implements Session, Gate {
     @Override
     public CompletableFuture<Vitals> vitals() {
         throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Upgrades.Status> upgradeStatus() {
+        return CompletableFuture.completedFuture(new Upgrades.Status(7, List.of()));
+    }
+
+    @Override
+    public CompletableFuture<Upgrades.Status> finalizeUpgrade() {
+        return upgradeStatus();
     }
 
     @Override

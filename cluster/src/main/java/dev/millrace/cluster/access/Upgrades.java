@@ -1,0 +1,88 @@
+package dev.millrace.cluster.access;
+
+import dev.millrace.cluster.runtime.Build;
+import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Finds out which build each member runs. Use it on the loop. */
+public final class Upgrades {
+    private static final long REPLY_WITHIN_MS = 2000;
+
+    record AskBuild() {}
+
+    /** The build is null if the node did not answer. */
+    public record NodeBuild(String address, @Nullable Build build) {}
+
+    /** The cluster's level, and its members but for those that have left and are silent. */
+    public record Status(int level, List<NodeBuild> nodes) {
+        /**
+         * The level that finalizing leads to, which may be the present one.
+         *
+         * @throws MillraceException if it could shut a member out
+         */
+        int finalLevel() {
+            int highest = nodes.stream()
+                    .mapToInt(
+                            node -> node.build() == null ? level : node.build().level())
+                    .reduce(level, Math::max);
+            for (NodeBuild node : highest > level ? nodes : List.<NodeBuild>of()) {
+                if (node.build() == null) {
+                    throw new MillraceException(
+                            ErrorCode.BAD_REQUEST,
+                            node.address() + " does not answer. Start it with the new release, or declare it lost");
+                } else if (node.build().level() < highest) {
+                    throw new MillraceException(
+                            ErrorCode.BAD_REQUEST,
+                            node.address() + " still runs " + node.build().release()
+                                    + ". Restart it with the new release");
+                }
+            }
+            return highest;
+        }
+    }
+
+    private final Messenger messenger;
+    private final Ticks ticks;
+
+    Upgrades(Messenger messenger, Ticks ticks) {
+        this.messenger = messenger;
+        this.ticks = ticks;
+        messenger.answer(AskBuild.class, Build.class, (from, request, reply) -> reply.accept(Build.THIS));
+    }
+
+    void status(CompletableFuture<Status> reply) {
+        ticks.afterFreshTick(() -> askMembers(reply), reply::completeExceptionally);
+    }
+
+    private void askMembers(CompletableFuture<Status> reply) {
+        List<Member> members = ticks.view().members().stream()
+                .filter(member -> member.up() || member.isActive())
+                .toList();
+        List<NodeBuild> nodes = new ArrayList<>();
+        for (Member member : members) {
+            Consumer<@Nullable Build> note = build -> {
+                nodes.add(new NodeBuild(member.address(), build));
+                if (nodes.size() == members.size()) {
+                    nodes.sort(Comparator.comparing(NodeBuild::address));
+                    reply.complete(new Status(ticks.view().level(), nodes));
+                }
+            };
+            messenger.ask(
+                    member.address(),
+                    new AskBuild(),
+                    Build.class,
+                    REPLY_WITHIN_MS,
+                    note::accept,
+                    () -> note.accept(null));
+        }
+    }
+}
