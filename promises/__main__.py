@@ -10,7 +10,7 @@ from contextlib import closing
 from pathlib import Path
 from random import Random
 
-from . import checks, drills, faults, history, limits, soak, upgrade
+from . import checks, drills, faults, history, limits, roll, soak, upgrade
 from .local import MILLRACE, LocalCluster
 from .recording import session
 
@@ -62,6 +62,12 @@ def _with_small_heaps(options, launcher):
 def run_upgrade(options):
     with _with_small_heaps(options, options.release.resolve() / "millrace") as cluster:
         return upgrade.run(cluster, options.ending)
+
+
+def run_roll(options):
+    with LocalCluster(options.out / "cluster", options.nodes, options.port, options.secure) as cluster:
+        storm = ["--rate", options.rate, "--queries", options.queries, "--seconds", options.seconds, "--warmup", "1"]
+        return roll.run(cluster, options.build.resolve() / "millrace", storm)
 
 
 def run_soak(options):
@@ -124,6 +130,12 @@ def parse_arguments():
     older.add_argument("release", type=Path, help="the older release, unpacked")
     older.add_argument("--ending", choices=upgrade.ENDINGS, default="stop", help="how its cluster ends")
     older.set_defaults(run=run_upgrade)
+    newer = commands.add_parser("roll", parents=[output, own, tls], help="roll to a further level, in a storm")
+    newer.add_argument("build", type=Path, help="the other build's folder")
+    newer.add_argument("--rate", default="2000000", help="records a second")
+    newer.add_argument("--queries", default="40000")
+    newer.add_argument("--seconds", default="360", help="the storm must outlast every node's three restarts")
+    newer.set_defaults(run=run_roll)
     return parser.parse_args()
 
 

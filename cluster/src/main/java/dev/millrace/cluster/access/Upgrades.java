@@ -68,21 +68,21 @@ public final class Upgrades {
                 .filter(member -> member.up() || member.isActive())
                 .toList();
         List<NodeBuild> nodes = new ArrayList<>();
+        Consumer<NodeBuild> note = node -> {
+            nodes.add(node);
+            if (nodes.size() == members.size()) {
+                nodes.sort(Comparator.comparing(NodeBuild::address));
+                reply.complete(new Status(ticks.view().level(), nodes));
+            }
+        };
         for (Member member : members) {
-            Consumer<@Nullable Build> note = build -> {
-                nodes.add(new NodeBuild(member.address(), build));
-                if (nodes.size() == members.size()) {
-                    nodes.sort(Comparator.comparing(NodeBuild::address));
-                    reply.complete(new Status(ticks.view().level(), nodes));
-                }
-            };
             messenger.ask(
                     member.address(),
                     new AskBuild(),
                     Build.class,
                     REPLY_WITHIN_MS,
-                    note::accept,
-                    () -> note.accept(null));
+                    build -> note.accept(new NodeBuild(member.address(), build)),
+                    () -> note.accept(new NodeBuild(member.address(), null)));
         }
     }
 }

@@ -1,7 +1,6 @@
 package dev.millrace.cluster.archive;
 
 import dev.millrace.cluster.runtime.Build;
-import dev.millrace.cluster.storage.FolderFormat;
 import dev.millrace.cluster.ticks.Head;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
