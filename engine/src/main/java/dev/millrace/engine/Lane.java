@@ -17,7 +17,7 @@ import java.util.List;
 public enum Lane {
     ALERTS(1),
 
-    /** Windows with an edge off the 200 ms grid. Each tick is an epoch. */
+    /** Windows whose edges suit no other lane. Each tick is an epoch. */
     SHORT_PANES(1),
 
     LONG_PANES(200),
@@ -27,9 +27,16 @@ public enum Lane {
 
     HEAVY_ALERTS(1),
     HEAVY_SHORT_PANES(1),
-    HEAVY_LONG_PANES(200);
+    HEAVY_LONG_PANES(200),
 
-    public static final List<Lane> ORDINARY = List.of(ALERTS, SHORT_PANES, LONG_PANES, WHOLE_SECONDS);
+    QUARTER_SECONDS(250),
+    TENTH_SECONDS(100);
+
+    /** All but the heavy ones. */
+    public static final List<Lane> ORDINARY =
+            List.of(ALERTS, SHORT_PANES, LONG_PANES, WHOLE_SECONDS, QUARTER_SECONDS, TENTH_SECONDS);
+
+    private static final List<Lane> LONGEST_FIRST = List.of(WHOLE_SECONDS, QUARTER_SECONDS, LONG_PANES, TENTH_SECONDS);
 
     private final long epochMs;
 
@@ -51,9 +58,19 @@ public enum Lane {
         }
         long delayMs = rule == null ? 0 : rule.delayMs();
         long grainMs = Cadence.commonGrain(Cadence.of(plan).grainMs(), delayMs);
-        return grainMs % WHOLE_SECONDS.epochMs == 0
-                ? WHOLE_SECONDS
-                : grainMs % LONG_PANES.epochMs == 0 ? LONG_PANES : SHORT_PANES;
+        boolean needsPast = rule != null || !(plan instanceof QueryPlan.Windowed);
+        return LONGEST_FIRST.stream()
+                .filter(lane -> grainMs % lane.epochMs == 0 && !(needsPast && lane.opensOnDemand()))
+                .findFirst()
+                .orElse(SHORT_PANES);
+    }
+
+    /**
+     * Whether it has shards only from its first query on, so that it costs a cluster without one nothing. They know of no earlier hold
+     * or watermark, so alarms and windows on measured time go elsewhere.
+     */
+    public boolean opensOnDemand() {
+        return this == QUARTER_SECONDS || this == TENTH_SECONDS;
     }
 
     public boolean closesEveryTick() {
@@ -67,7 +84,7 @@ public enum Lane {
     public Lane heavyTwin() {
         return switch (this) {
             case ALERTS, HEAVY_ALERTS -> HEAVY_ALERTS;
-            case SHORT_PANES, HEAVY_SHORT_PANES -> HEAVY_SHORT_PANES;
+            case SHORT_PANES, QUARTER_SECONDS, TENTH_SECONDS, HEAVY_SHORT_PANES -> HEAVY_SHORT_PANES;
             case LONG_PANES, WHOLE_SECONDS, HEAVY_LONG_PANES -> HEAVY_LONG_PANES;
         };
     }

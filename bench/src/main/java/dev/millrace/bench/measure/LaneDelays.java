@@ -11,7 +11,7 @@ import org.HdrHistogram.Histogram;
 /** One phase's result delays in their two parts, by the lane that a query's slide puts it in. For one thread. */
 public final class LaneDelays {
     /** As nodes name them. */
-    public static final List<String> LANES = List.of("alerts", "short_panes", "long_panes", "whole_seconds");
+    public static final List<String> LANES = List.of("alerts", "short_panes", "tenth_seconds", "long_panes", "quarter_seconds", "whole_seconds");
 
     /** The driver's and the nodes', in order. */
     public static final List<String> STAGES = Stream.of(
@@ -66,6 +66,9 @@ public final class LaneDelays {
         if (slideMs == Query.INSTANT_MS) {
             return "alerts";
         }
-        return slideMs % 1000 == 0 ? "whole_seconds" : slideMs % 200 == 0 ? "long_panes" : "short_panes";
+        if (slideMs % 250 == 0) {
+            return slideMs % 1000 == 0 ? "whole_seconds" : "quarter_seconds";
+        }
+        return slideMs % 200 == 0 ? "long_panes" : slideMs % 100 == 0 ? "tenth_seconds" : "short_panes";
     }
 }

@@ -70,9 +70,11 @@ final class HeavyQueries {
         return foundingShardOf(query);
     }
 
+    /** Before the seventh edition, which added the lanes that open on demand. */
     static ShardId foundingShardOf(RegisteredQuery query) {
         QueryPlan plan = query.plan();
-        return new ShardId(Lane.of(plan), Engine.partitionOf(plan, ClusterView.PARTITIONS));
+        Lane lane = Lane.of(plan);
+return new ShardId(lane.opensOnDemand() ? Lane.SHORT_PANES : lane, Engine.partitionOf(plan, ClusterView.PARTITIONS));
     }
 
     /** Going by this, the queries of one hot shard split over the partitions, even if they shared a fold. */

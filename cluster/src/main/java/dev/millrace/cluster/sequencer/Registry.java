@@ -1,5 +1,8 @@
 package dev.millrace.cluster.sequencer;
 
+import dev.millrace.cluster.view.Spells;
+import dev.millrace.engine.Engine;
+import dev.millrace.engine.time.Gap;
 import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Charges;
@@ -127,6 +130,11 @@ final class Registry {
         } catch (MillraceException refusal) {
             return new Outcome.Refused(refusal.code(), refusal.getMessage());
         }
+    }
+
+    /** Moves a query from its fork back to a founding shard. */
+    void beginRejoin(long queryId, Consumer<Change> make) {
+        beginMove(queryId, this::foundingShardOf, make);
     }
 
     /** Registers an understudy for the query in its next shard, unless it has one or has been dropped meanwhile. */
@@ -265,6 +273,9 @@ final class Registry {
     }
 
     void enact(Change change, String text, Consumer<Change> make) {
+        if (change instanceof Change.QueryCreated created) {
+            openIfNeeded(created.query().shard().lane(), make);
+        }
         make.accept(change);
         if (change instanceof Change.QueryCreated created) {
             addQuery(new QueryText(nextQueryId++, text));
@@ -282,6 +293,28 @@ final class Registry {
         } else if (change instanceof Change.StreamCreated created) {
             putStreamText(created.stream().id(), text);
         }
+    }
+
+    /** Its shards read the log from the present tick on, so that tick tells again of each delay that reaches into their time. */
+    private void openIfNeeded(Lane lane, Consumer<Change> make) {
+        if (!lane.opensOnDemand() || view.heavyLane(lane) != null) {
+            return;
+        }
+        long opensAt = lane.epochStart(view.time() - 1);
+        make.accept(new Change.HeavyLaneChanged(new HeavyLane(lane, opensAt, view.tickIndex() - 1, 0)));
+        for (StreamInfo stream : view.catalog().liveStreams()) {
+            Spells spells = view.spells(stream.id());
+            if (spells.delayedBefore() > view.time()) {
+                make.accept(new Change.RowsDelayed(stream.id(), new Gap(spells.stalledFrom(), spells.delayedBefore())));
+            }
+        }
+    }
+
+    /** Where the query would be if it were created now. */
+    private ShardId foundingShardOf(RegisteredQuery query) {
+        return view.follows(Edition.SEVENTH)
+                ? new ShardId(Lane.of(query.wholePlan()), Engine.partitionOf(query.plan(), ClusterView.PARTITIONS))
+                : HeavyQueries.foundingShardOf(query);
     }
 
     private QueryInfo newestLife(Name name) {

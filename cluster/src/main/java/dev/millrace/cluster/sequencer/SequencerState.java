@@ -464,7 +464,7 @@ public final class SequencerState {
         cases.on(Decision.Split.class, split -> split(split.request()));
         cases.on(
                 Decision.Rejoin.class,
-                rejoin -> registry.beginMove(rejoin.queryId(), HeavyQueries::foundingShardOf, this::make));
+                rejoin -> registry.beginRejoin(rejoin.queryId(), this::make));
         cases.on(Decision.StopQuery.class, stop -> registry.stop(stop.stop(), this::make));
         cases.on(Decision.GiveUpQuery.class, this::giveUp);
         cases.on(

@@ -316,7 +316,8 @@ final class Replica {
         run = started;
         context.dropped().onRun();
         copiesUnderWay = 1;
-        if (isParents) {
+        // A lane that has just opened cannot split until it has a checkpoint.
+        if (isParents || (shard.lane().opensOnDemand() && start.state().length() == 0)) {
             started.checkpointStart();
         } else {
             if (saver.hasNone() && start.state().length() > 0) {

@@ -153,7 +153,7 @@ public final class ClusterView {
         return replicas(partition).stream().map(members.byId::get).toList();
     }
 
-    /** The founding shards, those of each heavy lane that release 0.1.0 opened, and the forks that are not retired. */
+    /** The founding shards, with those of each lane that was opened later, and the forks that are not retired. */
     public List<ShardId> shards() {
         return Stream.of(
                         ShardId.ORDINARY.stream(),
@@ -171,7 +171,7 @@ public final class ClusterView {
         return shards.map;
     }
 
-    /** Null for an ordinary lane, or one that has never had a query. */
+    /** Null for a lane that was there from the start, or one that has never had a query. */
     public @Nullable HeavyLane heavyLane(Lane lane) {
         return shards.heavyLanes.get(lane);
     }

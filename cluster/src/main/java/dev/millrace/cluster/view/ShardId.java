@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 public record ShardId(Lane lane, int partition) {
     /** Those that exist from the start. See also {@link ClusterView#shards}. */
     public static final List<ShardId> ORDINARY =
-            Lane.ORDINARY.stream().flatMap(ShardId::allOf).toList();
+            Lane.ORDINARY.stream().filter(lane -> !lane.opensOnDemand()).flatMap(ShardId::allOf).toList();
 
     public static Stream<ShardId> allOf(Lane lane) {
         return IntStream.range(0, ClusterView.PARTITIONS).mapToObj(partition -> new ShardId(lane, partition));
