@@ -78,6 +78,54 @@ class FoldLimitsTest {
     }
 
     @Test
+    void manyCheapFoldsThatTogetherPassTheAllowanceAreLetBe() {
+        graph.limitTo(new FoldLimits(LIMIT, true, 2_000_000, FoldLimits.UNTIMED, () -> false));
+        addCheapFolds();
+        for (int batch = 0; batch < 10; batch++) {
+            assertThat(fold(Lane.WHOLE_SECONDS, meters(10_000)).overflow()).isNull();
+        }
+        assertThat(graph.work()).as("over twice what is saved up").isGreaterThan(100_000_000);
+    }
+
+    @Test
+    void soAreTheyInColdCode() {
+        graph.limitTo(new FoldLimits(LIMIT, true, 20_000, () -> 20 * graph.work(), () -> false));
+        addCheapFolds();
+        assertThat(fold(Lane.WHOLE_SECONDS, meters(20_000)).overflow()).isNull();
+        assertThat(20 * graph.work()).isGreaterThan(400_000_000);
+    }
+
+    @Test
+    void aCostlyFoldAmongThemGoesAlone() {
+        graph.limitTo(new FoldLimits(LIMIT, true, 50_000, FoldLimits.UNTIMED, () -> false));
+        addCheapFolds();
+        long costly = add("SELECT COUNT(*)" + SECOND + "WHERE " + joined(2500, " OR ", i -> "(x+" + i + ")*k<k*(x+" + i + ")") + " GROUP BY window_end");
+        Overflow overflow = overflowOf(Lane.WHOLE_SECONDS, meters(50_000));
+        assertThat(blamed(overflow)).containsExactly(costly);
+        assertThat(overflow.next()).allMatch(load -> load.queryIds()[0] == costly);
+    }
+
+    @Test
+    void theyGoTooRatherThanHoldUpOthersWithOneBatchForLong() {
+        graph.limitTo(new FoldLimits(LIMIT, true, 900_000, FoldLimits.UNTIMED, () -> false));
+        addCheapFolds();
+        assertThat(blamed(overflowOf(Lane.WHOLE_SECONDS, meters(900_000)))).hasSizeGreaterThan(100);
+        assertThat(graph.work()).isLessThan(650_000_000);
+    }
+
+    @Test
+    void theTimeThatANewIndexTakesIsNotTheFaultOfTheLargestFold() {
+        graph.limitTo(new FoldLimits(LIMIT, true, 600_000, () -> graph.work() == 0 ? 0 : 240_000_000, () -> false));
+        add("SELECT SUM(x)" + SECOND + "GROUP BY window_end");
+        IntStream.range(0, 10_000).forEach(i -> add("SELECT SUM(x)" + SECOND + "WHERE k = " + ~i + " GROUP BY window_end"));
+        assertThat(fold(Lane.WHOLE_SECONDS, meters(600_000)).overflow()).isNull();
+    }
+
+    private void addCheapFolds() {
+        IntStream.range(0, 200).forEach(i -> add("SELECT SUM(x + " + i + ")" + SECOND + "WHERE k > " + ~i + " GROUP BY window_end"));
+    }
+
+    @Test
     void aLadderThatGrowsOnlyAsItIsFinishedIsBlamedWhole() {
         IntStream.range(0, 64)
                 .forEach(i -> add("SELECT k, MAX(x)" + SECOND + "WHERE x < " + (200 + i) + " GROUP BY window_end, k"));

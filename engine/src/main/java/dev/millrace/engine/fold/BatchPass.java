@@ -38,7 +38,7 @@ final class BatchPass implements MegaGraph.Pass {
     public boolean advance(long units) {
         for (long began = work.effort.work(); work.effort.work() - began < units; ) {
             if (nextBlock.getAsBoolean()) {
-                if (work.effort.isSpent() || work.effort.isAbandoned() || work.isOverdue()) {
+                if (work.overwork.mustGiveUp()) {
                     onSpent.accept(work.rowsRead);
                     return end();
                 }

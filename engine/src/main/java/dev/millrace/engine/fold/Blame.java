@@ -9,6 +9,8 @@ import java.util.List;
 final class Blame {
     record Share(SharedFold fold, long amount) {}
 
+    private static final double DOMINANT_SHARE = 1.0 / 16;
+
     private final Object2LongLinkedOpenHashMap<SharedFold> amounts = new Object2LongLinkedOpenHashMap<>(0);
 
     /** The slot's fold may have been forgotten since its rows were taken. */
@@ -35,6 +37,20 @@ final class Blame {
             rest += shares.get(count - 1).amount();
         }
         return shares.subList(0, count);
+    }
+
+    /** Whether most of the work was that of folds which are each cheap. A row has cost so much in all. */
+    boolean isBroad(double workForARow) {
+        return 2 * totalBelow(leastCostly(workForARow)) > total();
+    }
+
+    /** The least amount of a fold that stands out: by its share of all the work, or by what it costs for each row that is read. */
+    long leastCostly(double workForARow) {
+        return (long) (total() * Math.min(DOMINANT_SHARE, WorkAllowance.COSTLY_FOR_A_ROW / workForARow));
+    }
+
+    long totalBelow(long least) {
+        return amounts.values().longStream().filter(amount -> amount < least).sum();
     }
 
     void forgetBelow(long least) {

@@ -19,17 +19,12 @@ import java.util.stream.IntStream;
 /** The scratch space of one graph, which its templates share. */
 final class FoldWorkspace {
     private static final long READING_WORK = 10;
-    private static final long LONGEST_BATCH_NANOS = 150_000_000;
-
-    /** Counts have been short by 25 times. Work that is slower still is cold code, which is nobody's fault. */
-    private static final long MOST_SLOWNESS = 32;
 
     final RowEvaluator evaluator = new RowEvaluator();
     final Effort effort = evaluator.effort;
-    final WorkAllowance allowance = new WorkAllowance(effort);
+    final Overwork overwork = new Overwork(effort);
 
-    /** The work of each fold since the allowance ran out. */
-    final Blame workBlame = new Blame();
+    final Blame workBlame = overwork.blame;
 
     final SpareTables spares = new SpareTables();
     FoldLimits limits = FoldLimits.NONE;
@@ -37,8 +32,6 @@ final class FoldWorkspace {
     /** Of the batch in hand. */
     long rowsRead;
 
-    private long beganNanos;
-    private long beganWork;
 
     MatchWorkspace matching = new MatchWorkspace(evaluator);
 
@@ -76,34 +69,18 @@ final class FoldWorkspace {
         return queues.computeIfAbsent(lane, absent -> new StateQueue(this));
     }
 
-    void onBatch() {
-        beganNanos = limits.cpuNanos().getAsLong();
-        beganWork = effort.work();
-        if (limits.boundsWork()) {
-            effort.abandonWhen(this::isOverdue);
-        }
-    }
 
-    boolean isOverdue() {
-        return (effort.work() - beganWork) * MOST_SLOWNESS > LONGEST_BATCH_NANOS
-                && limits.cpuNanos().getAsLong() - beganNanos > LONGEST_BATCH_NANOS;
-    }
 
-    /** How many times longer the batch in hand has taken than its count says. At least 1. */
-    double slowness() {
-        return Math.max(1, (limits.cpuNanos().getAsLong() - beganNanos) / (1.0 + effort.work() - beganWork));
-    }
+
+
+
 
     /** Call before each block's rows are matched. */
     void onBlock(int rowCount) {
         rowsRead += rowCount;
         effort.add(rowCount * READING_WORK);
         effort.takeUncharged();
-        allowance.onRows(rowCount);
-        allowance.enforce(limits.boundsWork());
-        if (!allowance.isInDebt()) {
-            workBlame.clear();
-        }
+        overwork.onBlock(rowCount);
     }
 
     long bufferBytes() {

@@ -99,6 +99,7 @@ public final class MergedPlans implements MegaGraph {
                             keyOf(query), key -> new StreamGraph(query.schemaVersion(), blocks, work.effort))
                     .add(identity, plan, shape);
             folds.put(identity, fold);
+ work.overwork.onNewFold();
         }
         SharedFold.Member member = fold.join(query);
         Invariants.check(queries.put(query.id(), member) == null, "a query is added once");
@@ -249,13 +250,14 @@ public final class MergedPlans implements MegaGraph {
             cause = Overflow.Cause.TIME;
         } else if (!cancelled) {
             cause = Overflow.Cause.WORK;
-            blamed = work.workBlame.beyond(Math.max(work.allowance.earnedInDebt() / 2, WorkAllowance.BURST / 16));
+            work.overwork.spareTheCheap(work.overwork.workForARow(), Math.max(rowsRead, work.limits.rows()));
+            blamed = work.workBlame.beyond(Math.max(work.overwork.allowance.earnedInDebt() / 2, WorkAllowance.BURST / 16));
         }
         List<Blame.Share> next = work.limits.boundsWork() && !cancelled ? costly.get() : List.of();
         blamed = blamed.isEmpty() ? next : blamed;
         Overflow overflow = new Overflow(cause, rowsRead, loadsOf(blamed, acceptedAt), loadsOf(next, acceptedAt));
         open.forEach(fold -> fold.giveUp(overflow));
-        work.allowance.forgive();
+        work.overwork.allowance.forgive();
         work.workBlame.clear();
         work.shrink();
         blocks.clear();
@@ -266,7 +268,7 @@ public final class MergedPlans implements MegaGraph {
      * are taken through all of them, to find those without which the batch would be light work.
      */
     private List<Blame.Share> survey(LoggedRows batch, Tables tables, List<OpenFold> open) {
-        double slowness = work.slowness();
+        double slowness = work.overwork.slowness();
         LoggedRows sample = new LoggedRows(
                 batch.streamId(),
                 batch.schema(),
@@ -280,7 +282,7 @@ public final class MergedPlans implements MegaGraph {
                 .toList();
         work.effort.begin(0, work.limits.bytes(), work.limits.cancelled());
         work.forgetText();
-        work.allowance.withdraw();
+        work.overwork.allowance.withdraw();
         work.workBlame.clear();
         for (StreamGraph version : versionsFor(batch)) {
             work.rowsRead = 0;
@@ -290,10 +292,11 @@ public final class MergedPlans implements MegaGraph {
         long rows = Math.max(work.rowsRead, work.limits.rows());
         long sampled = 1 + (work.rowsRead - 1) / SAMPLE_GAP;
         long tolerated = (long) (WorkAllowance.comfortableFor(rows) / slowness * sampled / Math.max(1, rows));
+        work.overwork.spareTheCheap((1.0 + work.workBlame.total()) / sampled, rows);
         // One that few rows match can seem costly by chance.
         work.workBlame.forgetBelow(LEAST_BLAMED_FOR_A_ROW * sampled);
         List<Blame.Share> costly = work.workBlame.total() > tolerated ? work.workBlame.beyond(tolerated) : List.of();
-        return work.isOverdue() ? withTheRestIfMost(costly, batch.streamId(), open) : costly;
+        return work.overwork.isOverdue() ? withTheRestIfMost(costly, batch.streamId(), open) : costly;
     }
 
     /** Where most of a stream's folds must go or have gone, other streams should not wait for another round to show whether the rest may stay. */
@@ -340,8 +343,7 @@ public final class MergedPlans implements MegaGraph {
         indexAt(batch.acceptedAt());
         lastBatchBytes = batch.rows().length();
         work.effort.begin(bytes, work.limits.bytes(), work.limits.cancelled());
-        work.onBatch();
-        work.allowance.onBatch(batch.acceptedAt(), work.limits.rows());
+        work.overwork.onBatch(work.limits, batch.acceptedAt());
         return new BatchPass(batch, tables, into, versionsFor(batch), work, onSpent);
     }
 

@@ -16,6 +16,12 @@ final class WorkAllowance {
     /** However many rows it has, since every other query of its lane waits for the batch. */
     private static final long MOST_FOR_A_BATCH = 150_000_000;
 
+    /** A fold that costs so much for each row that is read is costly, however many others there are. */
+    static final long COSTLY_FOR_A_ROW = FOR_A_ROW / 100;
+
+    /** What cheap folds may cost together in one batch. Forks would only add to their work, so they go only to spare others a longer wait. */
+    static final long MOST_FOR_A_BROAD_BATCH = 500_000_000;
+
     private final Effort effort;
     private long allowedWork = BURST;
     private long forARow;
@@ -48,10 +54,10 @@ final class WorkAllowance {
         forARow = 0;
     }
 
-    /** Has the effort keep to the allowance, or else wipes out any debt. */
-    void enforce(boolean enforced) {
+    /** Has the effort keep to the allowance, or else wipes out any debt. Work is traced once it is a debt, or else if so asked. */
+    void enforce(boolean enforced, boolean traced) {
         if (enforced) {
-            effort.limitWork(allowedWork, allowedWork + BURST / 2);
+            effort.limitWork(traced ? Long.MIN_VALUE : allowedWork, allowedWork + BURST / 2);
         } else {
             forgive();
             effort.limitWork(Long.MAX_VALUE, Long.MAX_VALUE);

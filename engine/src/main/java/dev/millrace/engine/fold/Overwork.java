@@ -1,0 +1,127 @@
+package dev.millrace.engine.fold;
+
+import dev.millrace.engine.FoldLimits;
+import dev.millrace.engine.expression.Effort;
+/**
+ * Decides when a batch is given up for its work, so that some folds can be split off. Before it does, it traces a block of rows. If the work
+ * is spread over many cheap folds, the batch goes on: forks would read the same rows again, so such a load is left to more workers, more
+ * nodes, or a refusal of rows.
+ */
+final class Overwork {
+    private static final long LONGEST_BATCH_NANOS = 150_000_000;
+    private static final long LONGEST_BROAD_BATCH_NANOS = 2_000_000_000;
+
+    /** Counts have been short by 25 times. Work that is slower still is cold code, which is nobody's fault. */
+    private static final long MOST_SLOWNESS = 32;
+
+    /** The index is built by the rows that use it. That takes about so long for each new fold, and is nobody's fault either. */
+    private static final long INDEXING_NANOS = 25_000;
+
+    /** What is left of that falls by about half with so many rows. */
+    private static final long ROWS_FOR_HALF_AN_INDEX = 1 << 18;
+
+    final WorkAllowance allowance;
+
+    /** The work of each fold since tracing began. */
+    final Blame blame = new Blame();
+
+    private final Effort effort;
+    private FoldLimits limits = FoldLimits.NONE;
+    private long indexingNanos;
+
+    /** A batch is taking long, so the next block is traced. */
+    private boolean wantsTrace;
+
+    // Of the batch in hand.
+    private long beganNanos;
+    private long beganWork;
+    private boolean isBroad;
+    private boolean hasTraced;
+
+    // Of the block in hand.
+    private long blockBeganWork;
+    private int blockRows;
+
+    Overwork(Effort effort) {
+        this.effort = effort;
+        allowance = new WorkAllowance(effort);
+    }
+
+    void onNewFold() {
+        indexingNanos = Math.min(LONGEST_BROAD_BATCH_NANOS, indexingNanos + INDEXING_NANOS);
+    }
+
+    void onBatch(FoldLimits newLimits, long acceptedAt) {
+        limits = newLimits;
+        beganNanos = limits.cpuNanos().getAsLong() + indexingNanos;
+        beganWork = effort.work();
+        isBroad = false;
+        hasTraced = false;
+        allowance.onBatch(acceptedAt, limits.rows());
+        if (limits.boundsWork()) {
+            // Inside a block there is no telling whose work it is, so that has to be far over.
+            effort.abandonWhen(() -> hasTaken(2 * longestNanos()));
+        }
+    }
+
+    void onBlock(int rowCount) {
+        blockBeganWork = effort.work();
+        blockRows = rowCount;
+        indexingNanos -= indexingNanos * rowCount / (3 * ROWS_FOR_HALF_AN_INDEX / 2);
+        allowance.onRows(rowCount);
+        allowance.enforce(limits.boundsWork(), wantsTrace);
+        if (!allowance.isInDebt()) {
+            blame.clear();
+        }
+    }
+
+    /** Follows each block. */
+    boolean mustGiveUp() {
+        if (effort.isSpent() || effort.isAbandoned()) {
+            return true;
+        }
+        boolean wasTraced = wantsTrace;
+        if (effort.work() - beganWork <= WorkAllowance.MOST_FOR_A_BROAD_BATCH && effort.isTraced() && blame.isBroad(workForARow())) {
+            isBroad = true;
+            allowance.forgive();
+        }
+        boolean isOverdue = isOverdue();
+        hasTraced |= wasTraced;
+        wantsTrace = !wasTraced && (isOverdue || (!hasTraced && hasTaken(LONGEST_BATCH_NANOS / 4)));
+        return isOverdue && wasTraced;
+    }
+
+    boolean isOverdue() {
+        return hasTaken(longestNanos());
+    }
+
+    /** How many times longer the batch in hand has taken than its count says. At least 1. */
+    double slowness() {
+        return Math.max(1, nanosTaken() / (1.0 + effort.work() - beganWork));
+    }
+
+    /** In the block in hand. */
+    double workForARow() {
+        return (1.0 + effort.work() - blockBeganWork) / Math.max(1, blockRows);
+    }
+
+    /** Leaves the cheap folds out of the blame, unless so many rows would be too much for them alone. */
+    void spareTheCheap(double workForARow, long rows) {
+        long least = blame.leastCostly(workForARow);
+        if (workForARow * rows * blame.totalBelow(least) <= (double) WorkAllowance.MOST_FOR_A_BROAD_BATCH * blame.total()) {
+            blame.forgetBelow(least);
+        }
+    }
+
+    private long longestNanos() {
+        return isBroad ? LONGEST_BROAD_BATCH_NANOS : LONGEST_BATCH_NANOS;
+    }
+
+    private boolean hasTaken(long nanos) {
+        return (effort.work() - beganWork) * MOST_SLOWNESS > nanos && nanosTaken() > nanos;
+    }
+
+    private long nanosTaken() {
+        return limits.cpuNanos().getAsLong() - beganNanos;
+    }
+}
