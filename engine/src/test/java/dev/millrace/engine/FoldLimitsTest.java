@@ -99,7 +99,8 @@ class FoldLimitsTest {
     void aCostlyFoldAmongThemGoesAlone() {
         graph.limitTo(new FoldLimits(LIMIT, true, 50_000, FoldLimits.UNTIMED, () -> false));
         addCheapFolds();
-        long costly = add("SELECT COUNT(*)" + SECOND + "WHERE " + joined(2500, " OR ", i -> "(x+" + i + ")*k<k*(x+" + i + ")") + " GROUP BY window_end");
+        long costly = add("SELECT COUNT(*)" + SECOND + "WHERE "
+                + joined(2500, " OR ", i -> "(x+" + i + ")*k<k*(x+" + i + ")") + " GROUP BY window_end");
         Overflow overflow = overflowOf(Lane.WHOLE_SECONDS, meters(50_000));
         assertThat(blamed(overflow)).containsExactly(costly);
         assertThat(overflow.next()).allMatch(load -> load.queryIds()[0] == costly);
@@ -117,12 +118,14 @@ class FoldLimitsTest {
     void theTimeThatANewIndexTakesIsNotTheFaultOfTheLargestFold() {
         graph.limitTo(new FoldLimits(LIMIT, true, 600_000, () -> graph.work() == 0 ? 0 : 240_000_000, () -> false));
         add("SELECT SUM(x)" + SECOND + "GROUP BY window_end");
-        IntStream.range(0, 10_000).forEach(i -> add("SELECT SUM(x)" + SECOND + "WHERE k = " + ~i + " GROUP BY window_end"));
+        IntStream.range(0, 10_000)
+                .forEach(i -> add("SELECT SUM(x)" + SECOND + "WHERE k = " + ~i + " GROUP BY window_end"));
         assertThat(fold(Lane.WHOLE_SECONDS, meters(600_000)).overflow()).isNull();
     }
 
     private void addCheapFolds() {
-        IntStream.range(0, 200).forEach(i -> add("SELECT SUM(x + " + i + ")" + SECOND + "WHERE k > " + ~i + " GROUP BY window_end"));
+        IntStream.range(0, 200)
+                .forEach(i -> add("SELECT SUM(x + " + i + ")" + SECOND + "WHERE k > " + ~i + " GROUP BY window_end"));
     }
 
     @Test

@@ -1,20 +1,21 @@
 package dev.millrace.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.Node;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.Lane;
+import dev.millrace.simulator.fleet.Shape;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.millrace.cluster.Node;
-import dev.millrace.simulator.fleet.Shape;
 
 /** The lanes for slides such as 0.25 and 0.7 s open with their first query, whatever state the cluster is in by then. */
 class OddSlidesTest {
-    private static final String ODD = "CREATE QUERY odd AS SELECT COUNT(*) AS n FROM TUMBLE(s, accepted_at, INTERVAL '%s' SECOND) GROUP BY window_end";
+    private static final String ODD =
+            "CREATE QUERY odd AS SELECT COUNT(*) AS n FROM TUMBLE(s, accepted_at, INTERVAL '%s' SECOND) GROUP BY window_end";
     private static final String IDLE = "SELECT id FROM s WHERE id < 0";
 
     @ParameterizedTest
@@ -25,7 +26,7 @@ class OddSlidesTest {
         assertThat(view(scene).cut().time()).isPositive();
         assertThat(view(scene).shards()).isEqualTo(ShardId.ORDINARY);
         scene.fleet.hosts().get(2).hold();
-scene.machine(2).kill();
+        scene.machine(2).kill();
         scene.world.runFor(3000);
 
         scene.sql(0, ODD.formatted(slide));
@@ -33,7 +34,7 @@ scene.machine(2).kill();
         scene.fleet.hosts().get(2).release();
         scene.awaitReady();
         scene.fleet.hosts().get(1).hold();
-scene.machine(1).kill();
+        scene.machine(1).kill();
         scene.world.runFor(3000);
         send(scene, 20);
         scene.subscribe(2, "odd");
@@ -48,7 +49,7 @@ scene.machine(1).kill();
         Scene scene = new Scene(1, IDLE);
         send(scene, 20);
         scene.fleet.hosts().get(0).hold();
-scene.machine(0).kill();
+        scene.machine(0).kill();
         scene.world.runFor(3000);
         scene.fleet.hosts().get(0).release();
         scene.awaitReady();
@@ -78,7 +79,9 @@ scene.machine(0).kill();
         scene.world.runFor(1000);
 
         assertThat(view(scene).shardMap().workingForks()).isEmpty();
-        assertThat(view(scene).catalog().findLives("odd")).hasSize(2).allMatch(life -> life.shard().lane() == Lane.TENTH_SECONDS);
+        assertThat(view(scene).catalog().findLives("odd"))
+                .hasSize(2)
+                .allMatch(life -> life.shard().lane() == Lane.TENTH_SECONDS);
         assertThat(scene.results().stream().mapToLong(Long::longValue).sum()).isEqualTo(105);
     }
 

@@ -11,7 +11,8 @@ import org.HdrHistogram.Histogram;
 /** One phase's result delays in their two parts, by the lane that a query's slide puts it in. For one thread. */
 public final class LaneDelays {
     /** As nodes name them. */
-    public static final List<String> LANES = List.of("alerts", "short_panes", "tenth_seconds", "long_panes", "quarter_seconds", "whole_seconds");
+    public static final List<String> LANES =
+            List.of("alerts", "short_panes", "tenth_seconds", "long_panes", "quarter_seconds", "whole_seconds");
 
     /** The driver's and the nodes', in order. */
     public static final List<String> STAGES = Stream.of(

@@ -74,7 +74,8 @@ final class HeavyQueries {
     static ShardId foundingShardOf(RegisteredQuery query) {
         QueryPlan plan = query.plan();
         Lane lane = Lane.of(plan);
-return new ShardId(lane.opensOnDemand() ? Lane.SHORT_PANES : lane, Engine.partitionOf(plan, ClusterView.PARTITIONS));
+        return new ShardId(
+                lane.opensOnDemand() ? Lane.SHORT_PANES : lane, Engine.partitionOf(plan, ClusterView.PARTITIONS));
     }
 
     /** Going by this, the queries of one hot shard split over the partitions, even if they shared a fold. */

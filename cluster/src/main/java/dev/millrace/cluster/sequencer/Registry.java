@@ -1,8 +1,5 @@
 package dev.millrace.cluster.sequencer;
 
-import dev.millrace.cluster.view.Spells;
-import dev.millrace.engine.Engine;
-import dev.millrace.engine.time.Gap;
 import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Charges;
@@ -12,13 +9,16 @@ import dev.millrace.cluster.view.HeavyLane;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.Spells;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.TickBatch;
+import dev.millrace.engine.Engine;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.time.Edition;
+import dev.millrace.engine.time.Gap;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;

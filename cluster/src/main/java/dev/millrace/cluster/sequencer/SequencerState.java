@@ -462,9 +462,7 @@ public final class SequencerState {
                 Decision.MoveQuery.class,
                 move -> registry.beginMove(move.queryId(), registry.heavy()::destinationOf, this::make));
         cases.on(Decision.Split.class, split -> split(split.request()));
-        cases.on(
-                Decision.Rejoin.class,
-                rejoin -> registry.beginRejoin(rejoin.queryId(), this::make));
+        cases.on(Decision.Rejoin.class, rejoin -> registry.beginRejoin(rejoin.queryId(), this::make));
         cases.on(Decision.StopQuery.class, stop -> registry.stop(stop.stop(), this::make));
         cases.on(Decision.GiveUpQuery.class, this::giveUp);
         cases.on(

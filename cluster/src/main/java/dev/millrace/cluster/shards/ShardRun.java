@@ -20,6 +20,7 @@ import dev.millrace.cluster.view.Topology;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.records.Invariants;
+import java.util.Optional;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +74,12 @@ final class ShardRun {
 
     /** The end of the last epoch that the windows have any records of. */
     private long mergedThrough;
+
+    /**
+     * The empty windows of a stretch of missing log are told as one, from the last that had rows. Slices that were split off inside it
+     * would not agree on which that was, so no checkpoint, and thus no split, is dated there.
+     */
+    private long logMissingUntil;
 
     private long queryVersion = -1;
     private long mapChangedAt;
@@ -327,6 +334,7 @@ final class ShardRun {
         if (mergesEarly) {
             merge(end);
         }
+        Optional.ofNullable(epoch.missingLog()).ifPresent(missing -> logMissingUntil = missing.to());
         return covered && advanceIfLater(end, () -> complete(end, epoch));
     }
 
@@ -405,7 +413,7 @@ final class ShardRun {
         boolean isAtEdge =
                 fork != null && startedAt < fork.needsLogFrom() && advancedTo < fork.edge() && fork.edge() <= time;
         // One that asked only as it stepped might never find a turn free, and would hold the log's cut.
-        boolean mustSave = isAtEdge || (fork != null && checkpoints.isOverdue(time) && map.mayRaiseFloor(shard, time));
+        boolean mustSave = isAtEdge || (fork != null && checkpoints.isOverdue(time) && maySaveAt(time));
         if (mustSave && !host.admitCheckpoint(windows.retainedBytes())) {
             return false;
         }
@@ -415,7 +423,7 @@ final class ShardRun {
         Long checkpointTickIndex = null;
         if (mustSave
                 || (checkpoints.isDue(time, cutTime)
-                        && map.mayRaiseFloor(shard, time)
+                        && maySaveAt(time)
                         && host.admitCheckpoint(windows.retainedBytes()))) {
             Invariants.check(mergedThrough <= time, "a checkpoint has no record that is later than itself");
             checkpoints.onTaken(time);
@@ -427,4 +435,9 @@ final class ShardRun {
         windows.advance(from, time, alarmGrowth(0), checkpointTickIndex);
         return true;
     }
+
+    private boolean maySaveAt(long time) {
+        return time >= logMissingUntil && map.mayRaiseFloor(shard, time);
+    }
+
 }

@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
 /** The windows of one lane and partition. The founding shards of a partition, one for each lane, live on the same replicas. */
 public record ShardId(Lane lane, int partition) {
     /** Those that exist from the start. See also {@link ClusterView#shards}. */
-    public static final List<ShardId> ORDINARY =
-            Lane.ORDINARY.stream().filter(lane -> !lane.opensOnDemand()).flatMap(ShardId::allOf).toList();
+    public static final List<ShardId> ORDINARY = Lane.ORDINARY.stream()
+            .filter(lane -> !lane.opensOnDemand())
+            .flatMap(ShardId::allOf)
+            .toList();
 
     public static Stream<ShardId> allOf(Lane lane) {
         return IntStream.range(0, ClusterView.PARTITIONS).mapToObj(partition -> new ShardId(lane, partition));

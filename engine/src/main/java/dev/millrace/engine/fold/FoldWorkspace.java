@@ -32,7 +32,6 @@ final class FoldWorkspace {
     /** Of the batch in hand. */
     long rowsRead;
 
-
     MatchWorkspace matching = new MatchWorkspace(evaluator);
 
     /** Some of the rows in hand, each with its entry, group or cell. */
@@ -68,12 +67,6 @@ final class FoldWorkspace {
     StateQueue queueOf(Lane lane) {
         return queues.computeIfAbsent(lane, absent -> new StateQueue(this));
     }
-
-
-
-
-
-
 
     /** Call before each block's rows are matched. */
     void onBlock(int rowCount) {

@@ -99,7 +99,7 @@ public final class MergedPlans implements MegaGraph {
                             keyOf(query), key -> new StreamGraph(query.schemaVersion(), blocks, work.effort))
                     .add(identity, plan, shape);
             folds.put(identity, fold);
- work.overwork.onNewFold();
+            work.overwork.onNewFold();
         }
         SharedFold.Member member = fold.join(query);
         Invariants.check(queries.put(query.id(), member) == null, "a query is added once");
@@ -251,7 +251,8 @@ public final class MergedPlans implements MegaGraph {
         } else if (!cancelled) {
             cause = Overflow.Cause.WORK;
             work.overwork.spareTheCheap(work.overwork.workForARow(), Math.max(rowsRead, work.limits.rows()));
-            blamed = work.workBlame.beyond(Math.max(work.overwork.allowance.earnedInDebt() / 2, WorkAllowance.BURST / 16));
+            blamed = work.workBlame.beyond(
+                    Math.max(work.overwork.allowance.earnedInDebt() / 2, WorkAllowance.BURST / 16));
         }
         List<Blame.Share> next = work.limits.boundsWork() && !cancelled ? costly.get() : List.of();
         blamed = blamed.isEmpty() ? next : blamed;

@@ -2,6 +2,7 @@ package dev.millrace.engine.fold;
 
 import dev.millrace.engine.FoldLimits;
 import dev.millrace.engine.expression.Effort;
+
 /**
  * Decides when a batch is given up for its work, so that some folds can be split off. Before it does, it traces a block of rows. If the work
  * is spread over many cheap folds, the batch goes on: forks would read the same rows again, so such a load is left to more workers, more
@@ -81,7 +82,9 @@ final class Overwork {
             return true;
         }
         boolean wasTraced = wantsTrace;
-        if (effort.work() - beganWork <= WorkAllowance.MOST_FOR_A_BROAD_BATCH && effort.isTraced() && blame.isBroad(workForARow())) {
+        if (effort.work() - beganWork <= WorkAllowance.MOST_FOR_A_BROAD_BATCH
+                && effort.isTraced()
+                && blame.isBroad(workForARow())) {
             isBroad = true;
             allowance.forgive();
         }
@@ -108,7 +111,8 @@ final class Overwork {
     /** Leaves the cheap folds out of the blame, unless so many rows would be too much for them alone. */
     void spareTheCheap(double workForARow, long rows) {
         long least = blame.leastCostly(workForARow);
-        if (workForARow * rows * blame.totalBelow(least) <= (double) WorkAllowance.MOST_FOR_A_BROAD_BATCH * blame.total()) {
+        if (workForARow * rows * blame.totalBelow(least)
+                <= (double) WorkAllowance.MOST_FOR_A_BROAD_BATCH * blame.total()) {
             blame.forgetBelow(least);
         }
     }
