@@ -8,6 +8,7 @@ import dev.millrace.cluster.view.TableInfo;
 import dev.millrace.records.Name;
 import dev.millrace.sql.Statement;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -66,11 +67,10 @@ final class Drops {
                 goingStreams.add(stream.streamId());
             }
         }
-        if (!goingStreams.isEmpty()) {
-            view.catalog().queries().stream()
-                    .filter(query -> goingStreams.contains(query.registration().streamId()))
-                    .forEach(going::add);
-        }
+        goingStreams.stream()
+                .flatMap(view.catalog()::queriesOn)
+                .sorted(Comparator.comparingLong(QueryInfo::id))
+                .forEach(going::add);
         return going;
     }
 

@@ -38,11 +38,11 @@ record Cascade(Name stream, List<Definition> drops) {
                 .flatMap(statement -> Stream.ofNullable(droppedStream(statement, catalog)))
                 .map(StreamInfo::id)
                 .collect(Collectors.toSet());
-        return catalog.queries().stream()
-                .filter(query -> !query.isDropped()
-                        && streamIds.contains(query.registration().streamId())
-                        && !query.name().isInternal())
-                .mapToLong(QueryInfo::id);
+        return streamIds.stream()
+                .flatMap(catalog::queriesOn)
+                .filter(query -> !query.isDropped() && !query.name().isInternal())
+                .mapToLong(QueryInfo::id)
+                .sorted();
     }
 
     /** One for each stream of those queries that are still live. */

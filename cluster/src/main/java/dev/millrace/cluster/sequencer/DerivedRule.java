@@ -255,8 +255,9 @@ final class DerivedRule {
     }
 
     private void stopReaders(int streamId, String why) {
-        view.catalog().queries().stream()
-                .filter(query -> query.registration().streamId() == streamId && !query.isDropped())
+        view.catalog()
+                .queriesOn(streamId)
+                .filter(query -> !query.isDropped())
                 .toList()
                 .forEach(query -> registry.stop(new QueryStop(query.id(), view.time() + 1, why), make));
     }

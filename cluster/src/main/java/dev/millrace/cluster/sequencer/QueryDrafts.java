@@ -73,7 +73,6 @@ final class QueryDrafts {
     private final Map<String, Standing> touched = new HashMap<>();
     private final Map<String, Integer> touchOrder = new HashMap<>();
     private final Map<Integer, Set<String>> touchedByStream = new HashMap<>();
-    private @Nullable Map<Integer, List<QueryInfo>> storedByStream;
     private final Set<String> purged = new HashSet<>();
     private long nextId;
     private int liveCount;
@@ -212,18 +211,13 @@ final class QueryDrafts {
 
     /** The live queries on these streams that pass the test, or whose replacements do. A request may ask for each of thousands of streams. */
     List<Name> namesOf(Collection<Integer> streamIds, Predicate<RegisteredQuery> reads) {
-        if (storedByStream == null) {
-            storedByStream = catalog.queries().stream()
-                    .collect(Collectors.groupingBy(query -> query.registration().streamId()));
-        }
-        Map<Integer, List<QueryInfo>> stored = storedByStream;
         Stream<Standing> drafted = streamIds.stream()
                 .flatMap(id -> touchedByStream.getOrDefault(id, Set.of()).stream())
                 .distinct()
                 .sorted(Comparator.comparing(key -> Objects.requireNonNull(touchOrder.get(key))))
                 .map(key -> Objects.requireNonNull(touched.get(key)));
         Stream<Standing> untouched = streamIds.stream()
-                .flatMap(id -> stored.getOrDefault(id, List.of()).stream())
+                .flatMap(catalog::queriesOn)
                 .sorted(Comparator.comparingLong(QueryInfo::id))
                 .filter(query -> reads.test(query.registration()))
                 .map(QueryInfo::name)

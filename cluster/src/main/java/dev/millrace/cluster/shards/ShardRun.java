@@ -20,10 +20,10 @@ import dev.millrace.cluster.view.Topology;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.records.Invariants;
-import java.util.Optional;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -439,5 +439,4 @@ final class ShardRun {
     private boolean maySaveAt(long time) {
         return time >= logMissingUntil && map.mayRaiseFloor(shard, time);
     }
-
 }

@@ -7,6 +7,8 @@ import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -43,6 +45,7 @@ public final class Catalog {
     private final Map<String, StreamInfo> streamsByKey = new LinkedHashMap<>();
     private final Map<String, Integer> droppedStreamsByKey = new HashMap<>();
     private final Long2ObjectLinkedOpenHashMap<QueryInfo> queries = new Long2ObjectLinkedOpenHashMap<>();
+    private final Map<Integer, LongSet> queryIdsByStream = new HashMap<>();
     private final Map<String, List<QueryInfo>> livesByKey = new ConcurrentHashMap<>();
     private final NavigableSet<Expiry> droppedByExpiry = new TreeSet<>(Comparator.comparingLong(Expiry::runningTime)
             .thenComparingLong(expiry -> expiry.query().id()));
@@ -125,6 +128,14 @@ public final class Catalog {
     /** In order of id. */
     public Collection<QueryInfo> queries() {
         return Collections.unmodifiableCollection(queries.values());
+    }
+
+    /** Those of them that read the stream, in the same order, without a look at the others. */
+    public Stream<QueryInfo> queriesOn(int streamId) {
+        return queryIdsByStream
+                .getOrDefault(streamId, LongSet.of())
+                .longStream()
+                .mapToObj(queries::get);
     }
 
     /** Those of {@link #queries}, and the expired lives that are remembered, in order of id. */
@@ -356,6 +367,9 @@ public final class Catalog {
     void put(QueryInfo given) {
         QueryInfo query = given.withColumnNames(shared(given.columnNames()));
         QueryInfo before = queries.put(query.id(), query);
+        queryIdsByStream
+                .computeIfAbsent(query.registration().streamId(), id -> new LongLinkedOpenHashSet(1))
+                .add(query.id());
         queryVersion++;
         charge(query, 1);
         charge(before, -1);
@@ -464,6 +478,9 @@ public final class Catalog {
     }
 
     private void remove(long queryId) {
+        queryIdsByStream.computeIfPresent(
+                queries.get(queryId).registration().streamId(),
+                (id, ids) -> ids.remove(queryId) && ids.isEmpty() ? null : ids);
         charge(queries.remove(queryId), -1);
         stops.remove(queryId);
         readerEnds.remove(queryId);

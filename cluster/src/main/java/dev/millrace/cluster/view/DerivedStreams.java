@@ -47,8 +47,9 @@ public final class DerivedStreams {
                         .toList();
     }
 
-    boolean remembersAny() {
-        return !byId.isEmpty() || !dropped.isEmpty();
+    /** With those that were dropped. */
+    Stream<Integer> rememberedIds() {
+        return Stream.concat(byId.keySet().stream(), dropped.keySet().stream());
     }
 
     /** Of a live one. */

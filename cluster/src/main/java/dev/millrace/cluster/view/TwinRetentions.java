@@ -48,9 +48,10 @@ public final class TwinRetentions {
         if (asOfTick != view.tickIndex()) {
             asOfTick = view.tickIndex();
             longestAboveMs.clear();
-            if (view.derived().remembersAny()) {
-                view.catalog().queries().forEach(reader -> passDown(reader, reader.retentionMs()));
-            }
+            view.derived()
+                    .rememberedIds()
+                    .flatMap(view.catalog()::queriesOn)
+                    .forEach(reader -> passDown(reader, reader.retentionMs()));
         }
         return longestAboveMs.getOrDefault(Twin.queryOf(query.id()), 0L);
     }

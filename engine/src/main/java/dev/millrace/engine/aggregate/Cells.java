@@ -99,7 +99,7 @@ public class Cells {
         return old;
     }
 
-    final boolean hasAttachments() {
+    public final boolean hasAttachments() {
         return attachedBytes > 0;
     }
 

@@ -24,12 +24,16 @@ public final class PackedCells {
     public static final int SLACK_BYTES = Long.BYTES;
 
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int MOST_COLUMN_BYTES = 2 + (1 + Long.SIZE) * Long.BYTES + SLACK_BYTES;
     private static final int END = 0;
     private static final int TEXT = 1;
     private static final int WIDE_SUM = 2;
 
     private final long[] column = new long[Long.SIZE];
-    private final byte[] run = new byte[1 + Long.SIZE * Long.BYTES + SLACK_BYTES];
+
+    /** Columns gather here, since appending each short run by itself would cost more than making it. */
+    private final byte[] runs = new byte[8 * MOST_COLUMN_BYTES];
+
     private final int[] cells = new int[Long.SIZE];
     private final int[] ranks = new int[Long.SIZE];
 
@@ -37,19 +41,25 @@ public final class PackedCells {
     public void pack(Tile from, long slots, ByteWriter out) {
         int count = from.list(slots, cells);
         long[] words = from.cells().words;
+        int end = 0;
         for (int word = 0; word < from.wordCount(); word++) {
+            if (end > runs.length - MOST_COLUMN_BYTES) {
+                out.putRaw(runs, 0, end);
+                end = 0;
+            }
             long first = words[cells[0] + word];
             column[0] = first;
-            putRun(1, first, out);
+            end = putRun(1, first, end);
             long differing = 0;
             for (int i = 0; i < count; i++) {
                 column[i] = words[cells[i] + word] ^ first;
                 differing |= column[i];
             }
             if (count > 1) {
-                putRun(count, differing, out);
+                end = putRun(count, differing, end);
             }
         }
+        out.putRaw(runs, 0, end);
         for (int i = 0; from.cells().hasAttachments() && i < count; i++) {
             for (int word = 0; word < from.wordCount(); word++) {
                 putAttachment(
@@ -87,14 +97,15 @@ public final class PackedCells {
         }
     }
 
-    private void putRun(int count, long anyBits, ByteWriter out) {
+    /** Returns where it ends. */
+    private int putRun(int count, long anyBits, int at) {
         int dropped = anyBits == 0 ? 0 : Long.numberOfTrailingZeros(anyBits) / Byte.SIZE;
         int width = Long.BYTES - Long.numberOfLeadingZeros(anyBits) / Byte.SIZE - dropped;
-        run[0] = (byte) (dropped << 4 | width);
+        runs[at] = (byte) (dropped << 4 | width);
         for (int i = 0; width > 0 && i < count; i++) {
-            LONGS.set(run, 1 + i * width, column[i] >>> (dropped * Byte.SIZE));
+            LONGS.set(runs, at + 1 + i * width, column[i] >>> (dropped * Byte.SIZE));
         }
-        out.putRaw(run, 0, 1 + count * width);
+        return at + 1 + count * width;
     }
 
     private static int widthOf(int header) {

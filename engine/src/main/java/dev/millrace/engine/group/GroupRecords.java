@@ -28,6 +28,7 @@ public class GroupRecords extends Cells {
     /** So few records are scanned, and have no table. */
     static final int SCANNED = 8;
 
+    private static final int LINE_BYTES = 64;
     private static final int FEW_KEY_BYTES = 512;
     private static final long LONG_KEY = 0xFFL << 56;
     private static final long PLACE = 0xFFFF_FFFFL;
@@ -141,9 +142,18 @@ public class GroupRecords extends Cells {
         return table[home(probe)] - 1;
     }
 
-    /** Reads the ends of the table, and returns something of them. */
+    /** Reads a table and long keys that are small, and returns something of them. */
     final long warmTable() {
-        return table.length == 0 ? longKeys.length : table[table.length - 1];
+        long read = 0;
+        for (int at = 0;
+                table.length <= FEW_KEY_BYTES / Integer.BYTES && at < table.length;
+                at += LINE_BYTES / Integer.BYTES) {
+            read += table[at];
+        }
+        for (int at = 0; longKeyBytes <= FEW_KEY_BYTES && at < longKeyBytes; at += LINE_BYTES) {
+            read += longKeys[at];
+        }
+        return read;
     }
 
     /** Whether forgetting some of them would save next to nothing. */

@@ -16,8 +16,14 @@ public final class GroupScratch {
 
     final PackedCells packer = new PackedCells();
     ByteWriter packed = new ByteWriter();
+    final int[] panes = new int[Tile.SLOTS];
+    final long[] slotsInPanes = new long[Tile.SLOTS];
     final int[] oneCell = new int[1];
     final IntArrayList numbers = new IntArrayList();
+
+    /** Only written, so that the compiler keeps the reads that warm the cache. */
+    long warmed;
+
     /** For the totals of a window that are read once. */
     final Suffix suffix = new Suffix();
 

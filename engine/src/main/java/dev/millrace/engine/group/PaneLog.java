@@ -26,6 +26,7 @@ class PaneLog extends Cells {
     private static final int HEADER_BYTES = 32;
     private static final int OWN_BYTES = 64;
     private static final int LINE_BYTES = 64;
+    private static final int MOST_WARMED_BYTES = 1024;
 
     private byte[] bytes = ByteArrays.EMPTY_ARRAY;
 
@@ -131,13 +132,31 @@ class PaneLog extends Cells {
         if (size == 0) {
             return 0;
         }
-        int next = Math.min(1, size - 1);
-        return step == 0
-                ? timeOf(0) + startOf(next) + endOf(size - 1) + field(size, EXTENT)
-                : (long) bytes[startOf(next)]
-                        + bytes[endOf(next)]
-                        + bytes[endOf(size - 1)]
-                        + bytes[Math.min(lastCellByte, endOf(size - 1) + LINE_BYTES)];
+        int last = size - 1;
+        if (step == 0) {
+            return timeOf(0)
+                    + startOf(Math.min(1, last))
+                    + startOf(Math.min(3, last))
+                    + endOf(last)
+                    + field(size, EXTENT);
+        }
+        // Where the groups differ from pane to pane, a read goes on to further panes.
+        boolean isDense = slotsOf(0) == slotsOf(Math.min(1, last));
+        return warmBytes(startOf(Math.min(1, last)), endOf(Math.min(isDense ? 1 : 3, last)))
+                + warmBytes(endOf(last), (int) Math.min(lastCellByte, 2L * endOf(last) - startOf(last)));
+    }
+
+    private long warmBytes(int from, int to) {
+        long read = bytes[to];
+        for (int at = from; at < Math.min(to, from + MOST_WARMED_BYTES); at += LINE_BYTES) {
+            read += bytes[at];
+        }
+        return read;
+    }
+
+    /** Reads this pane's cells, and returns something of them. */
+    final long warmCells(int pane) {
+        return warmBytes(startOf(pane), endOf(pane));
     }
 
     private int headerOf(int pane) {

@@ -170,7 +170,7 @@ final class PaneStack extends PaneLog {
     long warm(int step) {
         long read = step == 0
                 ? backStart + size()
-                : step == 1 ? warmEnds(0) + warmWords(0, Math.min(capacity(), 16)) : step == 2 ? warmEnds(1) : 0;
+                : step == 1 ? warmEnds(0) + warmWords(0, Math.min(capacity(), 512)) : step == 2 ? warmEnds(1) : 0;
         return step > 0 && upper != null ? read + upper.warm(step - 1) : read;
     }
 
@@ -236,6 +236,9 @@ final class PaneStack extends PaneLog {
         ends.clear();
         ends.add(0);
         scratch.packed.truncate(0);
+        for (int pane = first; pane < size(); pane++) {
+            scratch.warmed += warmCells(pane);
+        }
         for (int pane = size() - 1; pane >= first; pane--) {
             backSlots = gather(pane, slotsOf(pane), total, backSlots, scratch);
             scratch.packer.pack(total, slotsOf(pane), scratch.packed);
@@ -264,13 +267,23 @@ final class PaneStack extends PaneLog {
 
     /** Takes each wanted group's first cell among these panes, as far as they are of one segment. */
     private long readFirstCells(int first, int end, long wanted, Tile into, long filled, GroupScratch scratch) {
-        long found = filled;
+        int count = 0;
         long missing = wanted;
-        for (int pane = first; missing != 0 && pane < end && segmentOf(pane) == segmentOf(first); pane++) {
-            if ((slotsOf(pane) & missing) != 0) {
-                found = gather(pane, slotsOf(pane) & missing, into, found, scratch);
-                missing &= ~slotsOf(pane);
-            }
+        long segment = segmentOf(first);
+        // All the panes are found first, so that their cache misses overlap.
+        for (int pane = first; missing != 0 && pane < end && segmentOf(pane) == segment; pane++) {
+            long slots = slotsOf(pane) & missing;
+            scratch.panes[count] = pane;
+            scratch.slotsInPanes[count] = slots;
+            count += (int) ((slots | -slots) >>> (Long.SIZE - 1));
+            missing &= ~slots;
+        }
+        for (int i = 1; i < count; i++) {
+            scratch.warmed += warmCells(scratch.panes[i]);
+        }
+        long found = filled;
+        for (int i = 0; i < count; i++) {
+            found = gather(scratch.panes[i], scratch.slotsInPanes[i], into, found, scratch);
         }
         return found;
     }

@@ -66,7 +66,7 @@ final class SharedTile extends SlidingGroups {
 
     private static final int BYTES_BESIDE = 160;
 
-    final SharedTiles.Kind kind;
+    final TilePool.Kind kind;
     private final Owners owners;
 
     private long owned;
@@ -83,25 +83,29 @@ final class SharedTile extends SlidingGroups {
     /** The end of the windows that were last read. */
     private long readAt = NEVER;
 
-    /** What {@link SharedTiles} has counted for it. */
+    /** What {@link TilePool} has counted for it. */
     long countedBytes;
 
-    /** Its place in the checkpoint that is being written. */
-    int number;
+    final int number;
 
-    SharedTile(SharedTiles.Kind kind, CellLayout layout, long seed) {
-        this(kind, layout, new Owners(kind.isShared() ? Tile.SLOTS : 1, seed));
+    /** By slot, the {@linkplain SharedPanes place} of its fold's next state. */
+    final int[] nextPlaces;
+
+    SharedTile(int number, TilePool.Kind kind, CellLayout layout, long seed) {
+        this(number, kind, layout, new Owners(kind.isShared() ? Tile.SLOTS : 1, seed));
     }
 
-    private SharedTile(SharedTiles.Kind kind, CellLayout layout, Owners owners) {
+    private SharedTile(int number, TilePool.Kind kind, CellLayout layout, Owners owners) {
         super(layout, owners);
+        this.number = number;
         this.kind = kind;
+        nextPlaces = new int[owners.bySlot.length];
         this.owners = owners;
     }
 
     @Override
     public long retainedBytes() {
-        return super.retainedBytes() + BYTES_BESIDE + (long) Integer.BYTES * size();
+        return super.retainedBytes() + BYTES_BESIDE + 2L * Integer.BYTES * nextPlaces.length;
     }
 
     boolean isFull() {
@@ -173,12 +177,19 @@ final class SharedTile extends SlidingGroups {
         }
     }
 
-    /** Merges one written state. Returns whether the slot had no rows in this pane. */
-    boolean merge(int slot, ByteReader in, long time, long queryStart, GroupScratch scratch) {
-        if (openFor != time || paneTime < queryStart) {
-            moveTo(owners.grids().at(time), queryStart, scratch);
-            openFor = time;
+    /** Gets ready for rows, as {@link #moveTo} does. Returns false if it was ready already. */
+    boolean open(long time, long queryStart, GroupScratch scratch) {
+        if (openFor == time && paneTime >= queryStart) {
+            return false;
         }
+        moveTo(owners.grids().at(time), queryStart, scratch);
+        openFor = time;
+        readAt = NEVER;
+        return true;
+    }
+
+    /** Merges one written state. Returns whether the slot had no rows in this pane. */
+    boolean merge(int slot, ByteReader in, GroupScratch scratch) {
         boolean begins = (filled[0] >>> slot & 1) == 0;
         filled[0] |= 1L << slot;
         scratch.oneCell[0] = cellOf(slot);
@@ -186,24 +197,26 @@ final class SharedTile extends SlidingGroups {
         return begins;
     }
 
-    /** Comes before the windows with this end are read. */
-    void closeAt(long end, boolean thins, GroupScratch scratch) {
+    /** The totals of every slot in this window, if an earlier reader has left them. */
+    @Nullable
+    Suffix findWindow(long start, long end) {
+        return readAt == end ? findSuffix(start) : null;
+    }
+
+    /** One slot's window that ends now. A start that is {@code usual} is that of other slots' windows too, so all are slid at once. */
+    WindowGroups window(int slot, long start, long end, boolean usual, boolean thins, GroupScratch scratch) {
         if (readAt != end) {
             readAt = end;
+            openFor = NEVER;
             forgetSuffixes();
             tidy(end, thins, scratch);
         }
-        openFor = NEVER;
-    }
-
-    /** A start that is {@code usual} is that of the other slots' windows too, and so all are slid at once. */
-    WindowGroups since(int slot, long start, boolean usual, GroupScratch scratch) {
         return since(start, usual && hasRoomForSuffix(start), 1L << slot, scratch);
     }
 
     /** Reads the slot's cell, and returns something of it. */
     long warm(int slot) {
-        return warmRecords(slot, 1) + filled[0];
+        return warmRecords(slot, 1) + filled[0] + nextPlaces[slot];
     }
 
     @Override

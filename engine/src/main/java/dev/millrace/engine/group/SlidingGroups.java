@@ -204,13 +204,13 @@ public class SlidingGroups extends Groups {
     public final long warmForMerge(int step) {
         return step == 0
                 ? paneTime + size() + suffixBytes
-                : warmRecords(0, 2 * SCANNED) + warmTable() + filled[0] + stacks.length;
+                : warmRecords(0, size() <= Tile.SLOTS ? Tile.SLOTS : 0) + warmTable() + filled[0] + stacks.length;
     }
 
     /** The same for sliding the first tile. */
     public final long warmForClose(int step) {
         if (step < 2) {
-            return warmForMerge(step);
+            return step == 0 ? warmForMerge(0) : warmRecords(0, Tile.SLOTS) + filled[0] + retainedBytes();
         }
         PaneStack stack = findStack(0);
         return stack == null ? 0 : stack.warm(step - 2);
@@ -313,7 +313,7 @@ public class SlidingGroups extends Groups {
         forgetSuffixes();
     }
 
-    private @Nullable Suffix findSuffix(long start) {
+    final @Nullable Suffix findSuffix(long start) {
         Suffix suffix = suffixes;
         while (suffix != null && suffix.start != start) {
             suffix = suffix.next;

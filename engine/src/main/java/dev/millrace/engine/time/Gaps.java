@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class Gaps implements Stretches {
     private final NavigableMap<Long, Gap> byStart = new TreeMap<>();
 
+    private long lastEnd = Long.MIN_VALUE;
     private LongPredicate isSpared = queryId -> false;
     private @Nullable Gaps ofTheSpared;
 
@@ -33,11 +34,12 @@ public final class Gaps implements Stretches {
             whole = new Gap(Math.min(whole.from(), other.from()), Math.max(whole.to(), other.to()));
         }
         byStart.put(whole.from(), whole);
+        lastEnd = Math.max(lastEnd, whole.to());
     }
 
     @Override
     public boolean overlap(long start, long end) {
-        Map.Entry<Long, Gap> latest = byStart.lowerEntry(end);
+        Map.Entry<Long, Gap> latest = start >= lastEnd ? null : byStart.lowerEntry(end);
         return latest != null && latest.getValue().to() > start;
     }
 

@@ -19,7 +19,7 @@ final class AlertState extends FoldState {
     }
 
     @Override
-    boolean merge(Bytes body, long time, long queryStart) {
+    boolean merge(Bytes body, long time, StandingQuery named) {
         bodies.add(body);
         bodyBytes += body.length();
         return false;
@@ -49,6 +49,20 @@ final class AlertState extends FoldState {
         }
         rows.clear();
         return false;
+    }
+
+    @Override
+    long warmForMerge(int step) {
+        return step == 0 ? (long) queries.size() + bodies.size() : queries.get(0).id;
+    }
+
+    @Override
+    long warmForClose(int step) {
+        StandingAlarm alarm = queries.get(0).alarm;
+        if (alarm == null || step > 2) {
+            return 0;
+        }
+        return step == 0 ? alarm.bytes + alarm.streamId : step == 1 ? alarm.keys.keyCount() : alarm.retainedBytes();
     }
 
     @Override

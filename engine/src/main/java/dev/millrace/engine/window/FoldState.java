@@ -91,15 +91,18 @@ abstract class FoldState {
     /** A query has come, stopped or gone. */
     void onQueriesChanged() {}
 
+    /** One of its queries has left the schedule. */
+    void onQueryIdle() {}
+
     void sampleKeys(KeyBounds into) {}
 
     /**
      * Takes in the body of an entry whose rows count from this time.
      *
-     * @param queryStart of the newest query that sees them
+     * @param named the newest query that sees them
      * @return whether it needs {@link #endEpoch}
      */
-    abstract boolean merge(Bytes body, long time, long queryStart);
+    abstract boolean merge(Bytes body, long time, StandingQuery named);
 
     /** Stops each query whose oldest open window is already past a limit, rather than hold it. */
     void endEpoch(Results results, boolean hasFixedLimits) {}

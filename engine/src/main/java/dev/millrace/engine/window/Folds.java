@@ -10,10 +10,10 @@ import dev.millrace.records.Invariants;
 import dev.millrace.sql.plan.QueryPlan;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -25,7 +25,7 @@ final class Folds {
     final PaneCommons commons;
 
     private final Room room;
-    private final Map<FoldIdentity, FoldState> byIdentity = new LinkedHashMap<>();
+    private final Map<FoldIdentity, FoldState> byIdentity = new Object2ObjectLinkedOpenHashMap<>();
     private final Interner<WindowGrid, WindowGrid> grids = new Interner<>();
     private final Projections projections = new Projections();
 
@@ -97,6 +97,7 @@ final class Folds {
     void unschedule(StandingQuery query) {
         if (query.isScheduled()) {
             schedule.remove(query);
+            query.fold.onQueryIdle();
             if (--query.fold.scheduledCount == 0) {
                 query.fold.clear();
             }

@@ -24,9 +24,9 @@ final class KeyedState extends PaneState {
     }
 
     @Override
-    int mergeGroups(ByteReader body, long time, long queryStart) {
+    int mergeGroups(ByteReader body, long time, StandingQuery named) {
         SlidingGroups all = groups();
-        all.moveTo(grids().at(time), queryStart, commons.scratch);
+        all.moveTo(grids().at(time), cutFor(named), commons.scratch);
         return commons.merger.merge(body, all);
     }
 

@@ -2,20 +2,26 @@ package dev.millrace.engine.window;
 
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.aggregate.CellLayout;
-import dev.millrace.engine.group.SharedSlot;
+import dev.millrace.engine.group.SharedPanes;
 import dev.millrace.engine.group.SlidingGroups;
 import dev.millrace.engine.group.WindowGroups;
 import dev.millrace.engine.sharing.FoldIdentity;
+import dev.millrace.records.Invariants;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** A windowed fold with no keys. Its states lie among those of other such folds, and slide with them. */
 final class KeylessState extends PaneState {
+    private static final long UNLISTED = -1;
+
     private final boolean mayShare;
-    private @Nullable SharedSlot slots;
+
+    /** Its first in the {@link SharedPanes}. */
+    private int place = SharedPanes.NOWHERE;
+
+    /** The id under which it is among the {@link PaneCommons#places}. */
+    private long listedAs = UNLISTED;
 
     /** It has had rows since it was last cleared. */
     private boolean isBusy;
@@ -27,15 +33,20 @@ final class KeylessState extends PaneState {
     }
 
     @Override
-    int mergeGroups(ByteReader body, long time, long queryStart) {
-        // Its one key, which is empty.
-        body.getBytes();
-        return busySlots().merge(body, time, queryStart, commons.tiles) ? 1 : 0;
+    int mergeGroups(ByteReader body, long time, StandingQuery named) {
+        makeBusy();
+        if (scheduledCount == queryCount && !commons.results.hasFixedLimits(time)) {
+            unlist();
+            listedAs = named.id;
+            commons.places.put(listedAs, place);
+        }
+        return commons.shared.merge(place, body, time, cutFor(named)) ? 1 : 0;
     }
 
     @Override
     SlidingGroups.Counts countSince(long time, long start, long slideMs) {
-        return busySlots().countSince(time, start, slideMs);
+        makeBusy();
+        return commons.shared.countSince(place, time, start, slideMs);
     }
 
     @Override
@@ -45,80 +56,78 @@ final class KeylessState extends PaneState {
 
     @Override
     long allStateBytes() {
-        return stateBytes + (slots == null ? 0 : slots.bytes());
+        return stateBytes + commons.shared.bytesOf(place);
     }
 
     /** A window with no rows makes the query idle. */
     @Override
     boolean closeWindow(StandingQuery query, Results results) {
+        makeBusy();
         long start = readsFrom(query);
-        WindowGroups window = busySlots()
-                .window(
-                        start,
-                        query.nextEnd,
-                        start == query.nextStart(),
-                        !results.hasFixedLimits(query.nextEnd),
-                        commons.tiles);
+        WindowGroups window = commons.shared.window(
+                place, start, query.nextEnd, start == query.nextStart(), !results.hasFixedLimits(query.nextEnd));
         return query.isRehearsing() || (commons.writer.begin(query, 1) && commons.writer.write(query, window, null));
     }
 
     @Override
     void onQueriesChanged() {
         super.onQueriesChanged();
-        if (slots != null && isBusy) {
-            slots.forgetGrids();
-        } else if (slots != null) {
-            slots.giveBack(commons.tiles);
-            slots = null;
+        unlist();
+        if (isBusy) {
+            commons.shared.forgetGrids(place);
+        } else {
+            commons.shared.giveBack(place);
+            place = SharedPanes.NOWHERE;
             firstRowTime = Long.MAX_VALUE;
         }
     }
 
-    /** It keeps its slots, since a fold with few rows is idle again and again. */
+    @Override
+    void onQueryIdle() {
+        unlist();
+    }
+
+    /** It keeps its places, since a fold with few rows is idle again and again. */
     @Override
     void clear() {
-        if (slots != null && isBusy) {
-            slots.onIdle(commons.tiles);
+        if (isBusy) {
+            commons.shared.onIdle(place);
             isBusy = false;
         }
     }
 
     @Override
-    long warmForMerge(int step) {
-        return slots == null ? 0 : slots.warm(step);
-    }
-
-    @Override
-    long warmForClose(int step) {
-        return slots == null || step > 0 ? 0 : slots.warm(step);
-    }
-
-    @Override
     void write(ByteWriter out) {
-        Objects.requireNonNull(slots).write(out);
+        Invariants.check(isBusy, "a fold that is saved has had rows");
+        commons.shared.write(place, out);
         out.putSigned(firstRowTime);
     }
 
     @Override
     void readPanes(Bytes state, KeyRange keys) {
-        if (SharedSlot.wrote(state)) {
+        if (SharedPanes.arePlaces(state)) {
             ByteReader in = new ByteReader(state);
-            slots = SharedSlot.read(in, layout, this, mayShare, commons.tiles);
+            place = commons.shared.read(in, layout, this, mayShare);
             firstRowTime = in.getSigned();
-            busySlots();
+            makeBusy();
         } else {
-            busySlots().fillFrom(state, layout, this, commons.tiles);
+            makeBusy();
+            commons.shared.fill(place, state, layout, this);
         }
     }
 
-    private SharedSlot busySlots() {
-        if (slots == null) {
-            slots = SharedSlot.take(layout, this, mayShare, commons.tiles);
+    private void unlist() {
+        if (listedAs != UNLISTED) {
+            commons.places.remove(listedAs);
+            listedAs = UNLISTED;
         }
+    }
+
+    private void makeBusy() {
         if (!isBusy) {
+            place = place == SharedPanes.NOWHERE ? commons.shared.take(layout, this, mayShare) : place;
+            commons.shared.onBusy(place);
             isBusy = true;
-            slots.onBusy();
         }
-        return slots;
     }
 }

@@ -3,6 +3,7 @@ package dev.millrace.engine.window;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.Twin;
 import dev.millrace.engine.WindowShard;
+import dev.millrace.engine.group.SharedPanes;
 import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
@@ -25,6 +26,7 @@ final class Merging {
     private final KeyRange keys;
     private final boolean hasAllKeys;
     private final QueryRun run = new QueryRun();
+    private final int[] places = new int[QueryRun.LENGTH];
     private final List<Waiting> waiting = new ArrayList<>();
 
     /** The folds that may be past a fixed limit at the end of this epoch. */
@@ -87,6 +89,7 @@ final class Merging {
                     entries[read++] = entry;
                 }
             }
+            read = folds.commons.places.isEmpty() ? read : mergeByPlace(entries, read);
             int count = 0;
             for (int i = 0; i < read; i++) {
                 entries[count] = entries[i];
@@ -97,6 +100,13 @@ final class Merging {
             for (int i = 0; i < count; i++) {
                 merge(hasAllKeys ? entries[i] : entries[i].within(keys), queries[i]);
             }
+        }
+    }
+
+    /** Follows an advance. */
+    void onClosed() {
+        if (quietAlarms != null) {
+            quietAlarms.reviewStirred();
         }
     }
 
@@ -118,6 +128,33 @@ final class Merging {
             fold.queries.stream().filter(query -> query.stopped).forEach(folds::unschedule);
         }
         unsettled.clear();
+    }
+
+    /** Merges the entries that have one of the {@link PaneCommons#places}. Moves the others to the front, and returns their number. */
+    private int mergeByPlace(PartialEntry[] entries, int count) {
+        SharedPanes shared = folds.commons.shared;
+        for (int i = 0; i < count; i++) {
+            places[i] = folds.commons.places.get(entries[i].queryId());
+        }
+        for (int i = 0; i < count; i++) {
+            for (int place = places[i]; place != SharedPanes.NOWHERE; ) {
+                place = shared.warm(place);
+            }
+        }
+        int others = 0;
+        for (int i = 0; i < count; i++) {
+            if (places[i] == SharedPanes.NOWHERE
+                    || entries[i].faults() > 0
+                    || entries[i].body().length() == 0) {
+                entries[others++] = entries[i];
+            } else {
+                ByteReader body = new ByteReader(entries[i].body());
+                // Its layout.
+                body.getBytes();
+                shared.merge(places[i], body, epochStart, Long.MIN_VALUE);
+            }
+        }
+        return others;
     }
 
     private void endTick() {
@@ -166,7 +203,7 @@ final class Merging {
 
     private void mergeInOrder(Bytes body, StandingQuery named, long time) {
         FoldState fold = named.fold;
-        if (fold.scheduledCount > 0 && fold.merge(body, time, named.startsAt)) {
+        if (fold.scheduledCount > 0 && fold.merge(body, time, named)) {
             unsettled.add(fold);
         }
         fold.recount(room);

@@ -3,8 +3,10 @@ package dev.millrace.engine.window;
 import dev.millrace.engine.group.BodyMerger;
 import dev.millrace.engine.group.Grids;
 import dev.millrace.engine.group.GroupScratch;
-import dev.millrace.engine.group.SharedTiles;
+import dev.millrace.engine.group.SharedPanes;
 import dev.millrace.engine.time.WindowGrid;
+import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
@@ -12,9 +14,17 @@ import java.util.Set;
 final class PaneCommons {
     final GroupScratch scratch;
     final BodyMerger merger = new BodyMerger();
-    final SharedTiles tiles;
+    final SharedPanes shared;
     final WindowWriter writer;
     final Interner<Set<WindowGrid>, Grids> grids = new Interner<>();
+
+    /**
+     * By the id that its entries name, the first place of each fold with no keys that needs no word of them: all its queries are awake, and no
+     * fixed limit counts them. Those entries, which are most, then go to their panes by way of no object.
+     */
+    final Long2IntOpenHashMap places = new Long2IntOpenHashMap(0, Hash.FAST_LOAD_FACTOR);
+
+    final Results results;
 
     /** The folds that do part of their closing ahead of time. */
     final Set<KeyedState> worthPreparing = new LinkedHashSet<>();
@@ -24,7 +34,9 @@ final class PaneCommons {
 
     PaneCommons(Results results) {
         scratch = new GroupScratch(results.room::mostScratchBytes);
-        tiles = new SharedTiles(scratch, results.room::addState);
+        shared = new SharedPanes(scratch, results.room::addState);
+        this.results = results;
+        places.defaultReturnValue(SharedPanes.NOWHERE);
         writer = new WindowWriter(results);
         fullHeadroom = Math.min(results.limits.groups(), results.limits.groupSlides());
     }
@@ -32,7 +44,7 @@ final class PaneCommons {
     /** Follows an advance. What is kept until the next is in no account, so it must be small. */
     void release() {
         scratch.release();
-        tiles.release();
+        shared.release();
         writer.release();
     }
 }

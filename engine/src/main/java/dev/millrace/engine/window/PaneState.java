@@ -36,17 +36,16 @@ abstract class PaneState extends FoldState implements Sliding {
     }
 
     /** Merges a body from just after its layout. Returns how many of its groups had no rows in that pane. */
-    abstract int mergeGroups(ByteReader body, long time, long queryStart);
+    abstract int mergeGroups(ByteReader body, long time, StandingQuery named);
 
     abstract SlidingGroups.Counts countSince(long time, long start, long slideMs);
 
     abstract void readPanes(Bytes state, KeyRange keys);
 
     @Override
-    final boolean merge(Bytes body, long time, long queryStart) {
+    final boolean merge(Bytes body, long time, StandingQuery named) {
         firstRowTime = Math.min(firstRowTime, time);
-        headroom -= mergeGroups(
-                PartialEntry.afterLayout(body, layout), time, firstRowTime < queryStart ? queryStart : Long.MIN_VALUE);
+        headroom -= mergeGroups(PartialEntry.afterLayout(body, layout), time, named);
         return headroom < 0;
     }
 
@@ -108,6 +107,11 @@ abstract class PaneState extends FoldState implements Sliding {
     /** Where the query's oldest open window starts among the panes. Its own start matters only if there are rows from before it. */
     final long readsFrom(StandingQuery query) {
         return firstRowTime < query.startsAt ? query.seesFrom() : query.nextStart();
+    }
+
+    /** The rows that the query sees must not join those from before this. */
+    final long cutFor(StandingQuery query) {
+        return firstRowTime < query.startsAt ? query.startsAt : Long.MIN_VALUE;
     }
 
     private void enforceLimits(StandingQuery query, Results results) {

@@ -26,13 +26,13 @@ final class QueryRun {
 
     void warmForClose(StandingQuery[] queries, int from, int to) {
         long read = warmFolds(queries, from, to);
-        int keyed = 0;
+        int deep = 0;
         for (int i = from; i < to; i++) {
             read += queries[i].fold.warmForClose(0) + queries[i].bounds.length;
-            keyed |= (queries[i].fold instanceof KeyedState ? 1 : 0) << (i - from);
+            deep |= (queries[i].fold instanceof KeylessState ? 0 : 1) << (i - from);
         }
         for (int step = 1; step < SlidingGroups.WARMING_STEPS; step++) {
-            for (int left = keyed; left != 0; left &= left - 1) {
+            for (int left = deep; left != 0; left &= left - 1) {
                 read += queries[from + Integer.numberOfTrailingZeros(left)].fold.warmForClose(step);
             }
         }

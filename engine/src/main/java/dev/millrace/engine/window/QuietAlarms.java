@@ -72,6 +72,7 @@ final class QuietAlarms {
     private final Long2ObjectOpenHashMap<Watch> byQuery = new Long2ObjectOpenHashMap<>();
     private final Residuals conditions = new Residuals();
     private final Map<Shape, Screen> screens = new HashMap<>();
+    private final List<Watch> stirred = new ArrayList<>();
     private final List<Screen> holding = new ArrayList<>();
     private final Map<List<ColumnType>, ColumnBatch> batches = new HashMap<>();
     private final Effort effort = new Effort();
@@ -135,7 +136,6 @@ final class QuietAlarms {
         if (watch == null) {
             return false;
         }
-        watch.isQuiet = watch.isQuiet || keepsNoKey(watch.fold);
         // A longer entry is a vector of its own, and its cost is counted.
         boolean fits = (long) entry.body().length() * watch.uses.length <= LONGEST_HELD;
         if (!watch.isQuiet || !fits || entry.faults() > 0 || interruptedAt == tick) {
@@ -219,7 +219,16 @@ final class QuietAlarms {
         batch.clear();
     }
 
+    /** Follows the close of a tick, while the alarms that took its rows are still in the cache. */
+    void reviewStirred() {
+        stirred.forEach(watch -> watch.isQuiet = keepsNoKey(watch.fold));
+        stirred.clear();
+    }
+
     private void stir(Watch watch) {
+        if (watch.stirredAt != tick) {
+            stirred.add(watch);
+        }
         watch.stirredAt = tick;
         watch.isQuiet = false;
     }
@@ -231,6 +240,12 @@ final class QuietAlarms {
     }
 
     private static boolean keepsNoKey(FoldState fold) {
-        return fold.queries.stream().allMatch(query -> query.alarm != null && query.alarm.keys.keyCount() == 0);
+        for (StandingQuery query : fold.queries) {
+            if (query.alarm == null || query.alarm.keys.keyCount() > 0) {
+                return false;
+            }
+        }
+        // One whose rows still wait may be about to.
+        return fold.scheduledCount == 0;
     }
 }

@@ -275,6 +275,7 @@ public final class Shard {
     public void advanceTo(long time) {
         merging.endEpoch(results.hasFixedLimits(mergedEpochEnd));
         closeThrough(time);
+        merging.onClosed();
         hasMerged = false;
         results.gaps.passTime(time);
         folds.commons.release();

@@ -3,7 +3,7 @@ package dev.millrace.engine.window;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.group.Sections;
-import dev.millrace.engine.group.SharedTiles;
+import dev.millrace.engine.group.SharedPanes;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
@@ -21,7 +21,7 @@ import java.util.function.BiConsumer;
  * A shard's state between two epochs.
  *
  * @param faults the count for each of {@code faultedQueryIds}
- * @param folds for each fold that has rows: the count and ids of its queries, then the length and bytes of its state. An entry with no queries holds the {@link LossNotices}, and one that names no real query the {@link SharedTiles}
+ * @param folds for each fold that has rows: the count and ids of its queries, then the length and bytes of its state. An entry with no queries holds the {@link LossNotices}, and one that names no real query the {@link SharedPanes}
  */
 record ShardCheckpoint(
         long time,
@@ -57,8 +57,8 @@ record ShardCheckpoint(
         if (losses.nextEnd() != StandingQuery.IDLE) {
             Sections.write(out.putUnsigned(0), losses::write);
         }
-        if (!folds.commons.tiles.isEmpty()) {
-            Sections.write(out.putUnsigned(1).putUnsigned(SHARED_TILES), folds.commons.tiles::write);
+        if (!folds.commons.shared.isEmpty()) {
+            Sections.write(out.putUnsigned(1).putUnsigned(SHARED_TILES), folds.commons.shared::write);
         }
         for (FoldState fold : folds.all()) {
             if (fold.scheduledCount > 0) {
@@ -103,11 +103,11 @@ record ShardCheckpoint(
             if (count == 0) {
                 losses.read(new ByteReader(state), folds.queries);
             } else if (id == SHARED_TILES) {
-                folds.commons.tiles.beginRestore(state);
+                folds.commons.shared.beginRestore(state);
             }
             sharers.forEach(fold -> action.accept(fold, state));
         }
-        folds.commons.tiles.endRestore();
+        folds.commons.shared.endRestore();
     }
 
     private static long[] unbox(Collection<Long> values) {

@@ -5,17 +5,21 @@ import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One shard's {@link SharedTile}s. It puts like states of like windows together, counts their memory, and saves them. */
-public final class SharedTiles {
+final class TilePool {
     /**
      * What the states that are put in one tile have in common.
      *
@@ -25,15 +29,12 @@ public final class SharedTiles {
      */
     record Kind(Bytes state, Set<WindowGrid> grids, boolean isShared) {}
 
-    final GroupScratch scratch;
-
-    /** The one group of a window that is being given, and its states side by side. */
-    final Groups onlyGroup = new Groups(new CellLayout(List.of()));
-
-    final Suffix total = new Suffix();
+    private final GroupScratch scratch;
 
     private final LongConsumer onGrowth;
-    private final Set<SharedTile> all = new LinkedHashSet<>();
+    private @Nullable SharedTile[] byNumber = {};
+    private int numberCount;
+    private final IntArrayList freeNumbers = new IntArrayList();
     private final Map<Kind, Set<SharedTile>> withRoom = new HashMap<>();
     private final Map<Bytes, CellLayout> layouts = new HashMap<>();
 
@@ -44,42 +45,43 @@ public final class SharedTiles {
     private final Map<SharedTile, HistoryBuilder> builders = new LinkedHashMap<>();
 
     /** The action hears by how many bytes they grow or shrink. */
-    public SharedTiles(GroupScratch scratch, LongConsumer onGrowth) {
+    TilePool(GroupScratch scratch, LongConsumer onGrowth) {
         this.scratch = scratch;
         this.onGrowth = onGrowth;
-        onlyGroup.fill(Bytes.EMPTY);
     }
 
-    /** Lets go of what long texts have left in it. */
-    public void release() {
-        total.detachAll();
+    SharedTile get(int number) {
+        return Objects.requireNonNull(byNumber[number]);
     }
 
-    /** Comes before the folds are written. */
-    public void write(ByteWriter out) {
-        int number = 0;
-        for (SharedTile tile : all) {
-            tile.number = number++;
-            Sections.write(out, section -> SavedGroups.write(tile, section, scratch));
+    /** In order of number, with no bytes for a number that is free. */
+    void write(ByteWriter out) {
+        for (int number = 0; number < numberCount; number++) {
+            SharedTile tile = byNumber[number];
+            if (tile == null) {
+                out.putBytes(Bytes.EMPTY);
+            } else {
+                Sections.write(out, section -> SavedGroups.write(tile, section, scratch));
+            }
         }
     }
 
     /** Comes before the folds are read. */
-    public void beginRestore(Bytes written) {
+    void beginRestore(Bytes written) {
         saved = new ArrayList<>();
         for (ByteReader in = new ByteReader(written); in.remaining() > 0; ) {
             saved.add(in.getBytes());
         }
     }
 
-    public void endRestore() {
+    void endRestore() {
         List.copyOf(builders.keySet()).forEach(this::finishBuilding);
         saved = List.of();
         restored.clear();
     }
 
-    public boolean isEmpty() {
-        return all.isEmpty();
+    boolean isEmpty() {
+        return freeNumbers.size() == numberCount;
     }
 
     /** Follow it with {@link #onOwnersChanged}. */
@@ -120,7 +122,8 @@ public final class SharedTiles {
             withRoom.remove(tile.kind);
         }
         if (!tile.hasOwners()) {
-            all.remove(tile);
+            byNumber[tile.number] = null;
+            freeNumbers.add(tile.number);
         }
         recount(tile);
     }
@@ -135,8 +138,11 @@ public final class SharedTiles {
     }
 
     private SharedTile create(Kind kind, long seed) {
-        SharedTile tile = new SharedTile(kind, layouts.computeIfAbsent(kind.state, CellLayout::describedBy), seed);
-        all.add(tile);
+        int number = freeNumbers.isEmpty() ? numberCount++ : freeNumbers.popInt();
+        SharedTile tile =
+                new SharedTile(number, kind, layouts.computeIfAbsent(kind.state, CellLayout::describedBy), seed);
+        byNumber = ObjectArrays.grow(byNumber, numberCount);
+        byNumber[number] = tile;
         return tile;
     }
 }
