@@ -20,6 +20,7 @@ import dev.millrace.server.runtime.HttpReceivers;
 import dev.millrace.server.runtime.NettyLoop;
 import dev.millrace.server.runtime.Pools;
 import dev.millrace.server.runtime.Sockets;
+import dev.millrace.server.runtime.StackedPool;
 import dev.millrace.server.runtime.StartFailure;
 import dev.millrace.server.runtime.SystemClock;
 import dev.millrace.server.runtime.ThreadUse;
@@ -34,7 +35,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -47,7 +47,7 @@ public final class RunningNode implements AutoCloseable {
     public record Means(MemoryAccount memory, int cores, long shardBudget, Consumer<Throwable> onFailure) {}
 
     private final FileDisk disk;
-    private final ThreadPoolExecutor diskPool;
+    private final StackedPool diskPool;
     private final NettyLoop loop;
     private final List<EventLoopGroup> loops = new ArrayList<>();
     private final CompletableFuture<Node> node = new CompletableFuture<>();
@@ -138,7 +138,7 @@ public final class RunningNode implements AutoCloseable {
         long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(5);
         do {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
-        } while (diskPool.getCompletedTaskCount() < diskPool.getTaskCount() && System.nanoTime() - deadlineNanos < 0);
+        } while (!diskPool.isIdle() && System.nanoTime() - deadlineNanos < 0);
     }
 
     private EventLoopGroup own(EventLoopGroup group) {

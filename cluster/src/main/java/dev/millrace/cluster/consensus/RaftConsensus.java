@@ -142,11 +142,7 @@ public final class RaftConsensus implements Consensus {
 
     @Override
     public long uncommittedEntries() {
-        if (voter == null || !voter.isVoting()) {
-            return 0;
-        }
-        ClusterKnowledge standing = voter.standing();
-        return standing.lastLogIndex() - standing.commitIndex();
+        return voter != null && voter.isVoting() ? voter.uncommittedEntries() : 0;
     }
 
     @Override

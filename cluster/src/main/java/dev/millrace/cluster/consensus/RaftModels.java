@@ -10,6 +10,7 @@ import io.microraft.model.log.SnapshotChunk;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.persistence.RestoredRaftState;
 import io.microraft.report.RaftGroupMembers;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -171,7 +172,11 @@ final class RaftModels {
     }
 
     private static List<LogEntry> logEntries(List<Entry> entries) {
-        return entries.stream().map(RaftModels::logEntry).toList();
+        List<LogEntry> converted = new ArrayList<>(entries.size());
+        for (Entry entry : entries) {
+            converted.add(logEntry(entry));
+        }
+        return converted;
     }
 
     private static LogEntry logEntry(Entry entry) {

@@ -14,6 +14,7 @@ import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.log.RaftLog;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.BaseLogEntry;
+import io.microraft.report.RaftGroupMembers;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -48,6 +49,17 @@ final class Voter {
             ReplicatedState state,
             Tuning tuning) {}
 
+    /** The library's members in our own terms, which every tick asks for several times. */
+    private record Members(RaftGroupMembers source, Roster roster, List<String> voterAddresses) {
+        static Members of(RaftGroupMembers source, @Nullable Members last) {
+            if (last != null && last.source.equals(source)) {
+                return last;
+            }
+            Roster roster = RaftModels.roster(source);
+            return new Members(source, roster, roster.voterAddresses());
+        }
+    }
+
     private final Host host;
     private final ClusterKnowledge cluster;
     private final Seat seat;
@@ -65,6 +77,8 @@ final class Voter {
     private final SnapshotFetcher fetcher;
     private @Nullable Leadership leadership;
     private @Nullable String announcedLeader;
+    private @Nullable Members committed;
+    private @Nullable Members latest;
     private long beats;
     private boolean warnedOfLoss;
 
@@ -150,7 +164,7 @@ final class Voter {
     }
 
     List<String> voters() {
-        return RaftModels.roster(raft().committedGroupMembers()).voterAddresses();
+        return committed().voterAddresses();
     }
 
     ClusterKnowledge standing() {
@@ -163,8 +177,22 @@ final class Voter {
                 last.getTerm(),
                 last.getIndex(),
                 raft.commitIndex(),
-                RaftModels.roster(raft.committedGroupMembers()),
-                RaftModels.roster(raft.effectiveGroupMembers()));
+                committed().roster(),
+                latest().roster());
+    }
+
+    long uncommittedEntries() {
+        return raft().log().lastLogOrSnapshotIndex() - raft().commitIndex();
+    }
+
+    private Members committed() {
+        committed = Members.of(raft().committedGroupMembers(), committed);
+        return committed;
+    }
+
+    private Members latest() {
+        latest = Members.of(raft().effectiveGroupMembers(), latest);
+        return latest;
     }
 
     List<String> possibleMembers() {
@@ -195,8 +223,11 @@ final class Voter {
             return false;
         }
         if (envelope.body() instanceof RaftEnvelope.Append append) {
-            return overrules(append.previousIndex(), append.previousTerm())
-                    || append.entries().stream().anyMatch(entry -> overrules(entry.index(), entry.term()));
+            boolean overrules = overrules(append.previousIndex(), append.previousTerm());
+            for (Entry entry : append.entries()) {
+                overrules = overrules || overrules(entry.index(), entry.term());
+            }
+            return overrules;
         }
         return envelope.body() instanceof RaftEnvelope.SnapshotOffer offer
                 && overrules(offer.snapshot().index(), offer.snapshot().term());

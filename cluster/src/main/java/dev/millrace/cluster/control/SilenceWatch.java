@@ -168,6 +168,9 @@ final class SilenceWatch {
 
     /** The rows are taken to be waiting until the next report says otherwise, or is overdue. */
     private long longestUntoldMs() {
+        if (untoldMs.isEmpty()) {
+            return 0;
+        }
         untoldMs.keySet().removeIf(address -> reports.silenceMs(address) > reportPeriodMs + Patience.MOST_MS);
         return untoldMs.entrySet().stream()
                 .mapToLong(node -> node.getValue() + reports.silenceMs(node.getKey()))

@@ -6,6 +6,7 @@ import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.engine.MegaGraph;
+import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
@@ -92,7 +93,12 @@ final class FoldWorker {
     }
 
     boolean hasPartialsEndingBy(long time) {
-        return !openEnds.isEmpty() && openEnds.longStream().anyMatch(end -> end <= time);
+        for (LongIterator ends = openEnds.iterator(); ends.hasNext(); ) {
+            if (ends.nextLong() <= time) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Call before the task's first step. */

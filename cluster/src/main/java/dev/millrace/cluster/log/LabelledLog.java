@@ -404,7 +404,11 @@ final class LabelledLog {
 
     /** One with a negative key only describes a record that the others name. */
     private static int spansOf(Label label) {
-        return (int) label.spans().stream().filter(span -> span.key() >= 0).count();
+        int count = 0;
+        for (Label.Span span : label.spans()) {
+            count += span.key() >= 0 ? 1 : 0;
+        }
+        return count;
     }
 
     private void seal() {

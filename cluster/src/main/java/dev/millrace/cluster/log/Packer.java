@@ -103,7 +103,8 @@ final class Packer {
             roundComing = true;
             long waitMs = nextRoundMs - clock.steadyMs();
             if (waitMs > 0) {
-                loop.schedule(waitMs, this::sendRound);
+                // Behind the requests that have yet to wake the loop, so that they are in it.
+                loop.schedule(waitMs, () -> loop.execute(this::sendRound));
             } else {
                 loop.execute(this::sendRound);
             }
@@ -153,10 +154,14 @@ final class Packer {
 
     /** Its callbacks keep no parcel, so that the bodies of the requests can be collected young. */
     private void send(OpenBatch batch) {
-        List<ParsedRequest.Answer> answers =
-                batch.parcels.stream().map(ParsedRequest::answer).toList();
-        List<Submission.Request> requests =
-                batch.parcels.stream().map(ParsedRequest::request).toList();
+        List<ParsedRequest.Answer> answers = new ArrayList<>(batch.parcels.size());
+        List<Submission.Request> requests = new ArrayList<>(batch.parcels.size());
+        boolean followsOthers = false;
+        for (ParsedRequest parcel : batch.parcels) {
+            answers.add(parcel.answer());
+            requests.add(parcel.request());
+            followsOthers |= followsAnother(parcel.request());
+        }
         Consumer<MillraceException> failAll = error -> answers.forEach(answer -> answer.fail(error));
         Member self = ticks.self();
         if (self == null) {
@@ -168,7 +173,7 @@ final class Packer {
         int schemaVersion = batch.stream.schema().version();
         long deadline = ticks.view().time() + DEADLINE_MS;
         Function<Submission.SyncedBatch, Submission> withStamps = stampsOf(batch);
-        SubmissionOrder.Slot slot = order.add(streamId, requests.stream().anyMatch(Packer::followsAnother));
+        SubmissionOrder.Slot slot = order.add(streamId, followsOthers);
         copier.copy(
                 ticks.view().member(self.id()),
                 new Copy(id, batch.stream.id(), batch.stream.retentionMs(), deadline, batch.joinRows()),

@@ -47,6 +47,9 @@ public final class Lookalikes {
 
     /** The view has the tick's changes so far, which are given. */
     public static void splitOff(List<Change> changes, ClusterView view, Consumer<Submission.Outgrown> split) {
+        if (changes.isEmpty()) {
+            return;
+        }
         ShardMap map = view.shardMap();
         List<QueryInfo> created = changes.stream()
                 .filter(Change.QueryCreated.class::isInstance)

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 public interface Loop extends Executor {
     Timer schedule(long delayMs, Runnable task);
 
-    /** As {@link #execute}, for a task that can wait a millisecond for others to share the cost of waking the loop. */
+    /** As {@link #execute}, for a task that can wait a few milliseconds for others to share the cost of waking the loop. */
     default void executeSoon(Runnable task) {
         execute(task);
     }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WorkQueue {
     private final Executor executor;
+    private final Executor sequels;
     private final Loop loop;
     private final Timings timings;
     private final Timings.Queue kind;
@@ -29,6 +30,7 @@ public final class WorkQueue {
         this.timings = timings;
         this.kind = kind;
         this.executor = executor;
+        this.sequels = executor instanceof Pool pool ? pool::executeNext : executor;
         this.loop = loop;
     }
 
@@ -71,7 +73,7 @@ public final class WorkQueue {
                 return;
             }
         }
-        awaitThread();
+        awaitThread(executor);
     }
 
     /** How many tasks have yet to give their result. */
@@ -93,11 +95,11 @@ public final class WorkQueue {
                 return;
             }
         }
-        awaitThread();
+        awaitThread(sequels);
     }
 
-    private void awaitThread() {
+    private void awaitThread(Executor line) {
         runnableAtNanos = timings.nowNanos();
-        executor.execute(runner);
+        line.execute(runner);
     }
 }

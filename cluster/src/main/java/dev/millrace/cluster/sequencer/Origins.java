@@ -48,7 +48,12 @@ final class Origins {
     }
 
     boolean areCurrent(int[] incarnations) {
-        return Arrays.stream(incarnations).allMatch(byIncarnation::containsKey);
+        for (int incarnation : incarnations) {
+            if (!byIncarnation.containsKey(incarnation)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     boolean isNew(Envelope envelope) {

@@ -68,6 +68,8 @@ public final class TableHost implements Ticks.Listener, TableSource {
     public void onTick(Tick tick) {
         if (!tick.changes().isEmpty()) {
             followCatalog();
+        } else if (replicas.isEmpty()) {
+            return;
         }
         replicas.values().forEach(TableReplica::run);
         measure();

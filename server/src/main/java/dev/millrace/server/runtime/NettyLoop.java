@@ -13,7 +13,11 @@ import java.util.function.Consumer;
 /** The node's loop on a Netty event loop. Tasks run in short turns, so that sockets and timers are never starved. */
 public final class NettyLoop implements Loop {
     private static final long TURN_NANOS = 1_000_000;
-    private static final long POLL_GAP_MS = 1;
+
+    /** Records wait for their round anyway, and a round first takes in all that has come. */
+    private static final long POLL_GAP_MS = 3;
+
+    private static final long AHEAD_POLL_GAP_MS = 1;
 
     private final EventLoop thread;
     private final Consumer<Throwable> onFailure;
@@ -21,7 +25,8 @@ public final class NettyLoop implements Loop {
     private final Queue<Runnable> tasksAhead = new ConcurrentLinkedQueue<>();
     private final Loop ahead = new Ahead();
     private final AtomicBoolean turnComing = new AtomicBoolean();
-    private final AtomicBoolean polling = new AtomicBoolean();
+    private final Polling polling = new Polling(POLL_GAP_MS);
+    private final Polling pollingAhead = new Polling(AHEAD_POLL_GAP_MS);
 
     /** Whatever escapes a task goes to {@code onFailure}, where Netty would log it and carry on. */
     public NettyLoop(EventLoop thread, Consumer<Throwable> onFailure) {
@@ -43,7 +48,7 @@ public final class NettyLoop implements Loop {
     @Override
     public void executeSoon(Runnable task) {
         tasks.add(task);
-        askForPoll();
+        polling.onTask();
     }
 
     @Override
@@ -79,25 +84,8 @@ public final class NettyLoop implements Loop {
         }
     }
 
-    private void askForPoll() {
-        if (!polling.get() && polling.compareAndSet(false, true)) {
-            thread.execute(this::poll);
-        }
-    }
-
     private boolean hasTasks() {
         return !tasks.isEmpty() || !tasksAhead.isEmpty();
-    }
-
-    private void poll() {
-        if (!hasTasks()) {
-            polling.set(false);
-        } else {
-            schedule(POLL_GAP_MS, this::poll);
-        }
-        if (hasTasks()) {
-            askForTurn();
-        }
     }
 
     private void takeTurn() {
@@ -119,6 +107,38 @@ public final class NettyLoop implements Loop {
         }
     }
 
+    /** It goes on until a whole gap has passed with no task, even if other turns have taken those that came. */
+    private final class Polling {
+        private final long gapMs;
+        private final AtomicBoolean isOn = new AtomicBoolean();
+        private volatile boolean hasHadTask;
+
+        Polling(long gapMs) {
+            this.gapMs = gapMs;
+        }
+
+        void onTask() {
+            if (!hasHadTask) {
+                hasHadTask = true;
+            }
+            if (!isOn.get() && isOn.compareAndSet(false, true)) {
+                thread.execute(this::poll);
+            }
+        }
+
+        private void poll() {
+            if (hasHadTask) {
+                hasHadTask = false;
+                schedule(gapMs, this::poll);
+            } else {
+                isOn.set(false);
+            }
+            if (hasTasks()) {
+                askForTurn();
+            }
+        }
+    }
+
     private final class Ahead implements Loop {
         @Override
         public void execute(Runnable task) {
@@ -129,7 +149,7 @@ public final class NettyLoop implements Loop {
         @Override
         public void executeSoon(Runnable task) {
             tasksAhead.add(task);
-            askForPoll();
+            pollingAhead.onTask();
         }
 
         @Override

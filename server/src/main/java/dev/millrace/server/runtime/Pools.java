@@ -1,11 +1,9 @@
 package dev.millrace.server.runtime;
 
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
@@ -14,7 +12,7 @@ public final class Pools {
     private Pools() {}
 
     /** The queue has no limit of its own, because each work queue has at most one task in it. */
-    public static ThreadPoolExecutor newPool(String name, int threads, Consumer<Throwable> onFailure) {
+    public static StackedPool newPool(String name, int threads, Consumer<Throwable> onFailure) {
         return newPool(name, threads, () -> {}, onFailure);
     }
 
@@ -29,11 +27,8 @@ public final class Pools {
         return Executors.newCachedThreadPool(threadsOf(name, LowPriority::applyToThisThread, onFailure));
     }
 
-    private static ThreadPoolExecutor newPool(String name, int threads, Runnable setUp, Consumer<Throwable> onFailure) {
-        ThreadPoolExecutor pool = new ThreadPoolExecutor(
-                threads, threads, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), threadsOf(name, setUp, onFailure));
-        pool.allowCoreThreadTimeOut(true);
-        return pool;
+    private static StackedPool newPool(String name, int threads, Runnable setUp, Consumer<Throwable> onFailure) {
+        return new StackedPool(threads, Duration.ofMinutes(1), threadsOf(name, setUp, onFailure));
     }
 
     private static ThreadFactory threadsOf(String name, Runnable setUp, Consumer<Throwable> onFailure) {
