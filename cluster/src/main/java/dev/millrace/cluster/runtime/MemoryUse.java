@@ -1,7 +1,7 @@
 package dev.millrace.cluster.runtime;
 
 /**
- * What a node spends its heap on, each with the most that it may take in percent. Work in flight has 45% in all, and
+ * What a node spends its heap on, each with the most that it may take in percent. Work in flight has 43% in all, and
  * state has {@value #STATE_PERCENT}% between its uses. The rest is the collector's.
  */
 public enum MemoryUse {
@@ -28,10 +28,8 @@ public enum MemoryUse {
     RESULTS(5),
     /** Results on their way to subscribers. */
     SUBSCRIBERS(2),
-    /** Replies that await their readers, and what they keep from being freed. */
+    /** Replies that await their readers, and what they keep from being freed. Sinks' posts may have a third. */
     REPLIES(3),
-    /** Sinks' posts that await their answers. */
-    SINKS(2),
 
     CATALOG(25, true),
     TABLES(25, true),

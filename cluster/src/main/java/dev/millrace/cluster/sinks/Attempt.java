@@ -1,7 +1,6 @@
 package dev.millrace.cluster.sinks;
 
 import dev.millrace.cluster.delivery.ResultLine;
-import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.Parcel;
@@ -40,12 +39,12 @@ final class Attempt {
     private final SinkFeed feed = new SinkFeed(this::proceed);
     private final ParcelCutter cutter;
     private final @Nullable Paging paging;
-    private final MemoryAccount.Share.Holding memory;
 
     /** How far the receiver has acknowledged, which the log may not know yet. */
     private SinkPosition position;
 
     private long movedAt;
+    private long heldBytes;
     private boolean owesMove;
     private boolean cutterHasLines;
     private boolean refreshHasTurn;
@@ -65,7 +64,6 @@ final class Attempt {
         paging = sink.givesAlerts() && sink.progress().parcel() == null
                 ? new Paging(context, sink, this::proceed)
                 : null;
-        memory = context.memory().newHolding();
     }
 
     void start() {
@@ -94,7 +92,7 @@ final class Attempt {
     void close() {
         closed = true;
         feed.close();
-        memory.resize(0);
+        hold(0);
     }
 
     /** Begins the next step, if one is due. */
@@ -289,7 +287,12 @@ final class Attempt {
     }
 
     private void charge(int bodyBytes) {
-        memory.resize(bodyBytes + cutter.heldBytes() + (paging == null ? 0 : paging.heldBytes()));
+        hold(bodyBytes + cutter.heldBytes() + (paging == null ? 0 : paging.heldBytes()));
+    }
+
+    private void hold(long bytes) {
+        context.memory().take(bytes - heldBytes);
+        heldBytes = bytes;
     }
 
     private void failToRead(MillraceException error) {

@@ -1,7 +1,6 @@
 package dev.millrace.cluster.sinks;
 
 import dev.millrace.cluster.delivery.ResultLine;
-import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.view.Parcel;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.Sink;
@@ -39,7 +38,7 @@ final class ParcelCutter {
     }
 
     private final Sink sink;
-    private final MemoryAccount.Share memory;
+    private final PostRoom memory;
     /** The parcel to make again, if that is its job. */
     private final @Nullable Parcel earlier;
 
@@ -72,7 +71,7 @@ final class ParcelCutter {
     }
 
     /** The lines must follow the position. */
-    ParcelCutter(Sink sink, SinkPosition position, @Nullable Parcel earlier, MemoryAccount.Share memory) {
+    ParcelCutter(Sink sink, SinkPosition position, @Nullable Parcel earlier, PostRoom memory) {
         this.sink = sink;
         this.position = position;
         this.earlier = earlier;

@@ -4,8 +4,6 @@ import dev.millrace.cluster.alarms.RaisedAlarms;
 import dev.millrace.cluster.delivery.Delivery;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
-import dev.millrace.cluster.runtime.MemoryAccount;
-import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Pulse;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.ticks.Ticks;
@@ -44,7 +42,7 @@ public final class SinkHost implements Ticks.Listener {
             RaisedAlarms alarms,
             Receivers receivers,
             WorkQueue queue,
-            MemoryAccount.Share memory) {
+            PostRoom memory) {
         ClusterView view() {
             return ticks.view();
         }
@@ -91,7 +89,7 @@ public final class SinkHost implements Ticks.Listener {
                 alarms,
                 counted,
                 environment.newCpuQueue(),
-                environment.memory().share(MemoryUse.SINKS));
+                new PostRoom(environment.memory()));
         review = new Pulse(environment.loop(), REVIEW_MS, this::review);
     }
 
