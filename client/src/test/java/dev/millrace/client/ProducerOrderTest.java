@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.client.FakeNode.Received;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import java.time.Instant;
@@ -121,6 +122,29 @@ class ProducerOrderTest {
             assertThat(again.sequence()).isEqualTo(2);
             assertThat(again.header(AFTER)).isEqualTo("0");
         }
+    }
+
+    @Test
+    void thoseBehindAnAbandonedRequestShareItsRefusalAndAreNotFollowed() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(1)) {
+            Producer producer = cluster.client.producer("s", ORDERED.withRetryOnRefusal(false));
+            List<CompletableFuture<Ack>> acks = send(producer, 4);
+            List<Received> first = take(cluster, 4);
+            first.get(1).refuse(ErrorCode.OVERLOADED);
+            assertThat(codeOf(acks.get(1))).isEqualTo(ErrorCode.OVERLOADED);
+
+            send(producer, 1);
+            assertThat(cluster.next().header(AFTER)).isEqualTo("0");
+            for (int follower = 2; follower < 4; follower++) {
+                first.get(follower).refuse(ErrorCode.OUT_OF_ORDER);
+                assertThat(codeOf(acks.get(follower))).isEqualTo(ErrorCode.OVERLOADED);
+            }
+        }
+    }
+
+    private static ErrorCode codeOf(CompletableFuture<Ack> failed) throws Exception {
+        return failed.handle((ack, failure) -> ((MillraceException) failure).code())
+                .get();
     }
 
     @Test

@@ -204,7 +204,8 @@ final class Call {
     }
 
     /** @param lead the predecessor's attempt that the refused one followed */
-    private void onRefused(Node node, Refusal refusal, @Nullable Attempt lead) {
+    private void onRefused(Attempt attempt, Refusal refusal, @Nullable Attempt lead) {
+        Node node = attempt.node;
         lastProblem = node.url() + ": " + refusal.error().getMessage();
         if (!refusal.retryable() && request.number() == null) {
             fail(refusal.error());
@@ -216,7 +217,7 @@ final class Call {
             falseLead = lead;
             onTimer();
         } else if (refusal.isBackpressure()) {
-            onBackpressure(refusal.error());
+            onBackpressure(attempt, refusal.error());
         } else {
             // A node calls a request with no number retryable only if it applied nothing.
             mayBeApplied |= request.number() != null && refusal.error().leavesDoubt();
@@ -235,9 +236,12 @@ final class Call {
     }
 
     /** A 429 says that nothing was applied, which the caller may be told only if it holds for every attempt. */
-    private void onBackpressure(MillraceException refusal) {
+    private void onBackpressure(Attempt attempt, MillraceException refusal) {
         long waitMs = refusal.retryAfterMs() + Dispatcher.backoffMs(failures++);
         if (open.isEmpty() && !mayBeApplied && (!policy.retriesRefusals() || waitMs >= remainingMs())) {
+            if (!policy.retriesRefusals()) {
+                abandonFollowersOf(attempt, refusal);
+            }
             fail(refusal);
             return;
         }
@@ -248,6 +252,20 @@ final class Call {
             endTurn();
         }
         wakeIn(waitMs);
+    }
+
+    /**
+     * Those that were sent behind an abandoned request cannot get in. Sending them again would add to the overload, so they share its
+     * refusal. They leave the chain at once, or every new request would follow one of them.
+     */
+    private void abandonFollowersOf(Attempt refused, MillraceException refusal) {
+        Call next = link == null ? null : link.next();
+        if (next != null && !next.mayBeApplied && next.open.size() == 1 && next.open.get(0).lead == refused) {
+            next.finalRefusal = refusal;
+            next.abandonFollowersOf(next.open.get(0), refusal);
+            Objects.requireNonNull(next.link).leave();
+            next.link = null;
+        }
     }
 
     private long remainingMs() {
@@ -313,7 +331,7 @@ final class Call {
             if (httpStatus == 200) {
                 onServed(replyBody);
             } else if (!reply.isDone()) {
-                onRefused(node, Refusal.of(node, httpStatus, replyBody), followed);
+                onRefused(this, Refusal.of(node, httpStatus, replyBody), followed);
             }
         }
 

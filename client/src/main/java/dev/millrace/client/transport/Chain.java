@@ -31,10 +31,16 @@ final class Chain {
             return entry == null ? null : entry.getValue();
         }
 
-        void wakeNext() {
+        @Nullable
+        Call next() {
             Map.Entry<Long, Call> entry = callsBySequence.higherEntry(sequence);
-            if (entry != null) {
-                entry.getValue().onPredecessorChanged();
+            return entry == null ? null : entry.getValue();
+        }
+
+        void wakeNext() {
+            Call next = next();
+            if (next != null) {
+                next.onPredecessorChanged();
             }
         }
 

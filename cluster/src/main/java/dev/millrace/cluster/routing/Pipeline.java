@@ -4,6 +4,7 @@ import dev.millrace.cluster.log.Turn;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.records.Ack;
+import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.ProducerNumber;
 import java.util.ArrayList;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class Pipeline {
     /** Requests come on separate connections, and pass each other by less than this. */
     private static final long ARRIVAL_PATIENCE_MS = 100;
+
+    /** In an overload a refusal may wait this long behind earlier replies on its connection, and more requests follow the refused one meanwhile. */
+    private static final long REFUSAL_UNHEARD_MS = 1000;
 
     private static final long NONE = -1;
 
@@ -49,6 +53,7 @@ final class Pipeline {
     private long lastRefused = NONE;
 
     private long refusedAtMs;
+    private boolean wasLastShed;
 
     Pipeline(Clock clock, Loop loop) {
         this.clock = clock;
@@ -65,7 +70,7 @@ final class Pipeline {
         if (follower != null) {
             follower.accept(place);
         }
-        loop.whenDone(reply, (ack, failure) -> place.onAnswered(failure == null));
+        loop.whenDone(reply, (ack, failure) -> place.onAnswered(failure));
         return place;
     }
 
@@ -91,13 +96,18 @@ final class Pipeline {
         private boolean isRefused;
         private boolean followsRefusal;
 
+        /** It was refused for an overload, or for following one that was. */
+        private boolean isShed;
+
         private Place(ProducerNumber number) {
             this.number = number;
             long after = number.after().orElse(NONE);
             if (after > highestAcknowledged) {
                 before = places.get(after);
-                followsRefusal =
-                        before == null && after == lastRefused && clock.steadyMs() - refusedAtMs < ARRIVAL_PATIENCE_MS;
+                followsRefusal = before == null
+                        && after == lastRefused
+                        && clock.steadyMs() - refusedAtMs < (wasLastShed ? REFUSAL_UNHEARD_MS : ARRIVAL_PATIENCE_MS);
+                isShed = followsRefusal && wasLastShed;
             }
         }
 
@@ -172,7 +182,10 @@ final class Pipeline {
             }
         }
 
-        private void onAnswered(boolean isAcknowledged) {
+        private void onAnswered(@Nullable Throwable failure) {
+            boolean isAcknowledged = failure == null;
+            isShed |= (before != null && before.isShed)
+                    || (failure instanceof MillraceException refusal && refusal.code() == ErrorCode.OVERLOADED);
             boolean wasNewest = equals(places.get(number.sequence()));
             places = wasNewest ? without(places, number.sequence()) : places;
             if (isAcknowledged) {
@@ -180,6 +193,7 @@ final class Pipeline {
             } else if (wasNewest) {
                 lastRefused = number.sequence();
                 refusedAtMs = clock.steadyMs();
+                wasLastShed = isShed;
             }
             isRefused = !isAcknowledged;
             before = null;
