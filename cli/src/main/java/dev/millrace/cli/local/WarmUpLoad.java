@@ -1,10 +1,14 @@
 package dev.millrace.cli.local;
 
+import static dev.millrace.cli.local.WarmUpQueries.AREAS;
+import static dev.millrace.cli.local.WarmUpQueries.SITES;
+import static dev.millrace.cli.local.WarmUpQueries.ZONES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.client.Cursor;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.client.Producer;
+import dev.millrace.client.ProducerOptions;
 import dev.millrace.client.Subscription;
 import dev.millrace.records.Schema;
 import dev.millrace.records.text.RecordFormat;
@@ -16,24 +20,18 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Made-up queries and records of the commonest kinds. The compiler goes by how often code runs, so requests are many and small, and the
+ * Made-up producers and subscribers for {@link WarmUpQueries}. The compiler goes by how often code runs, so requests are many and small, and the
  * load is light enough to leave it most of the CPU.
  */
 final class WarmUpLoad {
     private static final List<String> COLUMNS = List.of("id", "site", "area", "zone", "amount", "level", "name");
-    private static final String STREAM = """
-            CREATE STREAM s (id BIGINT, site INT, area INT, zone INT, amount DOUBLE, level DOUBLE, name VARCHAR)
-            WITH (retention = '2 seconds')""";
-
-    private static final int ZONES = 8;
-    private static final int AREAS = 100;
-    private static final int SITES = 500;
     private static final int IDS = 50_000;
     private static final int PRODUCERS = 96;
+    private static final int GATEWAY_CONNECTIONS = 4;
+    private static final int NEW_GATEWAYS_IN_ROUND = 2;
     private static final int SUBSCRIBERS = 24;
     private static final int MOST_ROWS = 200;
     /** Without bursts of large requests, the first real one would throw away the compiled code of the whole way in. */
@@ -48,48 +46,6 @@ final class WarmUpLoad {
 
     /** Code that was compiled without them would be thrown away at the first real fault, just when it is needed most. */
     private static final int ROUNDS_BETWEEN_FAULTS = 80;
-
-    /** Each has a key of its own in place of the #, and a bound in place of the ?. */
-    private record Kind(int count, int keys, String sql) {}
-
-    private static final List<Kind> KINDS = List.of(
-            new Kind(400, SITES, "AVG(amount) AS a FROM " + hop("1", "3") + " WHERE site = # GROUP BY window_end"),
-            new Kind(200, SITES, "AVG(level) AS a FROM " + hop("0.2", "1") + " WHERE site = # GROUP BY window_end"),
-            new Kind(300, SITES, "id, level FROM s WHERE site = # AND level < ?"),
-            new Kind(
-                    100,
-                    AREAS,
-                    "site, SUM(amount) AS a FROM " + hop("1", "1") + " WHERE area = # GROUP BY window_end, site"),
-            new Kind(
-                    100,
-                    AREAS,
-                    "AVG(level) AS a FROM " + hop("0.2", "2")
-                            + " WHERE area = # GROUP BY window_end HAVING AVG(level) < ? + 490"),
-            new Kind(
-                    20,
-                    ZONES,
-                    "site, COUNT(*) AS n, MAX(amount) AS a FROM " + hop("1", "2")
-                            + " WHERE zone = # AND amount > ? GROUP BY window_end, site"),
-            new Kind(
-                    2,
-                    ZONES,
-                    "id, SUM(amount) AS a FROM " + hop("1", "1")
-                            + " WHERE zone = # GROUP BY window_end, id HAVING SUM(amount) > 300"),
-            new Kind(
-                    20,
-                    AREAS,
-                    "name, MIN(level) AS a FROM " + hop("0.4", "2")
-                            + " WHERE name LIKE 'area/#/%' GROUP BY window_end, name"),
-            new Kind(
-                    20,
-                    AREAS,
-                    "id, name, amount / level AS a FROM s WHERE amount BETWEEN # AND #.1 AND ABS(level - 500) < ?"),
-            new Kind(50, AREAS, "id FROM s WHERE POWER(amount - #, 2) + (level - ?) * 0.5 < 0.1"),
-            new Kind(50, SITES, "id FROM s WHERE id BETWEEN #00 AND #99 AND level + amount < ?"),
-            new Kind(
-                    20,
-                    SITES,
-                    "id FROM s WHERE (name LIKE '%/#' OR name LIKE '%/#/%' OR area IN (#, -1)) AND level < ?"));
 
     private record Body(Bytes bytes, RecordFormat format) {}
 
@@ -113,7 +69,7 @@ final class WarmUpLoad {
     private final MillraceClient client;
     private final Runnable fault;
     private final SplittableRandom random = new SplittableRandom(1);
-    private int queryCount;
+    private final WarmUpQueries queries = new WarmUpQueries();
 
     WarmUpLoad(MillraceClient client, Runnable fault) {
         this.client = client;
@@ -121,18 +77,17 @@ final class WarmUpLoad {
     }
 
     void runWhile(BooleanSupplier goesOn) {
-        client.sql(STREAM);
-        client.sql(KINDS.stream()
-                .flatMap(kind -> IntStream.range(0, kind.count()).mapToObj(unused -> create(kind)))
-                .collect(Collectors.joining(";")));
-        int standing = queryCount;
+        queries.first().forEach(client::sql);
+        int standing = queries.count();
         Deque<Subscription> subscriptions = new ArrayDeque<>();
         Schema schema = client.schema("s");
         List<Sender> senders = new ArrayList<>();
         while (senders.size() < PRODUCERS) {
             int rows = 1 + (int) (MOST_ROWS * Math.pow(random.nextDouble(), 6));
-            senders.add(new Sender(client.producer("s"), body(senders.size(), rows, schema)));
+            senders.add(newGateway(body(senders.size(), rows, schema)));
         }
+        Producer timed = client.producer("timed");
+        CompletableFuture<?> lastTimed = CompletableFuture.completedFuture(null);
         List<Sender> bursters = new ArrayList<>();
         for (int round = 0, turn = 0; goesOn.getAsBoolean(); round++) {
             if (bursters.size() < BURST_PRODUCERS) {
@@ -140,6 +95,10 @@ final class WarmUpLoad {
             } else if (round % ROUNDS_BETWEEN_BURSTS == 0) {
                 bursters.forEach(Sender::sendIfIdle);
             }
+            if (lastTimed.isDone()) {
+                lastTimed = timed.send(timedRows(), RecordFormat.CSV);
+            }
+            random.ints(NEW_GATEWAYS_IN_ROUND, 0, senders.size()).forEach(index -> replaceIfIdle(senders, index));
             for (int send = 0; send < SENDS_IN_ROUND; send++) {
                 senders.get(random.nextInt(senders.size())).sendIfIdle();
             }
@@ -152,7 +111,7 @@ final class WarmUpLoad {
                 }
             }
             if (round % ROUNDS_BETWEEN_CHANGES == 0) {
-                client.sql("DROP QUERY q" + (queryCount - 1) + ";" + create(KINDS.get(random.nextInt(KINDS.size()))));
+                client.sql(queries.replaceLast());
             }
             if (round % ROUNDS_BETWEEN_FAULTS == ROUNDS_BETWEEN_FAULTS / 2) {
                 fault.run();
@@ -168,15 +127,28 @@ final class WarmUpLoad {
         return client.subscribe(cursors, window -> {});
     }
 
-    private static String hop(String slideS, String sizeS) {
-        return "HOP(s, accepted_at, INTERVAL '" + slideS + "' SECOND, INTERVAL '" + sizeS + "' SECOND)";
+    /** A row for each area, measured just now. */
+    private Bytes timedRows() {
+        StringBuilder csv = new StringBuilder("id,site,area,zone,amount,level,ts\n");
+        long nowMs = System.currentTimeMillis();
+        for (int area = 0; area < AREAS; area++) {
+            csv.append(random.nextInt(IDS) + "," + random.nextInt(4) + "," + area + ",1,1.5," + random.nextInt(1000)
+                    + "," + nowMs + "\n");
+        }
+        return Bytes.of(csv.toString().getBytes(UTF_8));
     }
 
-    private String create(Kind kind) {
-        return "CREATE QUERY q" + queryCount++ + " AS SELECT "
-                + kind.sql()
-                        .replace("#", Integer.toString(random.nextInt(kind.keys())))
-                        .replace("?", Double.toString(random.nextInt(200) / 10.0));
+    /** Real gateways each have connections of their own, and all open them in the first second. */
+    private Sender newGateway(Body body) {
+        return new Sender(client.producer("s", ProducerOptions.DEFAULTS.withOwnConnections(GATEWAY_CONNECTIONS)), body);
+    }
+
+    private void replaceIfIdle(List<Sender> senders, int index) {
+        Sender old = senders.get(index);
+        if (old.last.isDone()) {
+            old.producer.close();
+            senders.set(index, newGateway(old.body));
+        }
     }
 
     /** Most producers send binary rows of one zone. The others send text, or rows of any zone. */

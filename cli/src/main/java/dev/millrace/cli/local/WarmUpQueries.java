@@ -1,0 +1,128 @@
+package dev.millrace.cli.local;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Made-up definitions: many of the commonest kinds, and a few of the others, so that no real query is the first to load its code. */
+final class WarmUpQueries {
+    static final int ZONES = 8;
+    static final int AREAS = 100;
+    static final int SITES = 500;
+
+    private static final Pattern ANY_AGGREGATE = Pattern.compile("@");
+    private static final List<String> AGGREGATES = List.of(
+            "COUNT(*)",
+            "SUM(id)",
+            "MAX(id)",
+            "MIN(level)",
+            "AVG(amount * level)",
+            "STDDEV(amount)",
+            "LAST(level)",
+            "COUNT(DISTINCT zone)",
+            "SUM(CASE WHEN level > 500 THEN 1 ELSE 0 END)");
+
+    /** Each has a key of its own in place of the #, a bound in place of the ?, and an aggregate in place of each @. */
+    private record Kind(int count, int keys, String sql) {}
+
+    private static final List<Kind> KINDS = List.of(
+            new Kind(400, SITES, "AVG(amount) AS a FROM " + hop("1", "3") + " WHERE site = # GROUP BY window_end"),
+            new Kind(200, SITES, "AVG(level) AS a FROM " + hop("0.2", "1") + " WHERE site = # GROUP BY window_end"),
+            new Kind(300, SITES, "id, level FROM s WHERE site = # AND level < ?"),
+            new Kind(
+                    100,
+                    AREAS,
+                    "site, SUM(amount) AS a FROM " + hop("1", "1") + " WHERE area = # GROUP BY window_end, site"),
+            new Kind(
+                    100,
+                    AREAS,
+                    "AVG(level) AS a FROM " + hop("0.2", "2")
+                            + " WHERE area = # GROUP BY window_end HAVING AVG(level) < ? + 490"),
+            new Kind(
+                    20,
+                    ZONES,
+                    "site, COUNT(*) AS n, MAX(amount) AS a FROM " + hop("1", "2")
+                            + " WHERE zone = # AND amount > ? GROUP BY window_end, site"),
+            new Kind(
+                    2,
+                    ZONES,
+                    "id, SUM(amount) AS a FROM " + hop("1", "1")
+                            + " WHERE zone = # GROUP BY window_end, id HAVING SUM(amount) > 300"),
+            new Kind(
+                    20,
+                    AREAS,
+                    "name, MIN(level) AS a FROM " + hop("0.4", "2")
+                            + " WHERE name LIKE 'area/#/%' GROUP BY window_end, name"),
+            new Kind(
+                    20,
+                    AREAS,
+                    "id, name, amount / level AS a FROM s WHERE amount BETWEEN # AND #.1 AND ABS(level - 500) < ?"),
+            new Kind(50, AREAS, "id FROM s WHERE POWER(amount - #, 2) + (level - ?) * 0.5 < 0.1"),
+            new Kind(50, SITES, "id FROM s WHERE id BETWEEN #00 AND #99 AND level + amount < ?"),
+            new Kind(
+                    20,
+                    SITES,
+                    "id FROM s WHERE (name LIKE '%/#' OR name LIKE '%/#/%' OR area IN (#, -1)) AND level < ?"),
+            new Kind(
+                    60,
+                    AREAS,
+                    "@ AS a, @ AS b FROM " + hop("1", "5") + " WHERE area = # AND level > ? GROUP BY window_end"),
+            new Kind(
+                    30,
+                    AREAS,
+                    "site, @ AS a, @ AS b FROM " + hop("0.2", "1")
+                            + " WHERE area IN (#, 1#) GROUP BY window_end, site"),
+            new Kind(
+                    10,
+                    AREAS,
+                    "name, zone, @ AS a FROM " + hop("1", "2")
+                            + " WHERE area = # GROUP BY window_end, name, zone ORDER BY a DESC LIMIT 3"),
+            new Kind(
+                    40,
+                    AREAS,
+                    "site, @ AS a FROM HOP(timed, ts, INTERVAL '1' SECOND, INTERVAL '2' SECOND) WHERE area = # GROUP BY window_end, site"),
+            new Kind(20, SITES, "id, owner FROM s JOIN sites USING (site) WHERE owner = 'owner #' AND level < ?"));
+
+    private final SplittableRandom random = new SplittableRandom(2);
+    private int count;
+
+    /** The stream is named s, and the queries q0 and up. */
+    List<String> first() {
+        return List.of(
+                """
+                CREATE STREAM s (id BIGINT, site INT, area INT, zone INT, amount DOUBLE, level DOUBLE, name VARCHAR) WITH (retention = '2 seconds');
+                CREATE STREAM timed (id BIGINT, site INT, area INT, zone INT, amount DOUBLE, level DOUBLE, ts TIMESTAMP,
+                  WATERMARK FOR ts AS accepted_at - INTERVAL '1' SECOND) WITH (retention = '2 seconds');
+                CREATE TABLE sites (site INT PRIMARY KEY, owner VARCHAR);
+                CREATE ALARM low ON s PER site WHERE area = 1 RAISE WHEN level < 300 CLEAR WHEN level > 700""",
+                IntStream.range(0, SITES)
+                        .mapToObj(site -> "(" + site + ", 'owner " + site + "')")
+                        .collect(Collectors.joining(",", "INSERT INTO sites VALUES ", "")),
+                KINDS.stream()
+                        .flatMap(kind -> IntStream.range(0, kind.count()).mapToObj(unused -> create(kind)))
+                        .collect(Collectors.joining(";")));
+    }
+
+    int count() {
+        return count;
+    }
+
+    String replaceLast() {
+        return "DROP QUERY q" + (count - 1) + ";" + create(KINDS.get(random.nextInt(KINDS.size())));
+    }
+
+    private static String hop(String slideS, String sizeS) {
+        return "HOP(s, accepted_at, INTERVAL '" + slideS + "' SECOND, INTERVAL '" + sizeS + "' SECOND)";
+    }
+
+    private String create(Kind kind) {
+        return "CREATE QUERY q" + count++ + " AS SELECT "
+                + ANY_AGGREGATE
+                        .matcher(kind.sql())
+                        .replaceAll(unused -> AGGREGATES.get(random.nextInt(AGGREGATES.size())))
+                        .replace("#", Integer.toString(random.nextInt(kind.keys())))
+                        .replace("?", Double.toString(random.nextInt(200) / 10.0));
+    }
+}
