@@ -323,13 +323,20 @@ final class Voter {
         if (beats % (gate.isIntroduced() ? Peers.GREETING_GAP_MS / BEAT_MS : 2) == 0) {
             greet();
         }
-        if (applier.bytesSinceSnapshot() > MOST_BYTES_PER_SNAPSHOT) {
+        if (applier.bytesSinceSnapshot() > bytesPerSnapshot()) {
             takeSnapshot();
         }
         noticeLeader();
         beats++;
         // The jitter keeps voters that started together from standing together.
         executor.after(BEAT_MS - host.environment().random().nextLong(BEAT_MS / 5), this::beat);
+    }
+
+    /** Voters apply the same bytes, so with equal limits all would encode a snapshot at once. */
+    private long bytesPerSnapshot() {
+        List<String> voters = voters();
+        int place = Math.max(0, voters.indexOf(seat.address()));
+        return MOST_BYTES_PER_SNAPSHOT - MOST_BYTES_PER_SNAPSHOT / 4 * place / voters.size();
     }
 
     /** A voter that is adrift asks everybody. A leader reminds the founders that left, in case they were wiped. */

@@ -70,7 +70,8 @@ final class BatchSegments {
         return damaged.getAndSet(false);
     }
 
-    void writeAndSync(List<Copy> copies) {
+    /** Returns whether {@link #sealFull} is due. */
+    boolean writeAndSync(List<Copy> copies) {
         Set<LabelledLog> written = new LinkedHashSet<>();
         for (Copy copy : copies) {
             LabelledLog shelf = shelfFor(copy.retentionMs());
@@ -79,7 +80,16 @@ final class BatchSegments {
                     copy.rows());
             written.add(shelf);
         }
-        written.forEach(LabelledLog::commit);
+        boolean hasFilled = false;
+        for (LabelledLog shelf : written) {
+            shelf.commit();
+            hasFilled |= shelf.isActiveFull();
+        }
+        return hasFilled;
+    }
+
+    void sealFull() {
+        byRetention.values().forEach(LabelledLog::sealIfFull);
     }
 
     void saveMark(AuditMark mark) {

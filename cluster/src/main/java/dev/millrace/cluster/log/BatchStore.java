@@ -101,7 +101,7 @@ final class BatchStore {
             if (isFull()) {
                 then.accept(false);
             } else {
-                changeDisk(() -> segments.writeAndSync(copies), () -> then.accept(true));
+                changeDisk(() -> writeAndSync(copies), () -> then.accept(true));
             }
         });
     }
@@ -176,7 +176,7 @@ final class BatchStore {
         List<Write> group = waiting;
         waiting = new ArrayList<>();
         syncing = true;
-        changeDisk(() -> segments.writeAndSync(group.stream().map(Write::copy).toList()), () -> {
+        changeDisk(() -> writeAndSync(group.stream().map(Write::copy).toList()), () -> {
             syncing = false;
             syncWaiting();
             for (Write write : group) {
@@ -184,6 +184,13 @@ final class BatchStore {
                 write.then().accept(Copy.Verdict.SYNCED);
             }
         });
+    }
+
+    /** On the writer's queue. A full segment is sealed in a task of its own, so that the receipts go out first. */
+    private void writeAndSync(List<Copy> copies) {
+        if (segments.writeAndSync(copies)) {
+            writer.post(segments::sealFull);
+        }
     }
 
     private void changeDisk(Runnable change, Runnable then) {

@@ -172,7 +172,15 @@ final class LabelledLog {
             active.addAll(unsynced);
         }
         unsynced.clear();
-        if (log.activeBytes() >= SEGMENT_BYTES || activeSpans >= SEGMENT_SPANS) {
+    }
+
+    boolean isActiveFull() {
+        return log.activeBytes() >= SEGMENT_BYTES || activeSpans >= SEGMENT_SPANS;
+    }
+
+    /** Call it after a commit, and before the next append. It takes several syncs, which those who waited for the commit need not wait for. */
+    void sealIfFull() {
+        if (isActiveFull()) {
             seal();
         }
     }

@@ -41,6 +41,7 @@ final class TickArchive {
                 Label.around(Stream.concat(Stream.of(indexes), offsets), last.time()),
                 PAGES.encode(new TickPage(ticks)));
         archive.commit();
+        archive.sealIfFull();
     }
 
     /** The index and time of the tick here that was made last, or zeros. An earlier one of a lost end may have a higher index. */

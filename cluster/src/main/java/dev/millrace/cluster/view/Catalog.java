@@ -1,5 +1,6 @@
 package dev.millrace.cluster.view;
 
+import java.util.function.Supplier;
 import dev.millrace.engine.Twin;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.records.Invariants;
@@ -140,8 +141,18 @@ public final class Catalog {
 
     /** Those of {@link #queries}, and the expired lives that are remembered, in order of id. */
     public Stream<QueryInfo> rememberedQueries() {
-        return Stream.concat(expired.all().stream(), queries.values().stream())
-                .sorted(Comparator.comparingLong(QueryInfo::id));
+        return inOrderOfId(expired.all(), queries.values());
+    }
+
+    /** The same, for any thread to list later. It copies a few arrays, and looks at no query. */
+    Supplier<Stream<QueryInfo>> captureRememberedQueries() {
+        Collection<QueryInfo> expiredNow = List.copyOf(expired.all());
+        Collection<QueryInfo> keptNow = queries.clone().values();
+        return () -> inOrderOfId(expiredNow, keptNow);
+    }
+
+    private static Stream<QueryInfo> inOrderOfId(Collection<QueryInfo> some, Collection<QueryInfo> others) {
+        return Stream.concat(some.stream(), others.stream()).sorted(Comparator.comparingLong(QueryInfo::id));
     }
 
     /** It may have expired, or be a {@link Twin}. */

@@ -352,8 +352,7 @@ public final class ClusterView {
     }
 
     public Snapshot snapshot() {
-        List<Change> state = new ArrayList<>();
-        parts.forEach(part -> part.snapshot(state));
+        List<Change> state = new DeferredChanges(parts.stream().map(ViewPart::capture).toList());
         long[] offsets = catalog().streams().stream()
                 .mapToLong(stream -> nextOffset(stream.id()))
                 .toArray();

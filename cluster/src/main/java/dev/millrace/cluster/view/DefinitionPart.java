@@ -1,5 +1,8 @@
 package dev.millrace.cluster.view;
 
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import java.util.ArrayList;
 import dev.millrace.engine.time.Edition;
 import java.util.List;
 import java.util.Objects;
@@ -100,6 +103,20 @@ final class DefinitionPart implements ViewPart {
 
     @Override
     public void snapshot(List<Change> changes) {
+        capture().get().forEach(changes::add);
+    }
+
+    @Override
+    public Supplier<Stream<Change>> capture() {
+        List<Change> before = new ArrayList<>();
+        List<Change> after = new ArrayList<>();
+        addWhatQueriesNeed(before);
+        addWhatNeedsQueries(after);
+        Supplier<Stream<QueryInfo>> queries = catalog.captureRememberedQueries();
+        return () -> Stream.concat(Stream.concat(before.stream(), queries.get().map(Change.QueryCreated::new)), after.stream());
+    }
+
+    private void addWhatQueriesNeed(List<Change> changes) {
         catalog.running().skips().forEach(skip -> changes.add(new Change.TimeUncounted(skip)));
         tokens.all().forEach(token -> changes.add(new Change.TokenChanged(token)));
         for (StreamInfo stream : catalog.streams()) {
@@ -109,7 +126,9 @@ final class DefinitionPart implements ViewPart {
             }
         }
         catalog.tables().forEach(table -> changes.add(new Change.TableChanged(table)));
-        catalog.rememberedQueries().forEach(query -> changes.add(new Change.QueryCreated(query)));
+    }
+
+    private void addWhatNeedsQueries(List<Change> changes) {
         changes.add(catalog.expiredSnapshot());
         changes.addAll(catalog.stops());
         changes.addAll(catalog.readerEnds());

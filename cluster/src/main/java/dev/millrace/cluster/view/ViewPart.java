@@ -1,5 +1,8 @@
 package dev.millrace.cluster.view;
 
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import java.util.ArrayList;
 import java.util.List;
 
 /** One subject of the {@link ClusterView}. It is restored by clearing it, and applying the changes of a snapshot. */
@@ -9,6 +12,13 @@ interface ViewPart {
 
     /** Adds the changes that would bring a cleared part to this state. */
     void snapshot(List<Change> changes);
+
+    /** The same changes, to be listed later on any thread, whatever this part has become by then. */
+    default Supplier<Stream<Change>> capture() {
+        List<Change> changes = new ArrayList<>();
+        snapshot(changes);
+        return changes::stream;
+    }
 
     void clear();
 }

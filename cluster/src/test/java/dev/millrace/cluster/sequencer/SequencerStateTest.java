@@ -53,6 +53,19 @@ class SequencerStateTest {
     }
 
     @Test
+    void aSnapshotThatIsEncodedLaterHasTheQueriesOfItsOwnTime() {
+        define(query("kept", "kept"), query("dropped", "dropped"));
+        byte[] atOnce = SequencerState.Saved.CODEC.encode(state.snapshot()).toArray();
+        SequencerState.Saved unread = state.snapshot();
+
+        define(drop("dropped"), query("later", "later"));
+
+        assertThat(SequencerState.Saved.CODEC.encode(unread).toArray())
+                .isEqualTo(atOnce)
+                .isNotEqualTo(SequencerState.Saved.CODEC.encode(state.snapshot()).toArray());
+    }
+
+    @Test
     void aRequestIsAppliedWholeOrNotAtAll() {
         assertRefused(define(query("q", "one"), drop("absent")), ErrorCode.UNKNOWN_QUERY);
         assertThat(state.view().catalog().queries()).isEmpty();

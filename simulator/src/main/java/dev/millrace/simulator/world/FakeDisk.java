@@ -36,6 +36,7 @@ public final class FakeDisk {
     private long syncNanos = 500_000;
     private double nanosPerByte;
     private boolean ignoresSyncs;
+    private long syncCount;
     private boolean broken;
     private @Nullable Cellar cellar;
 
@@ -72,6 +73,10 @@ public final class FakeDisk {
     /** Moves what is synced out of the heap. No node can tell. Call it once. */
     public void setCellar(Cellar store) {
         cellar = store;
+    }
+
+    public long syncCount() {
+        return syncCount;
     }
 
     public List<String> paths() {
@@ -174,6 +179,7 @@ public final class FakeDisk {
     }
 
     void sync(FakeFile file) {
+        syncCount++;
         if (!ignoresSyncs) {
             file.sync();
         }

@@ -33,6 +33,22 @@ class IngestTest {
     }
 
     @Test
+    void aHolderSyncsTheCopiesOfARoundTogether() {
+        int rounds = 100;
+        long before = cluster.machine(0).disk().syncCount();
+
+        for (long ms = 0; ms < rounds * cluster.sequencer.view().tickPeriodMs(); ms++) {
+            List.of(0, 1, 2).forEach(node -> {
+                var unused = cluster.send(node, 1);
+            });
+            cluster.world.runFor(1);
+        }
+
+        assertThat(cluster.sequencer.batches()).hasSizeGreaterThan(3 * rounds * 9 / 10);
+        assertThat(cluster.machine(0).disk().syncCount() - before).isBetween(rounds * 9L / 10, rounds * 12L / 10);
+    }
+
+    @Test
     void aRepeatGetsTheFirstReplyAndTakesNoOffsets() {
         long[] values = cluster.newValues(5);
         ProducerNumber number = new ProducerNumber("meter", 0);

@@ -28,6 +28,7 @@ class LabelledLogTest {
         for (int number = 0; number < RECORDS; number++) {
             archive.append(new Label(List.of(new Label.Span(0, number, number)), number), contentOf(number));
             archive.commit();
+            archive.sealIfFull();
             if (number % RECORDS_IN_SEGMENT == RECORDS_IN_SEGMENT - 1) {
                 archive.sealIfFirst(label -> true);
             }
@@ -48,6 +49,7 @@ class LabelledLogTest {
                 archive.append(new Label(List.of(new Label.Span(0, number, number)), number), contentOf(number));
             }
             archive.commit();
+            archive.sealIfFull();
             archive.sealIfFirst(label -> true);
         }
         List<LabelledLog.Entry> found = new ArrayList<>();
