@@ -489,10 +489,12 @@ public final class Catalog {
     }
 
     private void remove(long queryId) {
-        queryIdsByStream.computeIfPresent(
-                queries.get(queryId).registration().streamId(),
-                (id, ids) -> ids.remove(queryId) && ids.isEmpty() ? null : ids);
-        charge(queries.remove(queryId), -1);
+        QueryInfo removed = queries.remove(queryId);
+        if (removed != null) {
+            queryIdsByStream.computeIfPresent(
+                    removed.registration().streamId(), (id, ids) -> ids.remove(queryId) && ids.isEmpty() ? null : ids);
+        }
+        charge(removed, -1);
         stops.remove(queryId);
         readerEnds.remove(queryId);
         Optional.ofNullable(expiriesById.remove(queryId)).ifPresent(droppedByExpiry::remove);
