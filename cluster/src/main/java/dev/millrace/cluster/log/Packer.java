@@ -83,7 +83,9 @@ final class Packer {
     private final SubmissionOrder order = new SubmissionOrder();
     private long fullBytes = BATCH_BYTES;
     private boolean roundComing;
+    /** On the wall clock. The steady one begins its milliseconds elsewhere, so a round could leave early, and then once more. */
     private long nextRoundMs;
+
     private long lastNumber;
 
     Packer(Environment environment, Ticks ticks, Copier copier) {
@@ -91,7 +93,6 @@ final class Packer {
         this.clock = environment.clock();
         this.ticks = ticks;
         this.copier = copier;
-        this.nextRoundMs = clock.steadyMs();
     }
 
     void setFullBytes(long bytes) {
@@ -101,7 +102,7 @@ final class Packer {
     void add(StreamInfo stream, ParsedRequest parcel) {
         if (!roundComing) {
             roundComing = true;
-            long waitMs = nextRoundMs - clock.steadyMs();
+            long waitMs = Math.min(nextRoundMs - clock.wallMs(), ticks.view().tickPeriodMs());
             if (waitMs > 0) {
                 // Behind the requests that have yet to wake the loop, so that they are in it.
                 loop.schedule(waitMs, () -> loop.execute(this::sendRound));
@@ -146,7 +147,8 @@ final class Packer {
     private void sendRound() {
         roundComing = false;
         long periodMs = ticks.view().topology().tickPeriodMs();
-        nextRoundMs = clock.steadyMs() + periodMs - Math.floorMod(clock.wallMs() + Muster.LEAD_MS, periodMs);
+        long nowMs = clock.wallMs();
+        nextRoundMs = nowMs + periodMs - Math.floorMod(nowMs + Muster.LEAD_MS, periodMs);
         List<OpenBatch> batches = List.copyOf(openByStream.values());
         openByStream.clear();
         batches.forEach(this::send);

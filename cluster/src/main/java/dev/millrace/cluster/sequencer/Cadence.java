@@ -51,8 +51,8 @@ final class Cadence {
         return gapMs - pastMs + (willHold ? LONGEST_HOLD_MS : 0);
     }
 
-    /** A tick with an earlier time would stamp a record with a time before it came. */
-    long earliestTime(long agreedMs) {
-        return Math.min(lastArrivalMs, agreedMs) + 1;
+    /** A tick has the time at which it was due, or the present time if it carries something that came since. */
+    long timeFor(long dueTime, long agreedMs) {
+        return lastArrivalMs >= dueTime ? Math.max(dueTime, agreedMs) : dueTime;
     }
 }

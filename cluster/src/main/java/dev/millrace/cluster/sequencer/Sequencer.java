@@ -283,10 +283,9 @@ public final class Sequencer implements Root {
         OptionalLong due =
                 cadence.holdMs(agreedMs) > 0 ? OptionalLong.empty() : timekeeper.due(agreedMs, lastTime, periodMs);
         due.ifPresent(dueTime -> {
-            long earliest = cadence.earliestTime(agreedMs);
-            long time = Math.max(dueTime, earliest);
+            long time = cadence.timeFor(dueTime, agreedMs);
             long shownMs = agreedClock.shownMs(raft.voters()).orElse(agreedMs);
-            propose(raft, time, shownMs, timekeeper.onTick(time, lastTime, Math.max(agreedMs, earliest), shownMs));
+            propose(raft, time, shownMs, timekeeper.onTick(time, lastTime, agreedMs, shownMs));
             if (stepWitness.confirmsStep(time, shownMs)) {
                 agreedClock.believeStep(shownMs);
             }

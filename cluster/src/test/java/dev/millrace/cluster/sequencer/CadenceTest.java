@@ -20,7 +20,16 @@ class CadenceTest {
         assertThat(cadence.untilNextMs(1021, 1011, true)).isEqualTo(4);
         arrive(1022, 3);
         assertThat(cadence.untilNextMs(1022, 1011, true)).isZero();
-        assertThat(cadence.earliestTime(1022)).isEqualTo(1023);
+    }
+
+    @Test
+    void aTickIsDatedAfterWhatItCarriesButNotAheadOfTheClock() {
+        arrive(1019, 1);
+        assertThat(cadence.timeFor(1020, 1021)).isEqualTo(1020);
+        arrive(1030, 1);
+        assertThat(cadence.timeFor(1030, 1030)).isEqualTo(1030);
+        arrive(1047, 1);
+        assertThat(cadence.timeFor(1040, 1047)).isEqualTo(1047);
     }
 
     @Test
