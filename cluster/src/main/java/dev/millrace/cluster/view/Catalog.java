@@ -1,6 +1,5 @@
 package dev.millrace.cluster.view;
 
-import java.util.function.Supplier;
 import dev.millrace.engine.Twin;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.records.Invariants;
@@ -29,6 +28,7 @@ import java.util.TreeSet;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -5,7 +5,6 @@ import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.Invariants;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
@@ -352,7 +351,8 @@ public final class ClusterView {
     }
 
     public Snapshot snapshot() {
-        List<Change> state = new DeferredChanges(parts.stream().map(ViewPart::capture).toList());
+        List<Change> state =
+                new DeferredChanges(parts.stream().map(ViewPart::capture).toList());
         long[] offsets = catalog().streams().stream()
                 .mapToLong(stream -> nextOffset(stream.id()))
                 .toArray();

@@ -1,11 +1,11 @@
 package dev.millrace.cluster.view;
 
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import java.util.ArrayList;
 import dev.millrace.engine.time.Edition;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** What statements define: streams, tables, queries, the streams that are derived from those, and tokens. */
 final class DefinitionPart implements ViewPart {
@@ -113,7 +113,8 @@ final class DefinitionPart implements ViewPart {
         addWhatQueriesNeed(before);
         addWhatNeedsQueries(after);
         Supplier<Stream<QueryInfo>> queries = catalog.captureRememberedQueries();
-        return () -> Stream.concat(Stream.concat(before.stream(), queries.get().map(Change.QueryCreated::new)), after.stream());
+        return () -> Stream.concat(
+                Stream.concat(before.stream(), queries.get().map(Change.QueryCreated::new)), after.stream());
     }
 
     private void addWhatQueriesNeed(List<Change> changes) {

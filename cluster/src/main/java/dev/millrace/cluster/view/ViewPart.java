@@ -1,9 +1,9 @@
 package dev.millrace.cluster.view;
 
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** One subject of the {@link ClusterView}. It is restored by clearing it, and applying the changes of a snapshot. */
 interface ViewPart {

@@ -62,7 +62,8 @@ class SequencerStateTest {
 
         assertThat(SequencerState.Saved.CODEC.encode(unread).toArray())
                 .isEqualTo(atOnce)
-                .isNotEqualTo(SequencerState.Saved.CODEC.encode(state.snapshot()).toArray());
+                .isNotEqualTo(
+                        SequencerState.Saved.CODEC.encode(state.snapshot()).toArray());
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A machine's disk as a test sees it. Replace its contents only while the node is down. */
@@ -36,7 +37,6 @@ public final class FakeDisk {
     private long syncNanos = 500_000;
     private double nanosPerByte;
     private boolean ignoresSyncs;
-    private long syncCount;
     private boolean broken;
     private @Nullable Cellar cellar;
 
@@ -75,8 +75,8 @@ public final class FakeDisk {
         cellar = store;
     }
 
-    public long syncCount() {
-        return syncCount;
+    public long syncCount(String pathPrefix) {
+        return filesUnder(pathPrefix).mapToLong(FakeFile::syncCount).sum();
     }
 
     public List<String> paths() {
@@ -88,10 +88,13 @@ public final class FakeDisk {
     }
 
     public long usedBytes(String pathPrefix) {
+        return filesUnder(pathPrefix).mapToLong(FakeFile::size).sum();
+    }
+
+    private Stream<FakeFile> filesUnder(String pathPrefix) {
         return files.entrySet().stream()
                 .filter(file -> file.getKey().startsWith(pathPrefix))
-                .mapToLong(file -> file.getValue().size())
-                .sum();
+                .map(Map.Entry::getValue);
     }
 
     public void wipe() {
@@ -179,7 +182,6 @@ public final class FakeDisk {
     }
 
     void sync(FakeFile file) {
-        syncCount++;
         if (!ignoresSyncs) {
             file.sync();
         }

@@ -8,6 +8,7 @@ import java.util.random.RandomGenerator;
 final class FakeFile {
     private final FileBytes bytes = new FileBytes();
     private int syncedSize;
+    private long syncCount;
 
     /** The bytes that a failed sync gave up on. They can be read until the power goes, and no later sync saves them. */
     private final BitSet abandoned = new BitSet();
@@ -37,7 +38,12 @@ final class FakeFile {
         abandoned.clear(size(), Integer.MAX_VALUE);
     }
 
+    long syncCount() {
+        return syncCount;
+    }
+
     void sync() {
+        syncCount++;
         syncedSize = size();
     }
 

@@ -35,7 +35,7 @@ class IngestTest {
     @Test
     void aHolderSyncsTheCopiesOfARoundTogether() {
         int rounds = 100;
-        long before = cluster.machine(0).disk().syncCount();
+        long before = cluster.machine(0).disk().syncCount("batches/keep-");
 
         for (long ms = 0; ms < rounds * cluster.sequencer.view().tickPeriodMs(); ms++) {
             List.of(0, 1, 2).forEach(node -> {
@@ -45,7 +45,8 @@ class IngestTest {
         }
 
         assertThat(cluster.sequencer.batches()).hasSizeGreaterThan(3 * rounds * 9 / 10);
-        assertThat(cluster.machine(0).disk().syncCount() - before).isBetween(rounds * 9L / 10, rounds * 12L / 10);
+        assertThat(cluster.machine(0).disk().syncCount("batches/keep-") - before)
+                .isBetween(rounds * 9L / 10, rounds * 11L / 10);
     }
 
     @Test
