@@ -9,13 +9,14 @@ public final class Grids {
      * Where the windows lie around one instant.
      *
      * @param paneStart the latest start of a window at or before it
+     * @param paneEnd the first after it
      * @param neededFrom the earliest start of a window that ends after it
      * @param closingFrom the same, counting the windows that end at it
      */
-    public record Edges(long time, long paneStart, long neededFrom, long closingFrom) {}
+    public record Edges(long time, long paneStart, long paneEnd, long neededFrom, long closingFrom) {}
 
     private final Set<WindowGrid> all;
-    private Edges edges = new Edges(Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE);
+    private Edges edges = new Edges(Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE);
 
     public Grids(Set<WindowGrid> all) {
         this.all = all;
@@ -55,13 +56,15 @@ public final class Grids {
 
     private Edges find(long time) {
         long paneStart = Long.MIN_VALUE;
+        long paneEnd = Long.MAX_VALUE;
         long neededFrom = Long.MAX_VALUE;
         long closingFrom = Long.MAX_VALUE;
         for (WindowGrid grid : all) {
             paneStart = Math.max(paneStart, grid.lastStartAtOrBefore(time));
+            paneEnd = Math.min(paneEnd, grid.firstStartAfter(time));
             neededFrom = Math.min(neededFrom, grid.startOf(grid.firstEndAfter(time)));
             closingFrom = Math.min(closingFrom, grid.startOf(grid.firstEndAfter(time - 1)));
         }
-        return new Edges(time, paneStart, neededFrom, closingFrom);
+        return new Edges(time, paneStart, paneEnd, neededFrom, closingFrom);
     }
 }

@@ -150,10 +150,25 @@ public final class SharedPanes {
         return bytes;
     }
 
-    /** Reads what a merge will need at one place, and returns the next. */
-    public int warm(int place) {
-        scratch.warmed = tileOf(place).warm(slotOf(place));
-        return next(place);
+    /** Reads what merges into these folds will need, a state of each at a time. Any may be {@link #NOWHERE}. It spoils the array. */
+    public void warm(int[] places, int count) {
+        long read = 0;
+        for (int left = count; left > 0; ) {
+            int found = 0;
+            for (int i = 0; i < left; i++) {
+                places[found] = places[i];
+                found += places[i] == NOWHERE ? 0 : 1;
+            }
+            left = found;
+            for (int i = 0; i < left; i++) {
+                read += tileOf(places[i]).size() + tileOf(places[i]).countedBytes;
+            }
+            for (int i = 0; i < left; i++) {
+                read += tileOf(places[i]).warm(slotOf(places[i]));
+                places[i] = next(places[i]);
+            }
+        }
+        scratch.warmed = read;
     }
 
     /** The tiles. */
@@ -194,7 +209,7 @@ public final class SharedPanes {
     public void fill(int first, Bytes saved, CellLayout layout, Sliding owner) {
         SlidingGroups own = new SlidingGroups(layout, owner);
         SavedGroups.read(saved, KeyRange.ALL, own, scratch);
-        own.passTo(new Grids.Edges(Long.MAX_VALUE, Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE), scratch);
+        own.passTo(new Grids.Edges(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE), scratch);
         PaneStack stack = own.findStack(0);
         if (stack != null) {
             HistoryBuilder.forEachSuffix(stack, layout, 1, scratch, (only, time, from, cell) -> {

@@ -77,8 +77,8 @@ final class SharedTile extends SlidingGroups {
     /** How many slots belong to folds that have rows in an open window. */
     private int busyCount;
 
-    /** The newest pane takes the rows of this time. */
-    private long openFor = NEVER;
+    /** The newest pane takes the rows from before this time. */
+    private long openUntil = NEVER;
 
     /** The end of the windows that were last read. */
     private long readAt = NEVER;
@@ -162,7 +162,7 @@ final class SharedTile extends SlidingGroups {
     /** Follows a change to the grids of an owner. */
     void forgetGrids() {
         owners.grids = null;
-        openFor = NEVER;
+        openUntil = NEVER;
     }
 
     void onBusy() {
@@ -179,11 +179,12 @@ final class SharedTile extends SlidingGroups {
 
     /** Gets ready for rows, as {@link #moveTo} does. Returns false if it was ready already. */
     boolean open(long time, long queryStart, GroupScratch scratch) {
-        if (openFor == time && paneTime >= queryStart) {
+        if (time < openUntil && paneTime >= queryStart) {
             return false;
         }
-        moveTo(owners.grids().at(time), queryStart, scratch);
-        openFor = time;
+        Grids.Edges edges = owners.grids().at(time);
+moveTo(edges, queryStart, scratch);
+        openUntil = edges.paneEnd();
         readAt = NEVER;
         return true;
     }
@@ -207,7 +208,7 @@ final class SharedTile extends SlidingGroups {
     WindowGroups window(int slot, long start, long end, boolean usual, boolean thins, GroupScratch scratch) {
         if (readAt != end) {
             readAt = end;
-            openFor = NEVER;
+            openUntil = NEVER;
             forgetSuffixes();
             tidy(end, thins, scratch);
         }
@@ -216,7 +217,7 @@ final class SharedTile extends SlidingGroups {
 
     /** Reads the slot's cell, and returns something of it. */
     long warm(int slot) {
-        return warmRecords(slot, 1) + filled[0] + nextPlaces[slot];
+        return codeOf(slot) + words[(slot + 1) * stride - 1] + filled[0];
     }
 
     @Override

@@ -17,7 +17,6 @@ import dev.millrace.engine.group.KeyBounds;
 import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
-import dev.millrace.engine.time.Gaps;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.engine.time.WindowGrid;
@@ -52,12 +51,13 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
+
+
+
+
 /** One shard's queries on the measured time of one stream. Times are the log's, unless they are watermarks or ends. */
 final class MeasuredStream {
-    /** Before the sixth edition, a span that one slice joins could cover another's rows. So they join only one that is this long. */
-    private static final long SLICES_JOIN_MS = 5 * 60_000;
-
-    private record Missed(long queryId, Gap stamps) {}
+    private static final int RUN = 64;
 
     record Faults(long queryId, long count) {}
 
@@ -69,19 +69,15 @@ final class MeasuredStream {
             List<WaitingPanes.Saved> panes,
             Bytes inner) {}
 
-    /**
-     * Which marks are of no concern to a query that began after the last loss, since it could not have had those records.
-     *
-     * @param othersBefore the windows that start before this have marks for other causes, which do concern it
-     */
-    record LastLoss(int streamId, long acceptedAt, long othersBefore) {}
 
-    private static final long NO_LOSS = Long.MAX_VALUE;
+
+
 
     private final int streamId;
     private final Watermark rule;
     private final RuleChange rules;
-    private final Holds holds;
+    private final WatermarkCourse course;
+    final LossMarks marks;
     private final WindowLimits limits;
     private final Shard inner;
     private final KeyRange keys;
@@ -91,19 +87,15 @@ final class MeasuredStream {
     private final PriorityQueue<MeasuredQuery> ending =
             new PriorityQueue<>(Comparator.comparingLong(query -> query.endsAt));
 
-    /** Where a watermark that follows the data moves next, by when. */
-    private final NavigableMap<Long, Long> moves = new TreeMap<>();
+
 
     private final NavigableMap<Long, List<Consumer<Shard>>> orders = new TreeMap<>();
 
-    /** By when, the start before which the windows that are open then get a mark. */
-    private final NavigableMap<Long, Long> marks = new TreeMap<>();
 
-    /** The same for those that are told of a loss. Each is among the marks too. */
-    private final Map<Long, Long> losses = new TreeMap<>();
 
-    private final PriorityQueue<Missed> missed =
-            new PriorityQueue<>(Comparator.comparingLong(each -> each.stamps.from()));
+
+
+
 
     private final NavigableMap<Long, QueryStop> stops = new TreeMap<>();
     private final Map<Long, Long> foldFaults = new TreeMap<>();
@@ -120,22 +112,20 @@ final class MeasuredStream {
     /** Only written, so that the compiler keeps the reads that warm the cache. */
     long warmed;
 
-    /** Where the latest move of a watermark that follows the data goes, once the empty windows on its way are told as one. */
-    private long joinedThrough;
+
 
     /** Of the move of the watermark that is being made. */
     private long movedAt;
 
+    private List<PartialEntry> run = new ArrayList<>();
     private long lastClosedEnd;
     private long mergedEpochEnd;
     private long watermark;
-    private LastLoss lastLoss;
 
     MeasuredStream(int streamId, Watermark rule, RuleChange rules, Holds holds, ShardScope scope) {
         this.streamId = streamId;
-        lastLoss = new LastLoss(streamId, NO_LOSS, Long.MIN_VALUE + 1);
         this.rule = rule;
-        this.holds = holds;
+        course = new WatermarkCourse(rule, holds, rules, scope.keys().isAll());
         limits = scope.limits();
         keys = scope.keys();
         room = scope.room();
@@ -145,9 +135,10 @@ final class MeasuredStream {
             inner.joinLostWindows();
         }
         this.rules = rules;
+ marks = new LossMarks(streamId, rule, rules, inner, queries);
         inner.beforeClosing(this::spillIfMany);
-        inner.joinLostWindowsThrough(this::lastClosingWith);
-        inner.closeTimes().closeAt(this::timeThatCloses);
+        inner.joinLostWindowsThrough(course::lastClosingWith);
+        inner.closeTimes().closeAt(course::timeThatCloses);
         for (Edition edition : Edition.values()) {
             followRules(edition);
         }
@@ -231,54 +222,25 @@ final class MeasuredStream {
     }
 
     void moveWatermark(long time, long to) {
-        moves.put(time, to);
+        course.moves.put(time, to);
     }
 
-    /** The lost stamps are unknown, so this marks every open window that a row which was not late could have reached. */
     void markLoss(Gap accepted) {
-        long acceptedAt = accepted.from();
-        markNow(acceptedAt, accepted.to() + rule.maxAheadMs());
-        if (rules.appliesToRecord(Edition.FIFTH, accepted.to())) {
-            note(new LastLoss(streamId, acceptedAt, lastLoss.othersBefore));
-        }
-        // Release 0.2.0 told only of the start of a long loss.
-        long lastAcceptedAt = rules.appliesToRecord(Edition.THIRD, accepted.to()) ? accepted.to() - 1 : acceptedAt;
-        boolean joins = lastAcceptedAt > acceptedAt && !rule.followsData();
-        tellOfLoss(acceptedAt, joins ? rule.behind(lastAcceptedAt) : watermark, lastAcceptedAt + rule.maxAheadMs());
+        startInner(accepted.from());
+        marks.markLoss(accepted, watermark);
     }
 
-    LastLoss lastLoss() {
-        return lastLoss;
-    }
 
-    void note(LastLoss loss) {
-        lastLoss = loss;
-        if (loss.acceptedAt != NO_LOSS) {
-            Gaps others = new Gaps();
-            others.add(new Gap(Long.MIN_VALUE, loss.othersBefore));
-            inner.spareFromGaps(this::beganAfterLoss, others);
-        }
-    }
 
-    /** One that takes over gives windows that the lost records could have been in. */
-    private boolean beganAfterLoss(long queryId) {
-        MeasuredQuery query = queries.get(queryId);
-        return query != null && !query.takesOver && query.cohort.startsAt > lastLoss.acceptedAt;
-    }
 
-    void markMissed(long queryId, List<Gap> stamps) {
-        inner.markMissed(queryId, stamps);
-        stamps.forEach(span -> missed.add(new Missed(queryId, span)));
-    }
 
-    void markOpenWindowsLost(long time, long startsBefore) {
-        markOpenWindows(time, startsBefore);
-        losses.merge(time, startsBefore, Math::max);
-    }
 
-    void markOpenWindows(long time, long startsBefore) {
-        marks.merge(time, startsBefore, Math::max);
-    }
+
+
+
+
+
+
 
     /** It passes over the ids that are not its own. */
     void shed(LongSet queryIds) {
@@ -298,41 +260,11 @@ final class MeasuredStream {
         }
     }
 
-    /** A fold's cohorts are apart in the inner shard, and together here. */
+
+
     void addCosts(List<FoldCost> costs, long leastWork, long leastStateBytes) {
-        boolean innerAreSmall = inner.costs(leastWork / 2, leastStateBytes / 2).isEmpty();
-        for (List<Cohort> kin : panes.cohorts()) {
-            if (innerAreSmall
-                    && kin.size() == 1
-                    && kin.get(0).work < leastWork / 2
-                    && kin.get(0).bytes < leastStateBytes / 2) {
-                continue;
-            }
-            long[] ids = kin.stream()
-                    .flatMap(cohort -> cohort.queries.stream())
-                    .filter(query -> !query.shed)
-                    .mapToLong(query -> query.id)
-                    .toArray();
-            List<FoldCost> parts = Arrays.stream(ids)
-                    .mapToObj(id -> {
-                        FoldCost part = inner.costOf(id);
-                        // A cohort's queries have one fold there, which counts for the first.
-                        return part != null && part.queryIds().length > 0 && part.queryIds()[0] == id ? part : null;
-                    })
-                    .filter(Objects::nonNull)
-                    .toList();
-            FoldCost cost = new FoldCost(
-                    ids,
-                    kin.stream().mapToLong(cohort -> cohort.bytes).sum()
-                            + parts.stream().mapToLong(FoldCost::stateBytes).sum(),
-                    kin.stream().mapToLong(cohort -> cohort.work).sum()
-                            + parts.stream().mapToLong(FoldCost::work).sum(),
-                    parts.stream().mapToLong(FoldCost::outputBytes).sum());
-            if (ids.length > 0 && cost.stateBytes() + cost.work() + cost.outputBytes() > 0) {
-                costs.add(cost);
-            }
-        }
-    }
+ panes.addCosts(inner, costs, leastWork, leastStateBytes);
+}
 
     void restartCosts() {
         inner.restartCosts();
@@ -383,9 +315,17 @@ final class MeasuredStream {
         return queries.isEmpty();
     }
 
-    /** Reaching a cohort's pane takes several dependent cache misses. A run of entries takes each together. */
-    void merge(long epochEnd, List<PartialEntry> run) {
+    /** It may wait for {@link #mergeTaken}. */
+    void take(long epochEnd, PartialEntry entry) {
         mergedEpochEnd = epochEnd;
+        run.add(entry);
+        if (run.size() == RUN) {
+            mergeTaken();
+        }
+    }
+
+    /** Reaching a cohort's pane takes several dependent cache misses. A run of entries takes each together. */
+    void mergeTaken() {
         MeasuredQuery[] named = new MeasuredQuery[run.size()];
         Arrays.setAll(named, at -> queries.get(run.get(at).queryId()));
         long read = 0;
@@ -398,6 +338,7 @@ final class MeasuredStream {
         for (int at = 0; at < named.length; at++) {
             merge(run.get(at), named[at].cohort);
         }
+        run = new ArrayList<>();
     }
 
     private void merge(PartialEntry entry, Cohort newest) {
@@ -415,7 +356,7 @@ final class MeasuredStream {
         List<MeasuredQuery> due = new ArrayList<>(0);
         while (!ending.isEmpty() && ending.element().endsAt <= time) {
             MeasuredQuery query = ending.remove();
-            giveNothingAfter(query, watermarkAt(query.endsAt));
+            giveNothingAfter(query, course.at(query.endsAt, watermark));
             due.add(query);
         }
         if (!crowded.isEmpty() && mergedEpochEnd <= time) {
@@ -435,18 +376,14 @@ final class MeasuredStream {
         if (!crowded.isEmpty()) {
             due = Math.min(due, mergedEpochEnd);
         }
-        if (!losses.isEmpty()) {
-            due = Math.min(due, marks.firstKey() + 1);
-        }
+        due = Math.min(due, marks.nextLossDue());
         if (rule.followsData()) {
             due = orders.isEmpty() ? due : Math.min(due, orders.firstKey());
-            return moves.isEmpty() ? due : Math.min(due, moves.firstKey());
+            return course.moves.isEmpty() ? due : Math.min(due, course.moves.firstKey());
         }
         long end = Math.min(panes.firstEnd(), inner.nextWindowEnd());
-        if (!missed.isEmpty()) {
-            end = Math.min(end, missed.element().stamps.from() + 1);
-        }
-        return end == Long.MAX_VALUE ? due : Math.min(due, timeThatCloses(end));
+        end = Math.min(end, marks.nextMissedEnd());
+        return end == Long.MAX_VALUE ? due : Math.min(due, course.timeThatCloses(end));
     }
 
     @Nullable
@@ -524,65 +461,38 @@ final class MeasuredStream {
         return Math.min(grid.firstEndAfter(paneEnd - 1), grid.firstStartAfter(paneEnd - 1));
     }
 
-    /** For a time that it has yet to advance past. */
-    private long watermarkAt(long time) {
-        Map.Entry<Long, Long> move = moves.floorEntry(time);
-        return !rule.followsData() ? clockWatermarkAt(time) : move != null ? move.getValue() : watermark;
-    }
 
-    private long clockWatermarkAt(long time) {
-        return rule.behind(holds.clockAt(time));
-    }
 
-    private long timeThatCloses(long end) {
-        return holds.timeThatReaches(end + rule.delayMs());
-    }
 
-    private long lastClosingWith(long end) {
-        if (rule.followsData()) {
-            return Math.max(end, joinedThrough);
-        }
-        long time = timeThatCloses(end);
-        long last = time - rule.delayMs();
-        boolean joins = keys.isAll() || rules.appliesToClose(Edition.SIXTH, time) || last - end > SLICES_JOIN_MS;
-        return joins && rules.appliesToClose(Edition.THIRD, time) ? last : end;
-    }
 
-    private void markNow(long time, long startsBefore) {
-        // A checkpoint keeps only the gaps that began before the inner shard's time, which it lacks until its first
-        // advance.
+
+
+
+
+
+
+
+
+    /** Comes before a mark. A checkpoint keeps only the gaps that began before the inner shard's time, which it lacks until its first advance. */
+    private void startInner(long time) {
         release(watermark, time);
-        inner.markWindows(new Gap(Long.MIN_VALUE, startsBefore));
-    }
-
-    private void tellOfLoss(long time, long joinedThrough, long lastStamp) {
-        for (MeasuredQuery query : queries.values()) {
-            if (query.cohort.startsAt <= time) {
-                inner.tellOfLoss(query.id, watermark, joinedThrough, lastStamp);
-            }
-        }
     }
 
     private void closeThrough(long time) {
-        while (!marks.isEmpty() && marks.firstKey() < time) {
-            Map.Entry<Long, Long> mark = marks.pollFirstEntry();
-            moveTo(mark.getKey());
-            markNow(mark.getKey(), mark.getValue());
-            if (rules.appliesToRecord(Edition.FIFTH, mark.getKey())) {
-                note(new LastLoss(streamId, lastLoss.acceptedAt, Math.max(lastLoss.othersBefore, mark.getValue())));
-            }
-            Optional.ofNullable(losses.remove(mark.getKey()))
-                    .ifPresent(startsBefore -> tellOfLoss(mark.getKey(), watermark, startsBefore - 1));
+        while (marks.firstTime() < time) {
+            moveTo(marks.firstTime());
+            startInner(marks.firstTime());
+            marks.makeFirst(watermark);
         }
         moveTo(time);
     }
 
     private void moveTo(long time) {
         if (!rule.followsData()) {
-            release(clockWatermarkAt(time), time);
+            release(course.at(time, watermark), time);
         }
-        while (!moves.isEmpty() && moves.firstKey() <= time) {
-            Map.Entry<Long, Long> move = moves.pollFirstEntry();
+        while (!course.moves.isEmpty() && course.moves.firstKey() <= time) {
+            Map.Entry<Long, Long> move = course.moves.pollFirstEntry();
             carryOutOrdersThrough(move.getKey() - 1);
             release(move.getValue(), move.getKey());
         }
@@ -606,9 +516,9 @@ final class MeasuredStream {
         }
         if (rule.followsData()) {
             inner.closeTimes().closeTogether(newWatermark, time);
-            joinedThrough = rules.appliesToClose(Edition.THIRD, time) ? newWatermark : 0;
+            course.beginMove(newWatermark, time);
         }
-        tellOfMissed(newWatermark);
+        marks.tellOfMissed(watermark, newWatermark);
         while (panes.firstEnd() <= newWatermark) {
             long end = panes.firstEnd();
             if (end > inner.closedThrough()) {
@@ -622,21 +532,13 @@ final class MeasuredStream {
         advanceInner(watermark, time);
     }
 
-    /** A query has one notice at a time, so each waits until it is reached. Those behind a restored watermark are in the checkpoint. */
-    private void tellOfMissed(long newWatermark) {
-        while (!missed.isEmpty() && missed.element().stamps.from() < newWatermark) {
-            Missed next = missed.remove();
-            if (next.stamps.from() >= watermark && has(next.queryId)) {
-                inner.tellOfLoss(next.queryId, next.stamps.from(), watermark, next.stamps.to() - 1);
-            }
-        }
-    }
+
 
     private void advanceInner(long innerTime, long time) {
         inner.advanceTo(innerTime);
         placeWindows(time);
         for (QueryStop stop : inner.stops()) {
-            long at = rule.followsData() ? time + 1 : timeThatCloses(stop.at() - 1) + 1;
+            long at = rule.followsData() ? time + 1 : course.timeThatCloses(stop.at() - 1) + 1;
             Optional.ofNullable(queries.get(stop.queryId())).ifPresent(query -> stop(query, at, stop.message()));
         }
     }
@@ -644,7 +546,7 @@ final class MeasuredStream {
     /** Windows that follow the clock are left to shorter steps, unless they close together as a hold ends. */
     private void spillIfMany(long nextEnd) {
         if (room.wouldSpill(placed.bytes() + inner.windowBytes())
-                && (rule.followsData() || timeThatCloses(nextEnd) == timeThatCloses(lastClosedEnd))) {
+                && (rule.followsData() || course.timeThatCloses(nextEnd) == course.timeThatCloses(lastClosedEnd))) {
             placeWindows(movedAt);
             if (room.spill(placed.build(), placed.bytes())) {
                 placed = new BlockBuilder();
@@ -658,7 +560,7 @@ final class MeasuredStream {
         for (int window = 0; window < block.windowCount(); window++) {
             MeasuredQuery query = queries.get(block.queryIds()[window]);
             WindowNote note = block.describe(window, query.sizeMs);
-            long place = rule.followsData() ? time : timeThatCloses(block.windowEnds()[window]);
+            long place = rule.followsData() ? time : course.timeThatCloses(block.windowEnds()[window]);
             if (note.end() > query.lastEnd) {
                 continue;
             }

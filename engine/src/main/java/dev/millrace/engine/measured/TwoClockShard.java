@@ -1,5 +1,6 @@
 package dev.millrace.engine.measured;
 
+import dev.millrace.engine.Twin;
 import dev.millrace.engine.FoldCost;
 import dev.millrace.engine.FollowedTable;
 import dev.millrace.engine.KeyRange;
@@ -42,7 +43,6 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -56,13 +56,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard for queries on {@code accepted_at} and on measured time. With none of the second kind, it only passes calls on. */
 public final class TwoClockShard implements WindowShard {
-    private static final int RUN = 64;
     private static final int PARTS_OF_AN_OUTGROWTH = 8;
 
     private record Saved(
             List<MeasuredStream.Saved> streams,
             @Appended List<Delays.Saved> delays,
-            @Appended List<MeasuredStream.LastLoss> losses,
+            @Appended List<LossMarks.LastLoss> losses,
             @Appended List<Twins.Window> twins) {}
 
     /** Something to do to an alarm, between the results that close by this edge and the rest. */
@@ -93,9 +92,7 @@ public final class TwoClockShard implements WindowShard {
         this.lane = lane;
         scope = new ShardScope(keys, limits, room);
         onArrival = new Shard(lane, scope);
-        if (keys.isFirst()) {
-            onArrival.passLateEntriesTo(entry -> twins.merge(mergedEpochEnd, LateEntry.of(entry)));
-        }
+        onArrival.passOtherEntriesTo(this::takeOther);
     }
 
     @Override
@@ -192,7 +189,7 @@ public final class TwoClockShard implements WindowShard {
 
     @Override
     public void markMissed(long queryId, List<Gap> stamps) {
-        streamsByQuery.get(queryId).markMissed(queryId, stamps);
+        streamsByQuery.get(queryId).marks.markMissed(queryId, stamps);
     }
 
     @Override
@@ -233,13 +230,13 @@ public final class TwoClockShard implements WindowShard {
     public void markOpenWindows(int streamId, long time, long startsBefore) {
         MeasuredStream stream = streams.get(streamId);
         if (stream != null) {
-            stream.markOpenWindows(time, startsBefore);
+            stream.marks.markOpenWindows(time, startsBefore);
         }
     }
 
     @Override
     public void markOpenWindowsLost(int streamId, long time, long startsBefore) {
-        Optional.ofNullable(streams.get(streamId)).ifPresent(stream -> stream.markOpenWindowsLost(time, startsBefore));
+        Optional.ofNullable(streams.get(streamId)).ifPresent(stream -> stream.marks.markOpenWindowsLost(time, startsBefore));
     }
 
     @Override
@@ -253,26 +250,11 @@ public final class TwoClockShard implements WindowShard {
         twins.closeThrough(lane.epochStart(epochEnd - 1));
         mergedEpochEnd = epochEnd;
         carryOutOrdersThrough(lane.epochStart(epochEnd - 1));
-        if (streams.isEmpty()) {
-            onArrival.merge(epochEnd, partial);
-            return;
+        if (!streams.isEmpty()) {
+            advanceMeasured(lane.epochStart(epochEnd - 1));
         }
-        advanceMeasured(lane.epochStart(epochEnd - 1));
-        ByteWriter others = new ByteWriter();
-        Map<MeasuredStream, List<PartialEntry>> runs = new LinkedHashMap<>();
-        for (ByteReader in = new ByteReader(partial); in.remaining() > 0; runs.clear()) {
-            for (int read = 0; read < RUN && in.remaining() > 0; read++) {
-                PartialEntry entry = PartialEntry.read(in);
-                MeasuredStream stream = streamsByQuery.get(entry.queryId());
-                if (stream == null) {
-                    entry.write(others);
-                } else {
-                    runs.computeIfAbsent(stream, absent -> new ArrayList<>(RUN)).add(entry);
-                }
-            }
-            runs.forEach((stream, run) -> stream.merge(epochEnd, run));
-        }
-        onArrival.merge(epochEnd, others.view());
+        onArrival.merge(epochEnd, partial);
+        streams.values().forEach(MeasuredStream::mergeTaken);
     }
 
     @Override
@@ -411,7 +393,7 @@ public final class TwoClockShard implements WindowShard {
         Saved saved = new Saved(
                 streams.values().stream().map(MeasuredStream::save).toList(),
                 onArrival.delays(),
-                streams.values().stream().map(MeasuredStream::lastLoss).toList(),
+                streams.values().stream().map(stream -> stream.marks.lastLoss()).toList(),
                 twins.save());
         long expectedBytes = (long) (savedShare * retainedBytes());
         ByteWriter out = new ByteWriter((int) Math.min(expectedBytes + expectedBytes / 8, Integer.MAX_VALUE / 2));
@@ -429,13 +411,22 @@ public final class TwoClockShard implements WindowShard {
         for (MeasuredStream.Saved saved : all.streams) {
             Optional.ofNullable(streams.get(saved.streamId())).ifPresent(stream -> stream.restore(saved));
         }
-        for (MeasuredStream.LastLoss loss : all.losses) {
-            Optional.ofNullable(streams.get(loss.streamId())).ifPresent(stream -> stream.note(loss));
+        for (LossMarks.LastLoss loss : all.losses) {
+            Optional.ofNullable(streams.get(loss.streamId())).ifPresent(stream -> stream.marks.note(loss));
         }
         if (scope.keys().isFirst()) {
             twins.restore(all.twins);
         }
         onArrival.restore(in.getRaw(in.remaining()));
+    }
+
+    private void takeOther(PartialEntry entry) {
+        MeasuredStream stream = streamsByQuery.get(entry.queryId());
+        if (stream != null) {
+            stream.take(mergedEpochEnd, entry);
+        } else if (Twin.isTwin(entry.queryId()) && scope.keys().isFirst()) {
+            twins.merge(mergedEpochEnd, LateEntry.of(entry));
+        }
     }
 
     private void carryOutOrdersThrough(long time) {

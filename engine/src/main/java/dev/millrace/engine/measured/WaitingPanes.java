@@ -1,5 +1,8 @@
 package dev.millrace.engine.measured;
 
+import dev.millrace.engine.FoldCost;
+import dev.millrace.engine.window.Shard;
+import java.util.Objects;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.aggregate.CellLayout;
@@ -46,6 +49,42 @@ final class WaitingPanes {
     /** Each fold's. */
     Collection<List<Cohort>> cohorts() {
         return cohortsByFold.values();
+    }
+
+    /** A fold's cohorts are apart in the inner shard, and together here. */
+    void addCosts(Shard inner, List<FoldCost> costs, long leastWork, long leastStateBytes) {
+        boolean innerAreSmall = inner.costs(leastWork / 2, leastStateBytes / 2).isEmpty();
+        for (List<Cohort> kin : cohorts()) {
+            if (innerAreSmall
+                    && kin.size() == 1
+                    && kin.get(0).work < leastWork / 2
+                    && kin.get(0).bytes < leastStateBytes / 2) {
+                continue;
+            }
+            long[] ids = kin.stream()
+                    .flatMap(cohort -> cohort.queries.stream())
+                    .filter(query -> !query.shed)
+                    .mapToLong(query -> query.id)
+                    .toArray();
+            List<FoldCost> parts = Arrays.stream(ids)
+                    .mapToObj(id -> {
+                        FoldCost part = inner.costOf(id);
+                        // A cohort's queries have one fold there, which counts for the first.
+                        return part != null && part.queryIds().length > 0 && part.queryIds()[0] == id ? part : null;
+                    })
+                    .filter(Objects::nonNull)
+                    .toList();
+            FoldCost cost = new FoldCost(
+                    ids,
+                    kin.stream().mapToLong(cohort -> cohort.bytes).sum()
+                            + parts.stream().mapToLong(FoldCost::stateBytes).sum(),
+                    kin.stream().mapToLong(cohort -> cohort.work).sum()
+                            + parts.stream().mapToLong(FoldCost::work).sum(),
+                    parts.stream().mapToLong(FoldCost::outputBytes).sum());
+            if (ids.length > 0 && cost.stateBytes() + cost.work() + cost.outputBytes() > 0) {
+                costs.add(cost);
+            }
+        }
     }
 
     void drop(Cohort cohort) {

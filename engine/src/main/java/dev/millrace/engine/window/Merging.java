@@ -1,7 +1,6 @@
 package dev.millrace.engine.window;
 
 import dev.millrace.engine.KeyRange;
-import dev.millrace.engine.Twin;
 import dev.millrace.engine.WindowShard;
 import dev.millrace.engine.group.SharedPanes;
 import dev.millrace.engine.sharing.PartialEntry;
@@ -35,7 +34,7 @@ final class Merging {
     /** Made for the first alarm on records. */
     private @Nullable QuietAlarms quietAlarms;
 
-    private Consumer<PartialEntry> lateEntries = entry -> {};
+    private Consumer<PartialEntry> otherEntries = entry -> {};
 
     /** Of the latest partial. */
     private long epochStart = Long.MIN_VALUE;
@@ -48,8 +47,8 @@ final class Merging {
         hasAllKeys = keys.isAll();
     }
 
-    void passLateEntriesTo(Consumer<PartialEntry> action) {
-        lateEntries = action;
+    void passOtherEntriesTo(Consumer<PartialEntry> action) {
+        otherEntries = action;
     }
 
     void expectAlarmsOnRecords() {
@@ -83,9 +82,7 @@ final class Merging {
             int read = 0;
             while (read < entries.length && in.remaining() > 0) {
                 PartialEntry entry = PartialEntry.read(in);
-                if (Twin.isTwin(entry.queryId())) {
-                    lateEntries.accept(entry);
-                } else if (quietAlarms == null || !quietAlarms.hold(entry, epochStart)) {
+                if (quietAlarms == null || !quietAlarms.hold(entry, epochStart)) {
                     entries[read++] = entry;
                 }
             }
@@ -94,7 +91,11 @@ final class Merging {
             for (int i = 0; i < read; i++) {
                 entries[count] = entries[i];
                 queries[count] = folds.queries.get(entries[i].queryId());
-                count += queries[count] == null ? 0 : 1;
+                if (queries[count] == null) {
+ otherEntries.accept(entries[i]);
+} else {
+ count++;
+}
             }
             run.warmForMerge(queries, count);
             for (int i = 0; i < count; i++) {
@@ -136,11 +137,7 @@ final class Merging {
         for (int i = 0; i < count; i++) {
             places[i] = folds.commons.places.get(entries[i].queryId());
         }
-        for (int i = 0; i < count; i++) {
-            for (int place = places[i]; place != SharedPanes.NOWHERE; ) {
-                place = shared.warm(place);
-            }
-        }
+        shared.warm(places.clone(), count);
         int others = 0;
         for (int i = 0; i < count; i++) {
             if (places[i] == SharedPanes.NOWHERE

@@ -290,9 +290,9 @@ public final class Shard {
         beforeClosing = action;
     }
 
-    /** The action takes the entries that name a twin. */
-    public void passLateEntriesTo(Consumer<PartialEntry> action) {
-        merging.passLateEntriesTo(action);
+    /** The action takes the entries that name none of its queries. */
+    public void passOtherEntriesTo(Consumer<PartialEntry> action) {
+        merging.passOtherEntriesTo(action);
     }
 
     /** Of those that wait for {@link #takeWindows}. */
