@@ -184,7 +184,7 @@ public final class EngineBenchmark {
                 prepareWindows();
             }
             for (Lane lane : Lane.ORDINARY) {
-                if (lane.epochEnd(now - 1) == now) {
+                if (lane.epochEnd(now - 1) < now + TICK_MS) {
                     long[] before = costs.closing();
                     closeEpoch(lane);
                     if (lane == Lane.WHOLE_SECONDS) {
@@ -243,7 +243,7 @@ public final class EngineBenchmark {
             List<Bytes> partials = fold.finish();
             long finished = cpuNanos();
             for (int partition = 0; partition < PARTITIONS; partition++) {
-                shards.get(lane).get(partition).merge(now, partials.get(partition));
+                shards.get(lane).get(partition).merge(lane.epochEnd(now - 1), partials.get(partition));
                 costs.partialBytes += partials.get(partition).length();
             }
             costs.finish += finished - started;
@@ -251,7 +251,7 @@ public final class EngineBenchmark {
         }
         for (WindowShard shard : shards.get(lane)) {
             long started = cpuNanos();
-            ResultBlock block = shard.advanceTo(now);
+            ResultBlock block = shard.advanceTo(lane.epochEnd(now - 1));
             long burst = cpuNanos() - started;
             costs.windows += burst;
             costs.bursts.add(burst);

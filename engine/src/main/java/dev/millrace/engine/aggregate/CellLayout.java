@@ -14,6 +14,10 @@ public final class CellLayout {
 
     private static final List<StateKind> KINDS = List.of(StateKind.values());
 
+    /** By kind. All layouts share them, so that they stay in the cache. */
+    private static final List<AggregateState> STATES =
+            KINDS.stream().map(StateKind::newState).toList();
+
     private final AggregateState[] states;
     private final int[] offsets;
     private final int wordCount;
@@ -25,7 +29,7 @@ public final class CellLayout {
         byte[] ordinals = new byte[states.length];
         int words = 0;
         for (int i = 0; i < states.length; i++) {
-            states[i] = kinds.get(i).newState();
+            states[i] = STATES.get(KINDS.indexOf(kinds.get(i)));
             ordinals[i] = (byte) KINDS.indexOf(kinds.get(i));
             offsets[i] = words;
             words += states[i].wordCount();

@@ -209,7 +209,9 @@ public final class SharedPanes {
     public void fill(int first, Bytes saved, CellLayout layout, Sliding owner) {
         SlidingGroups own = new SlidingGroups(layout, owner);
         SavedGroups.read(saved, KeyRange.ALL, own, scratch);
-        own.passTo(new Grids.Edges(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE), scratch);
+        own.passTo(
+                new Grids.Edges(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE),
+                scratch);
         PaneStack stack = own.findStack(0);
         if (stack != null) {
             HistoryBuilder.forEachSuffix(stack, layout, 1, scratch, (only, time, from, cell) -> {

@@ -183,7 +183,7 @@ final class SharedTile extends SlidingGroups {
             return false;
         }
         Grids.Edges edges = owners.grids().at(time);
-moveTo(edges, queryStart, scratch);
+        moveTo(edges, queryStart, scratch);
         openUntil = edges.paneEnd();
         readAt = NEVER;
         return true;

@@ -14,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
+
 /** Marks the windows of a {@link MeasuredStream} that may lack rows, and has their losses told. */
 final class LossMarks {
     /**
@@ -60,7 +61,11 @@ final class LossMarks {
         // Release 0.2.0 told only of the start of a long loss.
         long lastAcceptedAt = rules.appliesToRecord(Edition.THIRD, accepted.to()) ? accepted.to() - 1 : acceptedAt;
         boolean joins = lastAcceptedAt > acceptedAt && !rule.followsData();
-        tell(acceptedAt, watermark, joins ? rule.behind(lastAcceptedAt) : watermark, lastAcceptedAt + rule.maxAheadMs());
+        tell(
+                acceptedAt,
+                watermark,
+                joins ? rule.behind(lastAcceptedAt) : watermark,
+                lastAcceptedAt + rule.maxAheadMs());
     }
 
     LastLoss lastLoss() {
@@ -100,7 +105,8 @@ final class LossMarks {
         Map.Entry<Long, Long> mark = marks.pollFirstEntry();
         inner.markWindows(new Gap(Long.MIN_VALUE, mark.getValue()));
         if (rules.appliesToRecord(Edition.FIFTH, mark.getKey())) {
-            note(new LastLoss(lastLoss.streamId, lastLoss.acceptedAt, Math.max(lastLoss.othersBefore, mark.getValue())));
+            note(new LastLoss(
+                    lastLoss.streamId, lastLoss.acceptedAt, Math.max(lastLoss.othersBefore, mark.getValue())));
         }
         Optional.ofNullable(losses.remove(mark.getKey()))
                 .ifPresent(startsBefore -> tell(mark.getKey(), watermark, watermark, startsBefore - 1));

@@ -51,10 +51,6 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-
-
-
-
 /** One shard's queries on the measured time of one stream. Times are the log's, unless they are watermarks or ends. */
 final class MeasuredStream {
     private static final int RUN = 64;
@@ -68,10 +64,6 @@ final class MeasuredStream {
             List<Faults> faults,
             List<WaitingPanes.Saved> panes,
             Bytes inner) {}
-
-
-
-
 
     private final int streamId;
     private final Watermark rule;
@@ -87,15 +79,7 @@ final class MeasuredStream {
     private final PriorityQueue<MeasuredQuery> ending =
             new PriorityQueue<>(Comparator.comparingLong(query -> query.endsAt));
 
-
-
     private final NavigableMap<Long, List<Consumer<Shard>>> orders = new TreeMap<>();
-
-
-
-
-
-
 
     private final NavigableMap<Long, QueryStop> stops = new TreeMap<>();
     private final Map<Long, Long> foldFaults = new TreeMap<>();
@@ -111,8 +95,6 @@ final class MeasuredStream {
 
     /** Only written, so that the compiler keeps the reads that warm the cache. */
     long warmed;
-
-
 
     /** Of the move of the watermark that is being made. */
     private long movedAt;
@@ -135,7 +117,7 @@ final class MeasuredStream {
             inner.joinLostWindows();
         }
         this.rules = rules;
- marks = new LossMarks(streamId, rule, rules, inner, queries);
+        marks = new LossMarks(streamId, rule, rules, inner, queries);
         inner.beforeClosing(this::spillIfMany);
         inner.joinLostWindowsThrough(course::lastClosingWith);
         inner.closeTimes().closeAt(course::timeThatCloses);
@@ -230,18 +212,6 @@ final class MeasuredStream {
         marks.markLoss(accepted, watermark);
     }
 
-
-
-
-
-
-
-
-
-
-
-
-
     /** It passes over the ids that are not its own. */
     void shed(LongSet queryIds) {
         inner.shed(queryIds);
@@ -260,11 +230,9 @@ final class MeasuredStream {
         }
     }
 
-
-
     void addCosts(List<FoldCost> costs, long leastWork, long leastStateBytes) {
- panes.addCosts(inner, costs, leastWork, leastStateBytes);
-}
+        panes.addCosts(inner, costs, leastWork, leastStateBytes);
+    }
 
     void restartCosts() {
         inner.restartCosts();
@@ -461,18 +429,6 @@ final class MeasuredStream {
         return Math.min(grid.firstEndAfter(paneEnd - 1), grid.firstStartAfter(paneEnd - 1));
     }
 
-
-
-
-
-
-
-
-
-
-
-
-
     /** Comes before a mark. A checkpoint keeps only the gaps that began before the inner shard's time, which it lacks until its first advance. */
     private void startInner(long time) {
         release(watermark, time);
@@ -531,8 +487,6 @@ final class MeasuredStream {
         watermark = Math.max(watermark, newWatermark);
         advanceInner(watermark, time);
     }
-
-
 
     private void advanceInner(long innerTime, long time) {
         inner.advanceTo(innerTime);

@@ -1,6 +1,5 @@
 package dev.millrace.engine.measured;
 
-import dev.millrace.engine.Twin;
 import dev.millrace.engine.FoldCost;
 import dev.millrace.engine.FollowedTable;
 import dev.millrace.engine.KeyRange;
@@ -11,6 +10,7 @@ import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.ResultBlock;
+import dev.millrace.engine.Twin;
 import dev.millrace.engine.WindowShard;
 import dev.millrace.engine.group.KeyBounds;
 import dev.millrace.engine.group.Sections;
@@ -236,7 +236,8 @@ public final class TwoClockShard implements WindowShard {
 
     @Override
     public void markOpenWindowsLost(int streamId, long time, long startsBefore) {
-        Optional.ofNullable(streams.get(streamId)).ifPresent(stream -> stream.marks.markOpenWindowsLost(time, startsBefore));
+        Optional.ofNullable(streams.get(streamId))
+                .ifPresent(stream -> stream.marks.markOpenWindowsLost(time, startsBefore));
     }
 
     @Override

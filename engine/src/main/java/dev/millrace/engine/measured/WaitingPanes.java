@@ -1,8 +1,6 @@
 package dev.millrace.engine.measured;
 
 import dev.millrace.engine.FoldCost;
-import dev.millrace.engine.window.Shard;
-import java.util.Objects;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.aggregate.CellLayout;
@@ -13,6 +11,7 @@ import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.engine.window.Room;
+import dev.millrace.engine.window.Shard;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
@@ -25,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 

@@ -7,6 +7,7 @@ import dev.millrace.records.Watermark;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+
 /** When one stream's watermark passes which ends. */
 final class WatermarkCourse {
     /** Before the sixth edition, a span that one slice joins could cover another's rows. So they join only one that is this long. */

@@ -85,6 +85,16 @@ final class GroupRows {
         }
     }
 
+    /** Reads what {@link #set} will need, this many references away, and returns something of it. */
+    long warm(int step) {
+        if (step < 2) {
+            return step == 0 ? keyCount : (long) columns.length + finishers.length + layout.wordCount();
+        }
+        return finishers.length == 0
+                ? 0
+                : (long) finishers[0].state + finishers[finishers.length - 1].state + layout.offsetOf(0);
+    }
+
     int keyCount() {
         return keyCount;
     }

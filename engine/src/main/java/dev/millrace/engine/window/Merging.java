@@ -92,10 +92,10 @@ final class Merging {
                 entries[count] = entries[i];
                 queries[count] = folds.queries.get(entries[i].queryId());
                 if (queries[count] == null) {
- otherEntries.accept(entries[i]);
-} else {
- count++;
-}
+                    otherEntries.accept(entries[i]);
+                } else {
+                    count++;
+                }
             }
             run.warmForMerge(queries, count);
             for (int i = 0; i < count; i++) {

@@ -148,6 +148,16 @@ final class Projection {
                 > LARGE_NODES;
     }
 
+    /** Reads what a window will need, this many references away, and returns something of it. */
+    long warm(int step) {
+        return step == 0
+                ? textCount
+                : groupRows.warm(step - 1)
+                        + textKeys.length
+                        + bounds.length
+                        + (plainColumns == null ? 0 : plainColumns.length);
+    }
+
     /** Gives so many rows one query's bounds. */
     void setBounds(long[] values, int count) {
         for (int i = 0; i < bounds.length; i++) {

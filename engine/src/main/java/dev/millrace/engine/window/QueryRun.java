@@ -10,6 +10,7 @@ final class QueryRun {
     static final int LENGTH = 32;
 
     private static final int MERGE_STEPS = 2;
+    private static final int PROJECTION_STEPS = 4;
 
     /** Only written, so that the compiler keeps the reads that warm the cache. */
     long warmed;
@@ -30,6 +31,12 @@ final class QueryRun {
         for (int i = from; i < to; i++) {
             read += queries[i].fold.warmForClose(0) + queries[i].bounds.length;
             deep |= (queries[i].fold instanceof KeylessState ? 0 : 1) << (i - from);
+        }
+        for (int step = 0; step < PROJECTION_STEPS; step++) {
+            for (int i = from; i < to; i++) {
+                Projection projection = queries[i].projection;
+                read += projection == null ? 0 : projection.warm(step);
+            }
         }
         for (int step = 1; step < SlidingGroups.WARMING_STEPS; step++) {
             for (int left = deep; left != 0; left &= left - 1) {
