@@ -76,6 +76,14 @@ class CreditTest {
     }
 
     @Test
+    void coresThatOthersKeepBusyDoNotShrinkIt() {
+        finishRound(new Credit.Times(20, 2, 1, 0));
+        long before = credit.limitBytes();
+        finishRound(new Credit.Times(500, 200, 180, 0));
+        assertThat(credit.limitBytes()).isGreaterThanOrEqualTo(before);
+    }
+
+    @Test
     void aLargeRequestHoldsUpOnlyOtherLargeOnes() {
         assertThat(credit.covers(16 << 20, 0)).isTrue();
         credit.lend(16 << 20);
