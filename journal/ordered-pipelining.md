@@ -42,6 +42,8 @@ No ordered request passed another. With the warm-up, 48 to 115 were refused as o
 
 ## Why not on every stream
 
+This was the first choice. Order is [now the default everywhere](healing-lateness.md).
+
 The storm, with 1,000 producers, 100,000 records a second and 500 queries, nearly fills those four cores. Three alternate pairs, on clusters that were kept running:
 
 | | Unordered | Ordered |
