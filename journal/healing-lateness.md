@@ -10,7 +10,7 @@ We counted, for each second, what the client and the nodes did.
 | 429s, each of which bounced the requests behind it and halved its producer's turns | 1,200 to 1,900 a second, for 4 s. Only a third of the load was sent meanwhile | A producer that would retry asks to wait in line |
 | Hedged copies | The whole budget of 5%, even in a healthy calm | None while the node serves anything. The budget is deleted |
 | Spills and moves at an onset of 16M records/s | Up to 4,400 spills and 1,800 moves a second, for 8 s | A heavy producer has a tag of its own, and small requests do not spill |
-| Credit that was cut at each whole second | It fell to a third, and requests waited 400 ms | Slowness of under a second cuts nothing, unless requests are being refused |
+| Credit that was cut at each whole second | It fell to a third, and requests waited 400 ms | Slowness of under a second cuts nothing, if the requests prefer to wait and none is being refused |
 | Credit that was cut while a restarted node warmed up on the same cores | 330 KiB, and a wait of 1 s | The part of a copy's time that a fold took too is no reason for a cut |
 | Requests that followed an abandoned one were sent again | 7,000 a second in `--scenario overload` | They share its refusal |
 
@@ -58,3 +58,4 @@ Only the chosen designs were built. A region that is hot through very many light
 ## Still open
 
 The cold start of `assets` is seconds late, with the driver itself 400 to 700 ms behind. D1 stays: `CrowdTest` had a p99 of 3.7 s on a shared core, where requests wait unread in 8,000 sockets.
+`--scenario overload` still misses: three one-core nodes that were offered 6M records/s took 5M, about 1 s late, and up to 7.5 s at the onset.

@@ -126,7 +126,7 @@ public final class Admission implements Ticks.Listener {
         } else if (!memory.tryTake(bytes, priority)) {
             refuse.accept(refusal(rank, "this node has no memory for more records", retryAfterMs()));
         } else if (isProtected || (isNext(rank, producer) && credit.covers(bytes, view.shardsLateMs()))) {
-            start.accept(new Pass(bytes, isProtected));
+            start.accept(new Pass(bytes, isProtected, isPatient));
         } else {
             rank.line.add(new Waiter(producer, bytes, isPatient, start, refuse));
             checkLater();
@@ -200,7 +200,7 @@ public final class Admission implements Ticks.Listener {
                     return;
                 }
                 rank.line.serve(next);
-                next.start.accept(new Pass(next.bytes, false));
+                next.start.accept(new Pass(next.bytes, false, next.isPatient));
             }
         }
     }
@@ -280,9 +280,11 @@ public final class Admission implements Ticks.Listener {
     public final class Pass {
         private final Credit.Loan loan;
         private final long ownProtectedBytes;
+        private final boolean isPatient;
         private final long startedNanos = clock.steadyNanos();
 
-        private Pass(long bytes, boolean isProtected) {
+        private Pass(long bytes, boolean isProtected, boolean isPatient) {
+            this.isPatient = isPatient;
             ownProtectedBytes = isProtected ? bytes : 0;
             protectedBytes += ownProtectedBytes;
             loan = credit.lend(bytes);
@@ -296,7 +298,7 @@ public final class Admission implements Ticks.Listener {
             spentCpuMs.add(cpuMs, nowMs);
             double blame = blame();
             promptAtMs = tookMs <= credit.targetMs((double) paceMs()) ? nowMs : promptAtMs;
-            if (!isHiccupAt(nowMs)) {
+            if (!isPatient || !isHiccupAt(nowMs)) {
                 credit.learn(
                         loan,
                         new Credit.Times(tookMs, copyMs, foldMs, blame * blame * cpuMs),
