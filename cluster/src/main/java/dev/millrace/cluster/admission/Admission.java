@@ -294,7 +294,8 @@ public final class Admission implements Ticks.Listener {
         public void finish(double copyMs, double foldMs, double cpuMs) {
             long nowMs = clock.steadyMs();
             boolean clusterIsSlack = clusterRows.at(nowMs) < peakClusterRows.at(nowMs) / 2;
-            double tookMs = (clock.steadyNanos() - startedNanos) / 1e6;
+            // A small batch may pass the copies that are queued, and its own time then hides them.
+            double tookMs = Math.max(copyMs, (clock.steadyNanos() - startedNanos) / 1e6);
             spentCpuMs.add(cpuMs, nowMs);
             double blame = blame();
             promptAtMs = tookMs <= credit.targetMs((double) paceMs()) ? nowMs : promptAtMs;

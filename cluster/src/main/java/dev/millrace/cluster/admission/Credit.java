@@ -135,7 +135,8 @@ final class Credit {
             double evening = load + loan.bytes() > limitBytes ? loan.bytes() * (loan.bytes() / load) : 0;
             limitBytes = Math.max(limitBytes, Math.min(grown, load * spare)) + evening;
         } else {
-            // As much of a copy as a fold took was a wait for cores, which counts already as far as it is the requests' doing.
+            // As much of a copy as a fold took was a wait for cores, which counts already as far as it is the requests'
+            // doing.
             double ownMs = explainedMs - Math.min(times.foldMs(), queuesMs);
             double kept = Math.min(1, allowedMs / Math.min(times.tookMs(), ownMs));
             limitBytes *= StrictMath.pow(Math.max(DEEPEST_CUT, kept), loan.bytes() / Math.max(load, limitBytes));
