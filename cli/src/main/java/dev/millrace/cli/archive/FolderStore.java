@@ -72,6 +72,7 @@ final class FolderStore implements ArchiveStore {
         Path draft = root.resolve(name + DRAFT);
         try {
             try (FileChannel out = create(draft)) {
+                out.truncate(0);
                 for (ByteBuffer rest = content.asBuffer(); rest.hasRemaining(); ) {
                     out.write(rest);
                 }
@@ -160,10 +161,7 @@ final class FolderStore implements ArchiveStore {
     }
 
     private static FileChannel openOwn(Path file) throws IOException {
-        return FileChannel.open(
-                file,
-                Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING),
-                OWN_FILE);
+        return FileChannel.open(file, Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE), OWN_FILE);
     }
 
     private static Path folderOf(Path entry) {

@@ -36,8 +36,7 @@ final class ArchiveWriter {
         Manifest found = Manifest.in(store);
         if (found == null && !store.list().isEmpty()) {
             throw ArchiveReader.refusal(
-                    store,
-                    "has no " + Manifest.NAME + ", and is not empty. Nothing was changed; back up to an empty place");
+                    store, "has no " + Manifest.NAME + ", and is not empty; back up to an empty place");
         }
         found = found != null ? found : new Manifest(0, id, null, List.of());
         ArchiveReader reader = new ArchiveReader(store, found);

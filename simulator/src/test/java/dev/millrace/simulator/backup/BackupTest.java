@@ -19,6 +19,7 @@ import dev.millrace.simulator.world.Machine;
 import dev.millrace.simulator.world.World;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -120,12 +121,7 @@ class BackupTest {
 
     @Test
     void aRepeatCopiesOnlyWhatIsNew() {
-        source.ask(node -> node.sql("CREATE QUERY wordy AS SELECT id FROM s", null));
-        for (int request = 0; request < 20; request++) {
-            send(source, "s", ++sequence, world.random().longs(2000, 0, Long.MAX_VALUE >> 20));
-        }
-        send(source, "owners", ++sequence, LongStream.range(100, 10_000));
-        produce(25);
+        addBulk();
         long first = source.backUp(store).copiedBytes();
         source.machines().forEach(Machine::kill);
         source.awaitReady();
@@ -303,23 +299,21 @@ class BackupTest {
         assertAlike(emptyNodes(3).restore(store), store);
     }
 
-    @Test
-    void damageOnOneNodeIsNotCopied() {
-        for (Machine machine : source.machines()) {
-            FakeDisk disk = machine.disk();
-            disk.paths().stream()
-                    .filter(path -> path.matches("(checkpoints|tables)/.*|results/.*segment"))
-                    .forEach(disk::corruptFile);
-            MemoryStore fresh = new MemoryStore();
-            source.backUp(fresh);
-            machine.kill();
-            disk.wipe();
-            world.runFor(5000);
-            source.awaitReady();
-            assertThat(new Likeness(source, emptyNodes(1).restore(fresh), new Restorer(fresh).view())
-                            .check(world.wallMs()))
-                    .isPositive();
-        }
+    /** The leader is asked last. */
+    @ParameterizedTest
+    @ValueSource(strings = {"checkpoints/", "tables/", "results/", "batches/"})
+    void damageOnOtherNodesIsNotCopied(String folder) {
+        addBulk();
+        String leader = source.status().leader();
+        source.machines().stream()
+                .filter(machine -> !machine.address().equals(leader))
+                .map(Machine::disk)
+                .forEach(disk -> disk.corruptFile(disk.paths().stream()
+                        .filter(path -> path.startsWith(folder))
+                        .max(Comparator.comparingLong(disk::usedBytes))
+                        .orElseThrow()));
+        source.backUp(store);
+        assertAlike(emptyNodes(1).restore(store), store);
     }
 
     @Test
@@ -410,6 +404,15 @@ class BackupTest {
         for (long endMs = world.nowMs() + durationMs; world.nowMs() < endMs; standby.awaitNextRound()) {
             standby.backUp();
         }
+    }
+
+    private void addBulk() {
+        source.ask(node -> node.sql("CREATE QUERY wordy AS SELECT id FROM s", null));
+        for (int request = 0; request < 20; request++) {
+            send(source, "s", ++sequence, world.random().longs(2000, 0, Long.MAX_VALUE >> 20));
+        }
+        send(source, "owners", ++sequence, LongStream.range(100, 10_000));
+        produce(25);
     }
 
     private void produce(int seconds) {
