@@ -132,6 +132,9 @@ public class SlidingGroups extends Groups {
         tidiedAt = end;
         Grids grids = sliding.grids();
         long neededFrom = grids.at(end).closingFrom();
+        for (Suffix suffix = suffixes; suffix != null; suffix = suffix.next) {
+            suffix.start = suffix.start < neededFrom ? NEVER : suffix.start;
+        }
         for (int tile = 0; tile < stacks.length; tile++) {
             if (stacks[tile] != null) {
                 PaneStack stack = takeStack(tile);
