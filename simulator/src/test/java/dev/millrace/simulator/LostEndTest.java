@@ -1,5 +1,6 @@
 package dev.millrace.simulator;
 
+import dev.millrace.cluster.delivery.Subscription;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -428,8 +429,10 @@ class LostEndTest {
         scene.world.runFor(waitMs);
         scene.sql(0, "CREATE " + definition);
 
-        scene.subscribe(0, "newer", 0);
+        Subscription fromStart = scene.subscribe(0, "newer", 0);
         scene.world.runFor(500);
+        fromStart.cancel();
+        scene.world.runFor(1);
         assertThat(losses()).noneMatch(lost -> lost.from() < cursor);
         scene.lines.clear();
         scene.subscribe(1, "newer", cursor);

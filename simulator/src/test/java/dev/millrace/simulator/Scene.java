@@ -1,5 +1,6 @@
 package dev.millrace.simulator;
 
+import dev.millrace.cluster.delivery.Subscription;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.access.NodeApi;
@@ -86,13 +87,15 @@ final class Scene {
         subscribe(node, query, 0);
     }
 
-    void subscribe(int node, String query, long after) {
+    Subscription subscribe(int node, String query, long after) {
         Subscriber subscriber = (more, sent) -> {
             lines.addAll(more);
             sent.run();
         };
-        await(node(node).subscribe(List.of(new Cursor(query, after)), new WholeWindows(subscriber)))
-                .start();
+        Subscription subscription =
+                await(node(node).subscribe(List.of(new Cursor(query, after)), new WholeWindows(subscriber)));
+        subscription.start();
+        return subscription;
     }
 
     /** The query must select one integer, and give one row in each window. */
