@@ -49,7 +49,7 @@ that hung the old release could never be abandoned. The old log does not say whi
 query that is dated before the upgrade, until a loss is accepted. `PlacementControllerTest` has each case. The price is that a query which hung the old release, or was hours behind in it, holds the log until `accept-loss`. If its state
 fills a node, large founding shards wait too.
 
-**Cost.** Every result is later by one round through the log, which is about one tick, and a query over queries pays it in each layer.
+**Cost,** until [leases](../leases.md) took most of it away. Every result is later by one round through the log, which is about one tick, and a query over queries pays it in each layer.
 An independent tester measured 20 ms a layer, where it had been 11. So 16 layers take 345 ms in place of 195, and miss 300 ms. `DeepLayersTest` is marked for that.
 Each step that has windows adds a few bytes to a tick, and a submission from each replica. While there is no leader, results of ticks that were already committed wait too.
 A dropped query's fork must work up to its reach again after a restart.

@@ -8,11 +8,27 @@ import org.junit.jupiter.api.Test;
 
 /** The delay through as many queries over queries as are allowed. */
 final class DeepLayersTest {
+    @Test
+    void eachLayerTakesOneTick() {
+        assertThat(delayMs(2)).isLessThan(11L * Limits.LAYERS);
+    }
+
+    /** Nodes of one core tick every 25 ms. */
     @KnownBug("D3")
     @Test
     void theTopLayerIsPrompt() {
+        assertThat(delayMs(1)).isLessThan(300);
+    }
+
+    private static long delayMs(int cores) {
         Scene scene = new Scene(
                 3, "SELECT COUNT(*) AS n FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end");
+        if (cores > 1) {
+            scene.fleet.hosts().forEach(host -> host.machine().setCpuCount(cores));
+            scene.fleet.hosts().forEach(host -> host.machine().kill());
+            scene.world.runFor(5000);
+            scene.awaitReady();
+        }
         String top = "q";
         for (int layer = 1; layer < Limits.LAYERS; layer++) {
             scene.sql(0, "CREATE QUERY q%d AS SELECT SUM(n) AS n FROM %s GROUP BY window_end".formatted(layer, top));
@@ -24,6 +40,6 @@ final class DeepLayersTest {
         long windowEnd = scene.await(scene.ingest(0, 1, 1)).acceptedAt() / 1000 * 1000 + 1000;
         assertThat(scene.world.runUntil(() -> !scene.results().isEmpty(), 5000)).isTrue();
 
-        assertThat(scene.world.wallMs() - windowEnd).isLessThan(300);
+        return scene.world.wallMs() - windowEnd;
     }
 }

@@ -1,12 +1,12 @@
 package dev.millrace.simulator;
 
-import dev.millrace.cluster.delivery.Subscription;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.access.NodeApi;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
+import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ResultValues;

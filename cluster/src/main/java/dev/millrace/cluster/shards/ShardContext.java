@@ -34,37 +34,6 @@ record ShardContext(
         OversizedSteps oversized,
         DroppedWork dropped,
         long workBudget) {
-    ShardContext(
-            Environment environment,
-            Ticks ticks,
-            TickHistory history,
-            BatchSource batches,
-            TableHost tables,
-            CheckpointTransfer transfer,
-            ByteQuota pulls,
-            ByteQuota copies,
-            Reaches reaches,
-            AtomicLong growingBytes,
-            OversizedSteps oversized,
-            DroppedWork dropped,
-            long workBudget) {
-        this(
-                environment,
-                ticks,
-                history,
-                batches,
-                tables,
-                transfer,
-                pulls,
-                copies,
-                reaches,
-                OwnLease.keep(ticks, environment.memory()),
-                growingBytes,
-                oversized,
-                dropped,
-                workBudget);
-    }
-
     ClusterView view() {
         return ticks.view();
     }

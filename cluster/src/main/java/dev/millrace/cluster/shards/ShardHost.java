@@ -121,6 +121,7 @@ public final class ShardHost implements Ticks.Listener {
                 pulls,
                 copies,
                 new Reaches(ticks, environment.loop()),
+                OwnLease.keep(ticks, memory),
                 new AtomicLong(),
                 new OversizedSteps(environment.loop()),
                 new DroppedWork(environment, ticks),
