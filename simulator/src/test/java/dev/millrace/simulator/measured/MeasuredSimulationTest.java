@@ -74,7 +74,8 @@ final class MeasuredSimulationTest {
                             .map(Node.class::cast)
                             .flatMap(node -> node.view().shardMap().forks().stream())
                             .forEach(fork -> slices.add(fork.keys())));
-            return Shape.ofNodes(5).withShardBudget(1);
+            // A query is sliced for its work only while the cluster has more cores than its forks need.
+            return new Shape(5, 0, 16, Shape.ofNodes(5).memoryBytes(), 1);
         });
         assertThat(slices).anyMatch(keys -> !keys.isAll());
     }
