@@ -1,5 +1,6 @@
 package dev.millrace.cluster.log;
 
+import dev.millrace.cluster.view.Patience;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
@@ -72,6 +73,20 @@ final class Packer {
             ByteWriter out = new ByteWriter(bytes);
             parcels.forEach(parcel -> out.putRaw(parcel.rows()));
             return out.view();
+        }
+    }
+
+    /** It keeps no parcel, so that the bodies of the requests can be collected young. */
+    private record ClosedBatch(
+            StreamInfo stream,
+            Bytes rows,
+            List<Submission.Request> requests,
+            List<ParsedRequest.Answer> answers,
+            boolean followsOthers,
+            Function<Submission.SyncedBatch, Submission> withStamps,
+            long closedAtMs) {
+        void fail(MillraceException error) {
+            answers.forEach(answer -> answer.fail(error));
         }
     }
 
@@ -154,7 +169,6 @@ final class Packer {
         batches.forEach(this::send);
     }
 
-    /** Its callbacks keep no parcel, so that the bodies of the requests can be collected young. */
     private void send(OpenBatch batch) {
         List<ParsedRequest.Answer> answers = new ArrayList<>(batch.parcels.size());
         List<Submission.Request> requests = new ArrayList<>(batch.parcels.size());
@@ -164,31 +178,45 @@ final class Packer {
             requests.add(parcel.request());
             followsOthers |= followsAnother(parcel.request());
         }
-        Consumer<MillraceException> failAll = error -> answers.forEach(answer -> answer.fail(error));
+        send(new ClosedBatch(batch.stream, batch.joinRows(), requests, answers, followsOthers, stampsOf(batch), clock.steadyMs()));
+    }
+
+    private void send(ClosedBatch batch) {
         Member self = ticks.self();
         if (self == null) {
-            failAll.accept(Intake.notJoined());
+            batch.fail(Intake.notJoined());
             return;
         }
+
         BatchId id = new BatchId(self.incarnation(), ++lastNumber);
         int streamId = batch.stream.id();
         int schemaVersion = batch.stream.schema().version();
         long deadline = ticks.view().time() + DEADLINE_MS;
-        Function<Submission.SyncedBatch, Submission> withStamps = stampsOf(batch);
-        SubmissionOrder.Slot slot = order.add(streamId, followsOthers);
+        SubmissionOrder.Slot slot = order.add(streamId, batch.followsOthers);
         copier.copy(
                 ticks.view().member(self.id()),
-                new Copy(id, batch.stream.id(), batch.stream.retentionMs(), deadline, batch.joinRows()),
+                new Copy(id, streamId, batch.stream.retentionMs(), deadline, batch.rows),
                 durable -> slot.submit(() -> ticks.submit(
-                        withStamps.apply(new Submission.SyncedBatch(
+                        batch.withStamps.apply(new Submission.SyncedBatch(
                                 new Submission.DurableBatch(
-                                        id, streamId, schemaVersion, durable.holders(), requests, deadline),
+                                        id, streamId, schemaVersion, durable.holders(), batch.requests, deadline),
                                 durable.syncedBy())),
-                        outcome -> answer(requests, answers, outcome))),
+                        outcome -> settle(batch, deadline, outcome))),
                 error -> {
                     slot.giveUp();
-                    failAll.accept(error);
+                    batch.fail(error);
                 });
+    }
+
+    /** One that was prompt can have missed its deadline only because the log's time jumped, so it is sent again as a new batch. */
+    private void settle(ClosedBatch batch, long deadline, Outcome outcome) {
+        if (outcome instanceof Outcome.Refused
+                && ticks.view().time() > deadline
+                && clock.steadyMs() - batch.closedAtMs < Patience.STALL_MS) {
+            send(batch);
+        } else {
+            answer(batch.requests, batch.answers, outcome);
+        }
     }
 
     private static boolean followsAnother(Submission.Request request) {
