@@ -135,6 +135,21 @@ final class PaceTest {
         assertThat(world.runUntil(() -> view().slow().isEmpty(), 70_000)).isTrue();
     }
 
+    /** Raft reaches it once in each round trip, and the tree all the time. */
+    @Test
+    void aVoterBehindASlowLinkTrailsSteadily() {
+        start(3);
+        Host slow = hosts.get((hosts.indexOf(leader()) + 1) % hosts.size());
+        for (int delayMs = 500; delayMs <= 4000; delayMs += 500) {
+            world.network().setSlowLinks((from, to) -> to.equals(slow.address()), delayMs);
+            world.runFor(1000);
+        }
+        world.runFor(15_000);
+
+        assertThat(world.runUntil(() -> ticksOf(slow).silenceMs() > 1500, 20_000))
+                .isFalse();
+    }
+
     @Test
     void aNodeIsNotCalledSlowWhileItWarmsUp() {
         begin(5);

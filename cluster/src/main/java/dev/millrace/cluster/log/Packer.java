@@ -1,6 +1,5 @@
 package dev.millrace.cluster.log;
 
-import dev.millrace.cluster.view.Patience;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
@@ -9,6 +8,7 @@ import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.BatchId;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Outcome;
+import dev.millrace.cluster.view.Patience;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.records.Ack;
@@ -25,7 +25,6 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -178,7 +177,8 @@ final class Packer {
             requests.add(parcel.request());
             followsOthers |= followsAnother(parcel.request());
         }
-        send(new ClosedBatch(batch.stream, batch.joinRows(), requests, answers, followsOthers, stampsOf(batch), clock.steadyMs()));
+        send(new ClosedBatch(
+                batch.stream, batch.joinRows(), requests, answers, followsOthers, stampsOf(batch), clock.steadyMs()));
     }
 
     private void send(ClosedBatch batch) {

@@ -42,6 +42,7 @@ public final class TickLink implements Ticks {
     private final ClusterView view = new ClusterView();
     private final RecentTicks recent;
     private final OwnTicks own;
+    private final WithheldTicks withheld = new WithheldTicks();
     private final Children children;
     private final ParentLink parent;
     private final Submissions submissions;
@@ -256,9 +257,10 @@ public final class TickLink implements Ticks {
             own.hear(run.head());
         }
         if (mayReach(run.head().index())) {
-            take(from, run);
+            take(from, withheld.release(run, view.tickIndex() + 1));
             return;
         }
+        withheld.keep(run, view.tickIndex() + 1);
         if (parent.is(from)) {
             parent.onServed();
         }
