@@ -6,18 +6,35 @@ import dev.millrace.records.ColumnVector;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteWriter;
-import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.util.ArrayList;
-import java.util.List;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 
-/** Encodes each matching row as it will stand in the result, behind its offset. */
+/**
+ * Encodes each matching row as it will stand in the result, behind its offset. The rows lie in one buffer, and each entry has a chain of
+ * links to its own.
+ */
 final class AlertTable extends FoldTable {
     /** For a row's offset and length. */
     private static final int ROW_BYTES = 7;
 
-    private final List<ByteWriter> bodies = new ArrayList<>();
+    /** A link is where its row starts, the row's length, and the entry's next link or 0. */
+    private static final int START = 0;
 
+    private static final int LENGTH = 1;
+    private static final int NEXT = 2;
+    private static final int LINK = 3;
+
+    /** Larger buffers are not kept for the next partial. */
+    private static final int KEPT_BYTES = 1 << 20;
+
+    private ByteWriter encoded = new ByteWriter(0);
+    private int[] links = IntArrays.EMPTY_ARRAY;
+    private int linksEnd;
+
+    /** By entry. Its first link has no row. */
+    private int[] firstLinks = IntArrays.EMPTY_ARRAY;
+
+    private int[] lastLinks = IntArrays.EMPTY_ARRAY;
     private long rowBytes;
 
     /** By entry, what was not written for lack of room. */
@@ -29,39 +46,99 @@ final class AlertTable extends FoldTable {
 
     @Override
     void open(int entry, int slot) {
-        bodies.add(new ByteWriter());
+        firstLinks = IntArrays.grow(firstLinks, entry + 1);
+        lastLinks = IntArrays.grow(lastLinks, entry + 1);
+        firstLinks[entry] = newLink(0, 0);
+        lastLinks[entry] = firstLinks[entry];
     }
 
     @Override
     void accumulate(RowBlock block, int[] rows, int[] slots, int count, FoldWorkspace work) {
         int[] entries = work.cells;
-        findEntries(slots, count, entries);
+        findEntries(slots, count, entries, work);
         ColumnVector[] columns = evaluateColumns(block, rows, slots, count, work);
-        ByteWriter values = work.item;
         long room = work.effort.isSpent() ? -1 : work.effort.roomBytes();
         long added = 0;
         long size = 0;
+        int start = 0;
         for (int i = 0; i < count; i++) {
             boolean isNewRow = i == 0 || rows[i] != rows[i - 1];
             if (isNewRow && added > room) {
                 size = ROW_BYTES + estimate(columns, rows[i]);
             } else if (isNewRow) {
-                values.truncate(0);
-                for (int column = 0; column < columns.length && values.size() <= work.limits.bytes(); column++) {
-                    ResultValues.write(columns[column], rows[i], values);
-                }
-                size = (long) ROW_BYTES + values.size();
+                start = encoded.size();
+                size = (long) ROW_BYTES + encode(block.offsetOf(rows[i]), columns, rows[i], work.limits.bytes());
             }
             added += size;
             if (added <= room) {
-                bodies.get(entries[i]).putUnsigned(block.offsetOf(rows[i])).putBytes(values.view());
+                int link = newLink(start, encoded.size() - start);
+                links[lastLinks[entries[i]] + NEXT] = link;
+                lastLinks[entries[i]] = link;
             } else {
                 refusedBytes.addTo(entries[i], size);
             }
         }
         rowBytes += added;
         work.effort.add(added);
-        mayHold(rowBytes, work);
+        // A row is held once here, and once for each match in the partial.
+        mayHold(Math.max(rowBytes, encoded.size() + (long) Integer.BYTES * linksEnd), work);
+    }
+
+    @Override
+    void drain(int entry, int looserEntry, ByteWriter out, FoldWorkspace work) {
+        Invariants.check(looserEntry == NO_ENTRY, "an alert is on no ladder");
+        byte[] bytes = encoded.view().array();
+        for (int link = links[firstLinks[entry] + NEXT]; link != 0; link = links[link + NEXT]) {
+            out.putRaw(bytes, links[link + START], links[link + LENGTH]);
+        }
+    }
+
+    @Override
+    long bytesOf(int entry, FoldWorkspace work) {
+        long bytes = refusedBytes.get(entry);
+        for (int link = links[firstLinks[entry] + NEXT]; link != 0; link = links[link + NEXT]) {
+            bytes += links[link + LENGTH];
+        }
+        return bytes;
+    }
+
+    @Override
+    long retainedBytes() {
+        return super.retainedBytes() + bufferBytes() + 2L * Integer.BYTES * firstLinks.length;
+    }
+
+    @Override
+    void clear() {
+        if (bufferBytes() > KEPT_BYTES) {
+            encoded = new ByteWriter(0);
+            links = IntArrays.EMPTY_ARRAY;
+        }
+        encoded.truncate(0);
+        linksEnd = 0;
+        rowBytes = 0;
+    }
+
+    private long bufferBytes() {
+        return encoded.view().array().length + (long) Integer.BYTES * links.length;
+    }
+
+    /** Returns the length of the values, and stops once that is past the limit. */
+    private int encode(long offset, ColumnVector[] columns, int row, long limitBytes) {
+        int from = Lengths.begin(encoded.putUnsigned(offset));
+        for (int column = 0; column < columns.length && encoded.size() - from <= limitBytes; column++) {
+            ResultValues.write(columns[column], row, encoded);
+        }
+        return Lengths.end(encoded, from);
+    }
+
+    private int newLink(int start, int length) {
+        int link = linksEnd;
+        linksEnd += LINK;
+        links = IntArrays.grow(links, linksEnd);
+        links[link + START] = start;
+        links[link + LENGTH] = length;
+        links[link + NEXT] = 0;
+        return link;
     }
 
     private static long estimate(ColumnVector[] columns, int row) {
@@ -70,22 +147,5 @@ final class AlertTable extends FoldTable {
             bytes += column.type == ColumnType.VARCHAR && !column.isNull(row) ? column.texts[row].length() : Long.BYTES;
         }
         return bytes;
-    }
-
-    @Override
-    Bytes drain(int entry, int looserEntry, FoldWorkspace work) {
-        Invariants.check(looserEntry == NO_ENTRY, "an alert is on no ladder");
-        return bodies.get(entry).view();
-    }
-
-    @Override
-    long bytesOf(int entry, FoldWorkspace work) {
-        return bodies.get(entry).size() + refusedBytes.get(entry);
-    }
-
-    @Override
-    void clear() {
-        bodies.clear();
-        rowBytes = 0;
     }
 }

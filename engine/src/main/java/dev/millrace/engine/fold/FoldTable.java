@@ -3,11 +3,11 @@ package dev.millrace.engine.fold;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.match.MatchSink;
+import dev.millrace.engine.match.Pairs;
 import dev.millrace.engine.sharing.LateEntry;
 import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.wire.ByteWriter;
-import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Operator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -40,6 +40,9 @@ abstract class FoldTable {
     final KeyRange keys;
 
     private long bytes;
+
+    /** Only written, so that the compiler keeps the reads that warm the cache. */
+    long warmed;
 
     /** That of the rows in hand. */
     private long acceptedAt;
@@ -79,11 +82,11 @@ abstract class FoldTable {
     abstract void accumulate(RowBlock block, int[] rows, int[] foldSlots, int count, FoldWorkspace work);
 
     /**
-     * The entry's body, which is empty if it took no rows, and need only last until the next call.
+     * Writes the entry's body, which is empty if it took no rows.
      *
      * @param looserEntry takes a copy of the rows, unless it is {@link #NO_ENTRY}
      */
-    abstract Bytes drain(int entry, int looserEntry, FoldWorkspace work);
+    abstract void drain(int entry, int looserEntry, ByteWriter out, FoldWorkspace work);
 
     /** About what the entry holds. It may be asked after any other call, but the table is then of no more use. */
     abstract long bytesOf(int entry, FoldWorkspace work);
@@ -143,18 +146,34 @@ abstract class FoldTable {
         return entryOfSlot[slot] != NO_ENTRY ? entryOfSlot[slot] : openEntry(slot);
     }
 
-    final void findEntries(int[] foldSlots, int count, int[] entries) {
+    final void findEntries(int[] foldSlots, int count, int[] entries, FoldWorkspace work) {
         int[] known = entryOfSlot;
         int signs = 0;
         for (int i = 0; i < count; i++) {
             entries[i] = known[foldSlots[i]];
             signs |= entries[i];
         }
-        for (int i = 0; signs < 0 && i < count; i++) {
-            if (entries[i] == NO_ENTRY) {
-                entries[i] = entryOf(foldSlots[i]);
-            }
+        int[] positions = work.positions;
+        for (int i = 0, missing = signs < 0 ? listUnopened(foldSlots, entries, count, work) : 0; i < missing; i++) {
+            entries[positions[i]] = entryOf(foldSlots[positions[i]]);
         }
+    }
+
+    /** Lists in the workspace the positions at which nothing was found, and returns their number. */
+    final int listUnopened(int[] foldSlots, int[] found, int count, FoldWorkspace work) {
+        int missing = Pairs.listNegative(found, count, work.positions);
+        prepareToOpen(foldSlots, work.positions, missing);
+        return missing;
+    }
+
+    /** Fetches what opening these slots' entries will read. In a loop of their own, the cache misses overlap. */
+    final void prepareToOpen(int[] foldSlots, int[] positions, int count) {
+        long read = 0;
+        for (int i = 0; i < count; i++) {
+            int slot = foldSlots[positions[i]];
+            read += template.newestQueries.touch(slot) + entryOfSlot[slot];
+        }
+        warmed = read;
     }
 
     /** @param time that of the rows' {@link LateEntry.Audience} */
@@ -189,17 +208,16 @@ abstract class FoldTable {
         // An entry is opened after the looser one that it feeds.
         for (int entry = entryCount - 1; entry >= 0 && work.effort.roomBytes() >= 0; entry--) {
             closeAnyEntry(slots[entry]);
-            Bytes body = drain(entry, looserEntries[entry], work);
+            work.unseen.truncate(0);
+            ByteWriter out = partitions[entry] == NOWHERE ? work.unseen : partials[partitions[entry]];
+            int from = Lengths.begin(PartialEntry.writeHead(queryIds[entry], rowFaults[entry] + filterFaults[entry], out));
+            drain(entry, looserEntries[entry], out, work);
+            work.effort.hold(Lengths.end(out, from));
             if (looserEntries[entry] != NO_ENTRY) {
                 rowFaults[looserEntries[entry]] += rowFaults[entry];
             }
-            work.effort.hold(body.length());
             if (late.isOpen(entry)) {
                 drainLate(entry, partials);
-            }
-            if (partitions[entry] != NOWHERE && work.effort.roomBytes() >= 0) {
-                new PartialEntry(queryIds[entry], rowFaults[entry] + filterFaults[entry], body)
-                        .write(partials[partitions[entry]]);
             }
         }
     }

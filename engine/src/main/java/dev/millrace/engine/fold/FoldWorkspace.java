@@ -60,9 +60,8 @@ final class FoldWorkspace {
     final IntArrayList groups = new IntArrayList();
     final Merges merges = new Merges();
     final long[] longs = new long[Pairs.CAPACITY];
-    ByteWriter keys = new ByteWriter();
-    ByteWriter body = new ByteWriter();
-    ByteWriter item = new ByteWriter();
+    /** For an entry whose rows no query sees. */
+    ByteWriter unseen = new ByteWriter();
 
     StateQueue queueOf(Lane lane) {
         return queues.computeIfAbsent(lane, absent -> new StateQueue(this));
@@ -77,9 +76,7 @@ final class FoldWorkspace {
     }
 
     long bufferBytes() {
-        return (long) keys.view().array().length
-                + body.view().array().length
-                + item.view().array().length;
+        return unseen.view().array().length;
     }
 
     /** Matching keeps the text of the last rows that it saw. */
@@ -89,8 +86,6 @@ final class FoldWorkspace {
 
     /** Lets go of buffers that one fold has made huge. */
     void shrink() {
-        keys = new ByteWriter();
-        body = new ByteWriter();
-        item = new ByteWriter();
+        unseen = new ByteWriter();
     }
 }

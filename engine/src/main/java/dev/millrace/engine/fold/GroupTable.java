@@ -5,7 +5,7 @@ import dev.millrace.engine.aggregate.Arguments;
 import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
-import dev.millrace.records.wire.Bytes;
+import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.sql.plan.Expr;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
@@ -95,17 +95,19 @@ final class GroupTable extends FoldTable {
     }
 
     @Override
-    Bytes drain(int entry, int looserEntry, FoldWorkspace work) {
+    void drain(int entry, int looserEntry, ByteWriter out, FoldWorkspace work) {
         IntArrayList groups = work.groups;
         groups.clear();
         grouping.list(entry, groups);
         if (groups.isEmpty()) {
-            return Bytes.EMPTY;
+            return;
         }
         BandPlan plan = bands.findPlan(entry);
         boolean fits = (plan == null || giveBands(plan, entry, groups, work))
                 && (looserEntry == NO_ENTRY || copy(entry, groups, looserEntry, work));
-        return fits ? bodyOf(entry, groups, work) : Bytes.EMPTY;
+        if (fits) {
+            writeBody(entry, groups, out);
+        }
     }
 
     @Override
@@ -317,18 +319,16 @@ final class GroupTable extends FoldTable {
         return true;
     }
 
-    private Bytes bodyOf(int entry, IntArrayList groups, FoldWorkspace work) {
+    private void writeBody(int entry, IntArrayList groups, ByteWriter out) {
+        CellLayout layout = layoutOf(entry);
         int[] listed = groups.elements();
-        work.keys.truncate(0);
+        int from = Lengths.begin(out.putBytes(layout.description()));
         for (int i = 0; i < groups.size(); i++) {
-            grouping.writeKey(entry, listed[i], work.keys);
+            grouping.writeKey(entry, listed[i], out);
             listed[i] = grouping.cellOf(entry, listed[i]);
         }
-        CellLayout layout = layoutOf(entry);
-        work.body.truncate(0);
-        work.body.putBytes(layout.description()).putBytes(work.keys.view());
-        layout.write(cells(), listed, groups.size(), work.body);
-        return work.body.view();
+        Lengths.end(out, from);
+        layout.write(cells(), listed, groups.size(), out);
     }
 
     private CellLayout layoutOf(int entry) {

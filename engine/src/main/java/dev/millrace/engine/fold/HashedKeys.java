@@ -47,7 +47,7 @@ final class HashedKeys implements Grouping {
 
     @Override
     public void assign(ColumnVector[] keys, int[] rows, int[] slots, int count, int[] cells, FoldWorkspace work) {
-        table.findEntries(slots, count, cells);
+        table.findEntries(slots, count, cells, work);
         for (int at = 0; at < columns.length; at++) {
             long[] codes = columns[at].codesOf(keys[at], rows, count, work.longs);
             columns[at].split(keys[at], codes, rows, cells, count, cells, work);

@@ -29,6 +29,11 @@ final class NewestQueries {
         return fields[slot * FIELDS + STARTS_AT] <= time;
     }
 
+    /** Reads both ends of the slot's fields, and returns something of them. */
+    long touch(int slot) {
+        return fields[slot * FIELDS] + fields[slot * FIELDS + FIELDS - 1];
+    }
+
     long id(int slot) {
         return fields[slot * FIELDS + ID];
     }

@@ -1,6 +1,5 @@
 package dev.millrace.engine.fold;
 
-import dev.millrace.engine.match.Pairs;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -36,7 +35,7 @@ final class NoKeys implements Grouping {
         cellOfSlot = IntArrays.grow(cellOfSlot, table.template.folds.limit());
         if (!findKnown(cellOfSlot, slots, count, cells)) {
             int[] positions = work.positions;
-            for (int i = 0, missing = Pairs.listNegative(cells, count, positions); i < missing; i++) {
+            for (int i = 0, missing = table.listUnopened(slots, cells, count, work); i < missing; i++) {
                 int slot = slots[positions[i]];
                 cells[positions[i]] = cellFor(table.entryOf(slot));
                 cellOfSlot[slot] = cells[positions[i]] + 1;

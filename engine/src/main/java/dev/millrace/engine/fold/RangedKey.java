@@ -77,6 +77,7 @@ final class RangedKey implements Grouping {
         long[] codes = column.codesOf(key, rows, count, work.longs);
         int[] positions = work.strayPositions;
         int missing = assignInRanges(key, codes, rows, slots, count, cells, positions);
+        table.prepareToOpen(slots, positions, missing);
         Pairs pairs = work.known;
         int strayCount = 0;
         for (int i = 0; i < missing; i++) {

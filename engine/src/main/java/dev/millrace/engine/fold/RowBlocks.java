@@ -23,7 +23,7 @@ final class RowBlocks {
     /** The block in use is kept whatever it takes. */
     void limitTo(long bytes) {
         mostBytes = bytes;
-        texts.limitTo(bytes / 4);
+        texts.limitTo(bytes / 2);
     }
 
     /** Valid until the next call. */

@@ -133,6 +133,7 @@ final class BlockKeys {
                 lists[selected[i]] = partsOf(dimensions.get(dimension), selected[i]);
             }
         }
+        dimensions.get(dimension).memo.warmLists(lists, selected, selectedCount);
         return lists;
     }
 
@@ -350,7 +351,9 @@ final class BlockKeys {
         ColumnVector values = evaluate(dimension);
         int list =
                 values.isNull(row) ? TextMemo.NULL_TEXT : dimension.memo.parts().size();
-        if (list != TextMemo.NULL_TEXT) {
+        if (list != TextMemo.NULL_TEXT && dimension.memo.hasListThatHolds(tag, values.texts[row], dimension.source.kind())) {
+            list = (int) dimension.memo.keyOf(tag);
+        } else if (list != TextMemo.NULL_TEXT) {
             dimension.texts().listParts(values.texts[row], evaluator.effort, dimension.memo.parts());
         }
         evaluator.release();

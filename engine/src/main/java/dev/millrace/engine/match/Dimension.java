@@ -23,7 +23,11 @@ final class Dimension {
         /** These three give a row no key, but the ids of all the <em>parts</em> that its text has in that place. */
         PREFIX,
         SUFFIX,
-        INSIDE
+        INSIDE;
+
+        boolean isPartOf(String text, String part) {
+            return this == PREFIX ? text.startsWith(part) : this == SUFFIX ? text.endsWith(part) : text.contains(part);
+        }
     }
 
     /** @param offset where a word starts */

@@ -113,7 +113,7 @@ final class Dimensions {
         int id = dimension.texts().acquire(text);
         if (dimension.texts().uses(id) == 1) {
             // A number that was let go of means nothing to any term until it is given out again, here.
-            dimension.memo.forget();
+            dimension.memo.onNamed(text, id);
         }
         hold(dimension, id);
         return id;

@@ -5,7 +5,11 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
-/** What one dimension has made of recent texts, by their {@linkplain TextPool tags}: a key, or else where its parts are listed. */
+/**
+ * What one dimension has made of recent texts, by their {@linkplain TextPool tags}: a key, or else where its parts are listed.
+ *
+ * <p>Each text that a filter is the first to name begins a new <em>generation</em>. What is remembered from an earlier one may be out of date.
+ */
 final class TextMemo {
     /** Where the parts of NULL are listed. It has none. */
     static final int NULL_TEXT = 0;
@@ -13,7 +17,12 @@ final class TextMemo {
     /** Those of texts that have left are not freed, until there are so many that it starts again. */
     private static final int PARTS_FOR_A_WORD = 8;
 
-    /** For each place, a tag and then its key. */
+    /** A list of parts is checked against so many new ones at most. Past that, a search is quicker. */
+    private static final int RECENT = 8;
+
+    private static final int LAST_GENERATION = TextPool.placeOf(-1);
+
+    /** For each place: a tag, with its generation in the bits that would repeat the place; and then its key. */
     private long[] words = LongArrays.EMPTY_ARRAY;
 
     /** Lists of parts, each behind its length. A list is known by where that stands. Arrays of their own would cost the collector. */
@@ -21,6 +30,12 @@ final class TextMemo {
 
     /** Only written, so that the compiler keeps the reads that warm the cache. */
     long warmed;
+
+    /** By generation, the text that began it and that text's id. */
+    private final String[] recentTexts = new String[RECENT];
+
+    private final int[] recentIds = new int[RECENT];
+    private int generation;
 
     /** It is emptied at its next use, since thousands of filters may come first. */
     private boolean isStale;
@@ -30,7 +45,14 @@ final class TextMemo {
         return tag == TextPool.NO_TAG ? tag : tag | Long.MIN_VALUE;
     }
 
-    /** For when the texts that filters name have changed. */
+    void onNamed(String text, int id) {
+        isStale |= generation == LAST_GENERATION;
+        generation = (generation + 1) & LAST_GENERATION;
+        recentTexts[generation % RECENT] = text;
+        recentIds[generation % RECENT] = id;
+    }
+
+    /** For when what it was given may be wrong. */
     void forget() {
         isStale = true;
     }
@@ -51,9 +73,37 @@ final class TextMemo {
         warmed = read;
     }
 
+    /** Fetches the lists of these rows, many at a time. */
+    void warmLists(int[] listOfRow, int[] rows, int count) {
+        int[] lists = parts.elements();
+        long read = 0;
+        for (int i = 0; i < count; i++) {
+            read += lists[listOfRow[rows[i]]];
+        }
+        warmed = read;
+    }
+
     boolean has(long tag) {
         int at = 2 * TextPool.placeOf(tag);
-        return at < words.length && words[at] == tag && tag != TextPool.NO_TAG;
+        return at < words.length && words[at] == stamped(tag) && tag != TextPool.NO_TAG;
+    }
+
+    /** Whether it has a list of parts for the text that the parts named since then leave as it is. */
+    boolean hasListThatHolds(long tag, String text, Dimension.Kind kind) {
+        int at = 2 * TextPool.placeOf(tag);
+        long age = at < words.length && tag != TextPool.NO_TAG ? stamped(tag) - words[at] : -1;
+        if (age < 0 || age > Math.min(RECENT, generation)) {
+            return false;
+        }
+        int list = (int) words[at + 1];
+        for (int since = generation - (int) age + 1; since <= generation; since++) {
+            // The id may have stood for another part before.
+            if (kind.isPartOf(text, recentTexts[since % RECENT])
+                    || Arrays.binarySearch(parts.elements(), list + 1, list + 1 + parts.getInt(list), recentIds[since % RECENT]) >= 0) {
+                return false;
+            }
+        }
+        return true;
     }
 
     long keyOf(long tag) {
@@ -70,7 +120,11 @@ final class TextMemo {
         if (at >= words.length) {
             words = Arrays.copyOf(words, 2 * Integer.highestOneBit(at | 1));
         }
-        words[at] = tag;
+        words[at] = stamped(tag);
         words[at + 1] = key;
+    }
+
+    private long stamped(long tag) {
+        return tag - TextPool.placeOf(tag) + generation;
     }
 }

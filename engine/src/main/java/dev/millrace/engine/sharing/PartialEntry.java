@@ -45,6 +45,11 @@ public record PartialEntry(long queryId, long faults, Bytes body) {
     }
 
     public void write(ByteWriter out) {
-        out.putUnsigned(queryId).putUnsigned(faults).putBytes(body);
+        writeHead(queryId, faults, out).putBytes(body);
+    }
+
+    /** All that comes before the body's length. */
+    public static ByteWriter writeHead(long queryId, long faults, ByteWriter out) {
+        return out.putUnsigned(queryId).putUnsigned(faults);
     }
 }

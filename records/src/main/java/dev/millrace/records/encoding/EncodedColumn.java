@@ -48,11 +48,16 @@ final class EncodedColumn {
 
     private int countNulls(int rows) {
         int nulls = 0;
-        for (int row = 0; row < rows; row += Byte.SIZE) {
-            int rowsInByte = Math.min(Byte.SIZE, rows - row);
-            nulls += Integer.bitCount(nullMask.array()[nullMask.offset() + (row >>> 3)] & ((1 << rowsInByte) - 1));
+        for (int first = 0; first < rows; first += Long.SIZE) {
+            nulls += Long.bitCount(nullBits(first, rows));
         }
         return nulls;
+    }
+
+    /** For up to 64 rows from a multiple of 64, and before an end. */
+    private long nullBits(int first, int end) {
+        long bits = Words.at(nullMask.array(), nullMask.offset() + first / Byte.SIZE, nullMask.array().length);
+        return bits & (-1L >>> Math.max(0, first + Long.SIZE - end));
     }
 
     /** One for each row that is not NULL. */
@@ -64,9 +69,13 @@ final class EncodedColumn {
         return scale;
     }
 
-    /** Only for a column that has fewer values than rows. */
-    boolean isNull(int row) {
-        return ((nullMask.array()[nullMask.offset() + (row >>> 3)] >>> (row & 7)) & 1) != 0;
+    /** There is one. */
+    int lastNullBefore(int end) {
+        int first = (end - 1) & -Long.SIZE;
+        while (nullBits(first, end) == 0) {
+            first -= Long.SIZE;
+        }
+        return first + Long.SIZE - 1 - Long.numberOfLeadingZeros(nullBits(first, end));
     }
 
     int dictionarySize() {

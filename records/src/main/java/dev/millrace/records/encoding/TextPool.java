@@ -13,14 +13,14 @@ public final class TextPool {
     /** That of a text which is not in the pool. All others are positive. */
     public static final long NO_TAG = 0;
 
-    private static final int PLACE_BITS = 16;
+    private static final int PLACE_BITS = 17;
     private static final int LONGEST_TEXT = 256;
     private static final int LENGTH_BITS = 9;
     private static final int FEWEST_PLACES = 16;
-    private static final int RING_BYTES_FOR_A_PLACE = 128;
+    private static final int RING_BYTES_FOR_A_PLACE = 64;
 
     /** With what others remember about its text. */
-    private static final int BYTES_FOR_A_PLACE = 256;
+    private static final int BYTES_FOR_A_PLACE = 128;
 
     private static final int RUN = 64;
 
@@ -61,7 +61,7 @@ public final class TextPool {
 
     /** Reads as many texts as the two arrays have room for. */
     void decode(ByteReader in, String[] intoTexts, long[] intoTags) {
-        if (placeCount() == 0 || (tagsGiven - tagsAtGrowth > placeCount() && 2 * placeCount() <= mostPlaces)) {
+        if (placeCount() == 0 || (tagsGiven - tagsAtGrowth > placeCount() / 2 && 2 * placeCount() <= mostPlaces)) {
             grow();
         }
         for (int first = 0; first < intoTexts.length; first += RUN) {
