@@ -28,8 +28,12 @@ class SharedConstantsTest {
         private final List<String> forms = new ArrayList<>();
 
         Relatives(Random random) {
+            this(random, 4);
+        }
+
+        Relatives(Random random, int formCount) {
             this.random = random;
-            for (int form = 0; form < 4; form++) {
+            for (int form = 0; form < formCount; form++) {
                 String key = pick("", "", ", a", ", t", ", f, b");
                 String aggregates = Stream.generate(this::aggregate)
                         .limit(1 + random.nextInt(3))
@@ -101,7 +105,20 @@ class SharedConstantsTest {
     @MethodSource("seeds")
     void eachQueryHasTheFaultsThatItWouldAlone(int seed) {
         Random random = new Random(seed);
-        List<String> texts = Stream.generate(new Relatives(random)).limit(40).toList();
+        checkFaults(Stream.generate(new Relatives(random)).limit(40).toList(), random);
+    }
+
+    /** Nearly every query has a select list of its own, so most are in mixed templates. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void unlikeSelectListsShareAggregatesAndKeepTheirOwnAnswersAndFaults(int seed) {
+        Random random = new Random(seed);
+        RandomRun run = new RandomRun(seed, WindowLimits.DEFAULT);
+        RandomisedEngineTest.check(run, run.run(new Relatives(random, 200), 80, 120, 12));
+        checkFaults(Stream.generate(new Relatives(random, 200)).limit(80).toList(), random);
+    }
+
+    private static void checkFaults(List<String> texts, Random random) {
         Bytes rows = STREAM.encode(
                 Stream.generate(new RandomQueries(random)::record).limit(100).toList());
         Map<Long, Long> together = faultsOf(texts, rows);

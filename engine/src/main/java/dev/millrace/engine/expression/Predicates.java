@@ -63,7 +63,10 @@ final class Predicates {
                 double one = left.doubles[row];
                 double other = right.doubles[row];
                 rows[passedCount] = row;
-                passedCount += one < other ? ifLess : one > other ? ifGreater : ifEqual;
+                // The difference of finite doubles has the true one's sign, and a sign needs no branch.
+                int less = (int) (Double.doubleToRawLongBits(one - other) >>> 63);
+                int greater = (int) (Double.doubleToRawLongBits(other - one) >>> 63);
+                passedCount += (less & ifLess) | (greater & ifGreater) | (~(less | greater) & ifEqual);
             }
             return passedCount;
         }

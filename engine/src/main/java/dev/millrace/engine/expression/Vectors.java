@@ -91,13 +91,14 @@ final class Vectors {
     /** Takes a subsequence out of a selection, and returns how many rows are left. */
     static int remove(int[] unwanted, int unwantedCount, int[] rows, int count) {
         int removed = 0;
-        for (int i = 0; i < count; i++) {
-            if (removed < unwantedCount && rows[i] == unwanted[removed]) {
-                removed++;
-            } else {
-                rows[i - removed] = rows[i];
-            }
+        int at = 0;
+        for (; removed < unwantedCount; at++) {
+            int row = rows[at];
+            int isUnwanted = ((row ^ unwanted[removed]) - 1) >>> 31;
+            rows[at - removed] = row;
+            removed += isUnwanted;
         }
+        System.arraycopy(rows, at, rows, at - removed, count - at);
         return count - removed;
     }
 }

@@ -210,7 +210,8 @@ abstract class FoldTable {
             closeAnyEntry(slots[entry]);
             work.unseen.truncate(0);
             ByteWriter out = partitions[entry] == NOWHERE ? work.unseen : partials[partitions[entry]];
-            int from = Lengths.begin(PartialEntry.writeHead(queryIds[entry], rowFaults[entry] + filterFaults[entry], out));
+            int from =
+                    Lengths.begin(PartialEntry.writeHead(queryIds[entry], rowFaults[entry] + filterFaults[entry], out));
             drain(entry, looserEntries[entry], out, work);
             work.effort.hold(Lengths.end(out, from));
             if (looserEntries[entry] != NO_ENTRY) {

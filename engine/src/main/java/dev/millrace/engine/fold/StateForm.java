@@ -87,7 +87,7 @@ final class StateForm {
         } else if (lifted != null && uses != null) {
             ColumnBatch operands = lifted.gather(block.batch, rows, uses, count, work.matching.operands);
             ColumnVector values =
-                    work.evaluator.evaluateRising(lifted.shape.condition(), operands, work.everyRow, count, listener);
+                    work.evaluator.evaluateDistinct(lifted.shape.condition(), operands, work.everyRow, count, listener);
             Arguments arguments = new Arguments(values, at -> block.stampOf(rows[at]), at -> block.offsetOf(rows[at]));
             noteTexts(values, work.everyRow, count, listener);
             addKnown(layout, arguments, work.everyRow, cells, count, into, work.known);

@@ -351,7 +351,8 @@ final class BlockKeys {
         ColumnVector values = evaluate(dimension);
         int list =
                 values.isNull(row) ? TextMemo.NULL_TEXT : dimension.memo.parts().size();
-        if (list != TextMemo.NULL_TEXT && dimension.memo.hasListThatHolds(tag, values.texts[row], dimension.source.kind())) {
+        if (list != TextMemo.NULL_TEXT
+                && dimension.memo.hasListThatHolds(tag, values.texts[row], dimension.source.kind())) {
             list = (int) dimension.memo.keyOf(tag);
         } else if (list != TextMemo.NULL_TEXT) {
             dimension.texts().listParts(values.texts[row], evaluator.effort, dimension.memo.parts());

@@ -1,6 +1,7 @@
 package dev.millrace.engine.match;
 
 import dev.millrace.engine.aggregate.OrderedLongs;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
@@ -64,6 +65,9 @@ final class KeyRoute {
     /** Each is its number of rungs, and then their bounds and slots, loosest first. */
     private long[][] ladders = {};
 
+    /** For the ladders that have had a stretch of rows since they last changed. */
+    private final Int2ObjectOpenHashMap<RungGuide> guides = new Int2ObjectOpenHashMap<>(0);
+
     private final IntArrayList freeLadders = new IntArrayList();
     private int ladderLimit;
     private final BitSet changedLadders = new BitSet();
@@ -98,6 +102,7 @@ final class KeyRoute {
         ladder[0]++;
         ladders[target] = ladder;
         changedLadders.set(target);
+        guides.remove(target);
         return true;
     }
 
@@ -112,6 +117,7 @@ final class KeyRoute {
             }
             System.arraycopy(ladder, at + 2, ladder, at, 2 * (int) --ladder[0] + 1 - at);
             changedLadders.set(target, ladder[0] > 0);
+            guides.remove(target);
             if (ladder[0] > 0) {
                 return true;
             }
@@ -129,7 +135,7 @@ final class KeyRoute {
         found.count = 0;
         if (shape.keyed == NO_DIMENSION) {
             matchAll(targets.get(0), rows, 0, count, work.block, found);
-        } else if (!matchStretches(work.block.keys(shape.keyed), rows, count, work.block, found)) {
+        } else if (!matchStretches(work.block.keys(shape.keyed), rows, count, work, found)) {
             targets.select(work.block.keys(shape.keyed), rows, count, found);
             if (shape.bounded != NO_DIMENSION && found.count > 0) {
                 climb(work.block.keys(shape.bounded), found);
@@ -141,18 +147,21 @@ final class KeyRoute {
     }
 
     /** A request often comes from one tenant or region, so rows come in long stretches of one key. Returns false if these do not. */
-    private boolean matchStretches(long[] keys, int[] rows, int count, BlockKeys block, Pairs found) {
+    private boolean matchStretches(long[] keys, int[] rows, int count, MatchWorkspace work, Pairs found) {
         if (count == 0 || rows[count - 1] != count - 1) {
             return false;
         }
-        for (int from = 0, stretches = 0; from < count; stretches++) {
-            if (stretches > SHORT_STRETCHES + from / LONG_STRETCH) {
+        int[] ends = work.positions;
+        int stretches = 0;
+        for (int from = 0; from < count; from = ends[stretches++]) {
+            if (stretches > Math.min(count / LONG_STRETCH, SHORT_STRETCHES + from / LONG_STRETCH)) {
                 return false;
             }
             int alike = Arrays.mismatch(keys, from, count - 1, keys, from + 1, count);
-            int to = alike < 0 ? count : from + alike + 1;
-            matchAll(targets.get(keys[from]), rows, from, to, block, found);
-            from = to;
+            ends[stretches] = alike < 0 ? count : from + alike + 1;
+        }
+        for (int stretch = 0, from = 0; stretch < stretches; from = ends[stretch++]) {
+            matchAll(targets.get(keys[from]), rows, from, ends[stretch], work.block, found);
         }
         return true;
     }
@@ -164,37 +173,12 @@ final class KeyRoute {
             Arrays.fill(found.ids, found.count, found.count + to - from, target);
             found.count += to - from;
         } else if (target != LongTable.ABSENT) {
-            climbOne(ladders[target], block.keys(shape.bounded), rows, from, to, found);
-        }
-    }
-
-    private void climbOne(long[] ladder, long[] keys, int[] rows, int from, int to, Pairs found) {
-        int[] keptRows = found.rows;
-        long flip = shape.flip;
-        // The keys that pass the loosest rung, of which NULL is none.
-        long least = flip == 0 ? ladder[1] : Keys.LOWEST;
-        long reach = ((flip == 0 ? Keys.HIGHEST : ~ladder[1]) - least) ^ Long.MIN_VALUE;
-        int first = found.count;
-        int kept = first;
-        for (int i = from; i < to; i++) {
-            keptRows[kept] = rows[i];
-            kept += 1 + OrderedLongs.maskIfLess(reach, keys[rows[i]] - (least ^ Long.MIN_VALUE));
-        }
-        findRungs(ladder, keys, flip, keptRows, first, kept, found.ids);
-        found.count = kept;
-    }
-
-    /** All rows take each step of the search together, so that none waits for its last. */
-    private static void findRungs(long[] ladder, long[] keys, long flip, int[] rows, int from, int to, int[] places) {
-        Arrays.fill(places, from, to, 2);
-        for (int left = (int) ladder[0]; left > 1; left -= left / 2) {
-            int step = 2 * (left / 2);
-            for (int i = from; i < to; i++) {
-                places[i] += step & ~OrderedLongs.maskIfLess(keys[rows[i]] ^ flip, ladder[places[i] + step - 1]);
+            RungGuide guide = guides.get(target);
+            if (guide == null) {
+                guide = new RungGuide(ladders[target]);
+                guides.put(target, guide);
             }
-        }
-        for (int i = from; i < to; i++) {
-            places[i] = (int) ladder[places[i]];
+            guide.match(block.keys(shape.bounded), shape.flip, rows, from, to, found);
         }
     }
 

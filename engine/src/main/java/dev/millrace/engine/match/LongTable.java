@@ -91,7 +91,9 @@ final class LongTable {
     /** Gives the pairs those of the rows whose keys are here, each with its number. */
     void select(long[] keys, int[] rows, int count, Pairs found) {
         if (dense.length > 0) {
-            found.count = selectDense(keys, rows, count, found.rows, found.ids);
+            found.count = count > 0 && rows[count - 1] == count - 1 && areAllInArray(keys, count)
+                    ? selectInArray(keys, count, found.rows, found.ids)
+                    : selectDense(keys, rows, count, found.rows, found.ids);
             return;
         }
         int sieved = selectInSieve(keys, rows, count, found.rows);
@@ -102,6 +104,30 @@ final class LongTable {
             }
         }
         found.selectFound(found.rows, sieved);
+    }
+
+    /** The compiler makes vectors of this loop, and it spares the next a third of its work. */
+    private boolean areAllInArray(long[] keys, int count) {
+        long base = denseBase;
+        long last = base + dense.length - 1;
+        long signs = 0;
+        for (int row = 0; row < count; row++) {
+            signs |= (keys[row] - base) | (last - keys[row]);
+        }
+        return signs >= 0;
+    }
+
+    private int selectInArray(long[] keys, int count, int[] foundRows, int[] found) {
+        int[] table = dense;
+        int base = (int) denseBase;
+        int kept = 0;
+        for (int row = 0; row < count; row++) {
+            int value = table[(int) keys[row] - base];
+            foundRows[kept] = row;
+            found[kept] = value;
+            kept += ~value >>> 31;
+        }
+        return kept;
     }
 
     private int selectDense(long[] keys, int[] rows, int count, int[] foundRows, int[] found) {

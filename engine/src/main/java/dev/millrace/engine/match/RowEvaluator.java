@@ -21,8 +21,8 @@ public final class RowEvaluator {
     private final Evaluator evaluator = new Evaluator(effort);
     private final int[] distinctRows = new int[ColumnBatch.MAX_ROWS];
 
-    /** A bit for each row, and all zero between calls. */
-    private final long[] selected = new long[ColumnBatch.MAX_ROWS / Long.SIZE];
+    /** By row, 1 while it is among those. */
+    private final byte[] listed = new byte[ColumnBatch.MAX_ROWS];
 
     /** As {@link Evaluator#evaluate}, for rows in any order. */
     public ColumnVector evaluate(Expr expr, ColumnBatch batch, int[] rows, int count, FaultListener listener) {
@@ -34,8 +34,8 @@ public final class RowEvaluator {
         return values;
     }
 
-    /** The same for rows that rise. */
-    public ColumnVector evaluateRising(Expr expr, ColumnBatch batch, int[] rows, int count, FaultListener listener) {
+    /** The same for rows that are all different. */
+    public ColumnVector evaluateDistinct(Expr expr, ColumnBatch batch, int[] rows, int count, FaultListener listener) {
         ColumnVector values = evaluator.evaluate(expr, batch, rows, count);
         report(rows, count, listener);
         return values;
@@ -65,16 +65,15 @@ public final class RowEvaluator {
     }
 
     private int listDistinct(int[] rows, int count) {
-        long[] bits = selected;
-        for (int i = 0; i < count; i++) {
-            bits[rows[i] >>> 6] |= 1L << rows[i];
-        }
         int distinct = 0;
-        for (int word = 0; word < bits.length; word++) {
-            for (long left = bits[word]; left != 0; left &= left - 1) {
-                distinctRows[distinct++] = word * Long.SIZE + Long.numberOfTrailingZeros(left);
-            }
-            bits[word] = 0;
+        for (int i = 0; i < count; i++) {
+            int row = rows[i];
+            distinctRows[distinct] = row;
+            distinct += 1 - listed[row];
+            listed[row] = 1;
+        }
+        for (int i = 0; i < distinct; i++) {
+            listed[distinctRows[i]] = 0;
         }
         return distinct;
     }

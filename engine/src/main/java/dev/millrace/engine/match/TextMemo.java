@@ -99,7 +99,12 @@ final class TextMemo {
         for (int since = generation - (int) age + 1; since <= generation; since++) {
             // The id may have stood for another part before.
             if (kind.isPartOf(text, recentTexts[since % RECENT])
-                    || Arrays.binarySearch(parts.elements(), list + 1, list + 1 + parts.getInt(list), recentIds[since % RECENT]) >= 0) {
+                    || Arrays.binarySearch(
+                                    parts.elements(),
+                                    list + 1,
+                                    list + 1 + parts.getInt(list),
+                                    recentIds[since % RECENT])
+                            >= 0) {
                 return false;
             }
         }

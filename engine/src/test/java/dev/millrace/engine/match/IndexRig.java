@@ -59,6 +59,16 @@ final class IndexRig implements MatchSink {
         return index.tree.depth();
     }
 
+    int largestLeaf() {
+        return index.tree
+                .nodesFrom(index.tree.linkAt(Tree.ROOTS, Tree.USUAL))
+                .intStream()
+                .filter(node -> !Tree.isInner(node))
+                .map(index.tree::size)
+                .max()
+                .orElse(0);
+    }
+
     void remove(int slot) {
         index.remove(folds.get(slot).term);
         folds.remove(slot);

@@ -7,6 +7,7 @@ import dev.millrace.sql.plan.Expr;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PredicateIndexTest {
     private static final int FIRST_SEED = Integer.getInteger("match.from", 0);
@@ -68,6 +70,71 @@ class PredicateIndexTest {
         for (int block = 0; block < 4; block++) {
             rig.matchAndCheck(IntStream.range(0, 1000).toArray());
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1237})
+    void filtersThatKeepApartAreIndexedBeforeAnyRowInWhateverOrderTheyCome(int stride) {
+        IndexRig rig = new IndexRig("n BIGINT, m BIGINT, t VARCHAR");
+        for (int i = 0; i < 3000; i++) {
+            int site = i * stride % 3000;
+            rig.add("n BETWEEN %d AND %d AND m > %d".formatted(10 * site, 10 * site + 25, i % 7), 0);
+            rig.add("t LIKE 'site-%d/%%'".formatted(site), 0);
+        }
+        assertThat(rig.largestLeaf()).isLessThan(1024);
+
+        for (int row = 0; row < 200; row++) {
+            rig.batch.column(0).longs[row] = 151L * row;
+            rig.batch.column(1).longs[row] = row % 9;
+            rig.batch.column(2).texts[row] = "site-" + 15 * row + "/meter";
+        }
+        rig.matchAndCheck(IntStream.range(0, 200).toArray());
+    }
+
+    @Test
+    void aLeafTooLargeToHoldItsTestsStillGivesEveryMatch() {
+        IndexRig rig = new IndexRig("n BIGINT, m BIGINT");
+        for (int i = 0; i < 1500; i++) {
+            rig.add("n > %d AND m < %d".formatted(i % 11 - 5, i % 13 - 6), 0);
+        }
+        rig.matchAndCheck(new int[] {0});
+        assertThat(rig.largestLeaf()).isEqualTo(1500);
+    }
+
+    @Test
+    void aRememberedTextMeetsThePartsThatWereNamedOrRenumberedSince() {
+        IndexRig rig = new IndexRig("t VARCHAR");
+        List<String> texts = List.of("ab/cd", "ab/ef", "gh/cd");
+        IntArrayList slots = new IntArrayList();
+        for (String pattern : "ab% %cd %/c% gh% %ef %/e% zz% %zz %zz% ab/c% %h/cd %b/% a% %d %h%".split(" ", -1)) {
+            if (slots.size() == 6) {
+                rig.remove(slots.removeInt(0));
+            }
+            slots.add(rig.add("t LIKE '" + pattern + "'", 0));
+            texts.toArray(rig.batch.column(0).texts);
+            rig.tagTexts(texts.size());
+            rig.matchAndCheck(new int[] {0, 1, 2});
+        }
+    }
+
+    /** Bounds crowd together, repeat, and reach the ends of their type. */
+    @Test
+    void stretchesOfOneKeyFindTheirRungs() {
+        Random random = new Random(1);
+        long[] values = {Long.MIN_VALUE + 9, -1, 0, 1, 2, 3, 1000, 1001, 1L << 40, Long.MAX_VALUE - 1};
+        IndexRig rig = new IndexRig("k INT, n BIGINT");
+        for (int i = 0; i < 120; i++) {
+            rig.add(
+                    "k = %d AND n %s %d"
+                            .formatted(i % 5, i % 2 == 0 ? ">=" : "<", values[random.nextInt(2 + 2 * (i % 5))]),
+                    0);
+        }
+        for (int row = 0; row < 600; row++) {
+            rig.batch.column(0).longs[row] = row / 100;
+            rig.batch.column(1).longs[row] = values[random.nextInt(values.length)] + random.nextInt(3) - 1;
+        }
+        rig.batch.column(1).setNull(7);
+        rig.matchAndCheck(IntStream.range(0, 600).toArray());
     }
 
     static Stream<Named<FilterWorkload>> workloads() {
