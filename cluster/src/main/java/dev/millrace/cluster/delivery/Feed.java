@@ -243,10 +243,11 @@ final class Feed {
 
     /** Returns whether any replica had to be asked. */
     private boolean ask() {
-        List<String> due = isUnused() ? List.of() : sources.takeDue(version);
-        for (String replica : due) {
+        List<Sources.Due> due = isUnused() ? List.of() : sources.takeDue(version);
+        for (Sources.Due each : due) {
+            String replica = each.replica();
             long[] queryIds = replica.equals(messenger.address()) ? new long[0] : strands.queryIds();
-            messenger.send(replica, new FollowShard(shard, version, position, queryIds));
+            messenger.send(replica, new FollowShard(shard, version, position, queryIds, each.hasGap()));
         }
         return !due.isEmpty();
     }

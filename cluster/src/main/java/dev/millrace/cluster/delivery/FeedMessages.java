@@ -29,8 +29,9 @@ final class FeedMessages {
      *
      * @param version names this set of queries, and is never used for another
      * @param queryIds left empty for a replica on the same node, which passes on everything
+     * @param hasGap a span was lost. Otherwise a replica that already serves this version sends nothing again, since it may be on its way
      */
-    record FollowShard(ShardId shard, long version, long after, long[] queryIds) {}
+    record FollowShard(ShardId shard, long version, long after, long[] queryIds, boolean hasGap) {}
 
     /** The shards that the sender still follows on this replica. Without it, the replica soon stops sending. */
     record KeepFollowing(List<ShardId> shards) {}

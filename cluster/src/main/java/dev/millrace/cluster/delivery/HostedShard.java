@@ -142,6 +142,12 @@ final class HostedShard implements ShardResults {
 
     /** Starts from where the follower is if the results since are in memory, and else from the newest. */
     void follow(String follower, FollowShard request, long nowMs) {
+        Watch served = watches.get(follower);
+        if (served != null && served.request.version() == request.version() && !request.hasGap()) {
+            served.renewedAtMs = nowMs;
+            served.owesHeartbeat = true;
+            return;
+        }
         unfollow(follower);
         Watch watch = new Watch(follower, request, nowMs);
         watches.put(follower, watch);

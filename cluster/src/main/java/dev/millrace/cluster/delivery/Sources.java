@@ -32,8 +32,10 @@ final class Sources {
     /** Trouble comes in bursts, so the others stay for this long after the feed is on time again. */
     private static final long CALM_MS = 5_000;
 
-    /** The spans that were on their way show the same gap again. */
+    /** The spans that were on their way show the same gap again. It doubles while they do, since a slow link holds many. */
     private static final long REPAIR_GAP_MS = 30;
+
+    record Due(String replica, boolean hasGap) {}
 
     private static final class Source {
         final long chosenAtMs;
@@ -42,6 +44,7 @@ final class Sources {
         long heardAtMs;
         long heardVersion;
         boolean broken;
+        long repairGapMs = REPAIR_GAP_MS;
 
         @Nullable
         String dataLost;
@@ -105,6 +108,7 @@ final class Sources {
             source.heardAtMs = heardAtMs;
             source.heardVersion = span.version();
             source.broken = !usable;
+            source.repairGapMs = usable ? REPAIR_GAP_MS : source.repairGapMs;
             source.dataLost = span.dataLost();
         }
     }
@@ -132,19 +136,21 @@ final class Sources {
     }
 
     /** The replicas that must be sent the feed's wishes now, which the caller does. */
-    List<String> takeDue(long version) {
+    List<Due> takeDue(long version) {
         long nowMs = clock.steadyMs();
-        List<String> due = new ArrayList<>();
+        List<Due> due = new ArrayList<>();
         followed.forEach((address, source) -> {
             boolean unanswered = source.heardVersion != version || nowMs - source.heardAtMs > SILENCE_MS;
             long waitedMs = nowMs - source.askedAtMs;
             if (source.askedVersion != version
-                    || (source.broken && waitedMs >= REPAIR_GAP_MS)
+                    || (source.broken && waitedMs >= source.repairGapMs)
                     || (unanswered && waitedMs >= SILENCE_MS)) {
                 source.askedVersion = version;
                 source.askedAtMs = nowMs;
+                source.repairGapMs =
+                        source.broken ? Math.min(2 * source.repairGapMs, FeedMessages.RENEWAL_MS) : source.repairGapMs;
+                due.add(new Due(address, source.broken));
                 source.broken = false;
-                due.add(address);
             }
         });
         return due;

@@ -16,6 +16,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.ints.IntSets;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -78,6 +79,12 @@ public final class RerunRequests {
 
     /** The entry nodes that have been passed over for their silence, and have said nothing since. */
     private final IntSet suspects = new IntArraySet();
+
+    /**
+     * Holders whose last answer did not come in time. It travels behind their partials, so they are asked only how things stand until one
+     * does. Anything that they sent again would join the same queue. Never iterated.
+     */
+    private final Set<String> backedUp = new HashSet<>();
 
     private IntSet silentFolders = IntSets.EMPTY_SET;
 
@@ -169,7 +176,7 @@ public final class RerunRequests {
                                         wanted.served().lane(),
                                         partitions,
                                         chase.batches,
-                                        chase.insists,
+                                        chase.insists && !backedUp.contains(holder),
                                         wanted.forReducers(),
                                         TURN_MS + 2L * Rerun.timeFactorOf(wanted.served()) * patienceMs()));
             }
@@ -249,12 +256,16 @@ public final class RerunRequests {
                 Rerun.RerunReply.class,
                 TURN_MS,
                 reply -> {
+                    backedUp.remove(holder);
                     Iterator<Rerun.Status> statuses = reply.statuses().iterator();
                     reruns.forEach((chase, rerun) -> onStatus(chase, rerun, statuses.next(), askedAtMs));
                 },
-                () -> reruns.keySet().stream()
-                        .filter(chase -> chase.awaitedSinceMs == askedAtMs)
-                        .forEach(chase -> chase.awaitedSinceMs = NOT_AWAITED));
+                () -> {
+                    backedUp.add(holder);
+                    reruns.keySet().stream()
+                            .filter(chase -> chase.awaitedSinceMs == askedAtMs)
+                            .forEach(chase -> chase.awaitedSinceMs = NOT_AWAITED);
+                });
     }
 
     /** An idle node's partial may still be with a combiner, so it is given one more deadline. */
