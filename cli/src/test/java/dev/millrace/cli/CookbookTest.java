@@ -109,13 +109,13 @@ class CookbookTest {
             victim.onExit().join();
             secondHalf.forEach(CommandsTest::succeed);
 
-            assertThat(expected).hasSize(7);
+            assertThat(expected).hasSize(12);
             assertThat(succeed(
                                     "tail",
                                     urls,
                                     "loss",
                                     "leak",
-                                    "outage",
+                                    "off", "outage",
                                     "theft",
                                     "--from-start",
                                     "--json",

@@ -137,8 +137,8 @@ final class Parts {
                         collector,
                         ownBatches::delayMs),
                 options.shardBudget());
-        derivers = new Derivers(environment, ticks, delivery, entrance, tables);
         alarms = new RaisedAlarms(environment, messenger, ticks, delivery);
+        derivers = new Derivers(environment, ticks, delivery, alarms::lookUp, entrance, tables);
 
         sinks = new SinkHost(environment, ticks, delivery, alarms, receivers);
         timedProducers = new TimedProducers(environment.clock(), ticks.view());

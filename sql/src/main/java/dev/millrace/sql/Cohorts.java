@@ -4,7 +4,7 @@ import dev.millrace.records.Name;
 import org.jspecify.annotations.Nullable;
 
 /**
- * LAG, INCREASE, TIME_WEIGHTED_AVG and SESSION rest on every record since their subquery began. So only queries that start together, a
+ * LAG, INCREASE, TIME_WEIGHTED_AVG and SESSION rest on every record since their subquery began, and RAISED on every row of its derived stream. So only queries that start together, a
  * <em>cohort</em>, may share one. A cohort's label ends the names of its subqueries, and of the derived streams that read those.
  */
 public interface Cohorts {

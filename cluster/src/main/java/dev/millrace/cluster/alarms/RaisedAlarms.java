@@ -53,7 +53,7 @@ public final class RaisedAlarms {
         read(names, null, reply::complete, reply::completeExceptionally);
     }
 
-    /** As {@link #read}, where the line has some of a query's latest rows, or an alarm's shelved keys. */
+    /** As {@link #read}, where the line has some of a query's latest rows, or some of an alarm's keys. */
     public void lookUp(String name, Lookup lookup, CompletableFuture<List<ResultLine>> reply) {
         read(List.of(name), lookup, reply::complete, reply::completeExceptionally);
     }
@@ -123,7 +123,7 @@ public final class RaisedAlarms {
                 () -> {
                     List<QueryInfo> alarms;
                     try {
-                        alarms = find(names, lookup != null && !(lookup instanceof Lookup.Shelved));
+                        alarms = find(names, lookup instanceof Lookup.Keys || lookup instanceof Lookup.Parts);
                     } catch (MillraceException refusal) {
                         fail.accept(refusal);
                         return;

@@ -1,5 +1,7 @@
 package dev.millrace.cluster.derived;
 
+import java.util.concurrent.CompletableFuture;
+import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Delivery;
 import dev.millrace.cluster.routing.Entrance;
 import dev.millrace.cluster.runtime.Environment;
@@ -14,6 +16,7 @@ import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.records.Condition.Derived.Place;
+import dev.millrace.engine.Lookup;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,11 +37,17 @@ public final class Derivers implements Ticks.Listener {
 
     private static final long PROBLEM_AFTER_MS = 10_000;
 
+    /** Asks a replica of an alarm for some of its keys, as of a fresh tick. */
+    public interface AlarmKeys {
+        void lookUp(String alarm, Lookup lookup, CompletableFuture<List<ResultLine>> reply);
+    }
+
     /** What a {@link Deriver} uses of its node. */
     record Host(
             Environment environment,
             ClusterView view,
             Delivery delivery,
+            AlarmKeys alarms,
             Entrance entrance,
             TableHost tables,
             CloseTimes closeTimes,
@@ -70,13 +79,13 @@ public final class Derivers implements Ticks.Listener {
     private final Pulse review;
     private final Map<Integer, Duty> duties = new TreeMap<>();
 
-    public Derivers(Environment environment, Ticks ticks, Delivery delivery, Entrance entrance, TableHost tables) {
+    public Derivers(Environment environment, Ticks ticks, Delivery delivery, AlarmKeys alarms, Entrance entrance, TableHost tables) {
         this.environment = environment;
         this.ticks = ticks;
         view = ticks.view();
         closeTimes = new CloseTimes(view);
         hosts = Stream.generate(() ->
-                        new Host(environment, view, delivery, entrance, tables, closeTimes, environment.newCpuQueue()))
+                        new Host(environment, view, delivery, alarms, entrance, tables, closeTimes, environment.newCpuQueue()))
                 .limit(environment.cpuCount())
                 .toList();
         review = new Pulse(environment.loop(), REVIEW_MS, this::review);

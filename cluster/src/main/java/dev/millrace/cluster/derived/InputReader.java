@@ -1,5 +1,8 @@
 package dev.millrace.cluster.derived;
 
+import dev.millrace.cluster.view.ClusterView;
+import java.util.Objects;
+import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
@@ -35,6 +38,9 @@ final class InputReader implements Subscriber {
     private final Derivation.Input plan;
     private final Name name;
     private final long life;
+    private final StreamInfo info;
+    private final boolean opensWithRaised;
+    private final long startsAfter;
     private final WindowGrid grid;
     private final Alignment alignment;
     private final MemoryAccount.Share.Holding memory;
@@ -44,6 +50,8 @@ final class InputReader implements Subscriber {
     private final ArrayDeque<ResultLine> waiting = new ArrayDeque<>();
 
     private @Nullable Subscription subscription;
+    private @Nullable Opening opening;
+    private long lossesSeenAt;
 
     /** A window whose rows are still coming. */
     private ResultLine.@Nullable Window begun;
@@ -63,11 +71,34 @@ final class InputReader implements Subscriber {
         plan = stream.plan().inputs().get(input);
         name = plan.query();
         life = stream.lives()[input];
+        info = host.view().catalog().stream(stream.streamId());
+        opensWithRaised = Derivation.opensWithRaised(info.name());
+        startsAfter = stream.completeFrom();
         grid = WindowGrid.of(plan.cadence().asRead());
         memory = host.environment().memory().share(MemoryUse.WINDOWS).newHolding();
     }
 
     void follow(long after) {
+        if (!opensWithRaised || after != startsAfter) {
+            subscribe(after, this);
+            return;
+        }
+        opening = new Opening(host, name, life, after + 1, this::open, this::onError);
+        subscribe(after, opening);
+        opening.start();
+    }
+
+    private void open(ResultLine.Window raised) {
+        Objects.requireNonNull(subscription).cancel();
+        opening = null;
+        memory.resize(bytesOf(raised));
+        deriver.hold(raised.end(), bytesOf(raised));
+        finish(raised, raised.rows());
+        subscribe(raised.end(), this);
+        deriver.onLines(this);
+    }
+
+    private void subscribe(long after, Subscriber subscriber) {
         CompletableFuture<Subscription> reply = new CompletableFuture<>();
         host.environment().loop().whenDone(reply, (opened, error) -> {
             if (error != null) {
@@ -80,7 +111,7 @@ final class InputReader implements Subscriber {
             }
         });
         host.delivery()
-                .subscribe(List.of(new Cursor(name.key(), after == 0 ? 0 : after + plan.trailMs())), this, reply);
+                .subscribe(List.of(new Cursor(name.key(), after == 0 ? 0 : after + plan.trailMs())), subscriber, reply);
     }
 
     long firstEndAfter(long time) {
@@ -99,6 +130,9 @@ final class InputReader implements Subscriber {
     void close() {
         ended = true;
         memory.resize(0);
+        if (opening != null) {
+            opening.close();
+        }
         if (subscription != null) {
             subscription.cancel();
         }
@@ -122,6 +156,9 @@ final class InputReader implements Subscriber {
 
     /** Returns whether it has come any further. */
     boolean takeLines() {
+        if (opensWithRaised && hasLostChanges()) {
+            fail("or its own shard has gone on without lost records, so its counts may be wrong; CREATE OR REPLACE counts afresh");
+        }
         long before = alignment.through();
         boolean took = false;
         while (hasLines() && mayTake(waiting.element())) {
@@ -235,6 +272,19 @@ final class InputReader implements Subscriber {
         } else {
             fail("cannot be read: " + error.getMessage());
         }
+    }
+
+    /** One missing change would leave a count wrong for good. */
+    private boolean hasLostChanges() {
+        ClusterView view = host.view();
+        long after = Math.max(lossesSeenAt, info.createdAt());
+        lossesSeenAt = view.time();
+        return view.shortfalls().losses().stream()
+                .filter(loss -> loss.at() > after)
+                .flatMap(loss -> Stream.ofNullable(loss.shard()))
+                .anyMatch(shard -> view.catalog().queries().stream()
+                        .filter(query -> query.registration().streamId() == info.id() || (isOurs(query) && query.name().key().equals(name.key())))
+                        .anyMatch(query -> view.shardMap().hasHad(shard, query)));
     }
 
     /** Whether the input has stopped, and an operator has accepted a loss since. */

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.sequencer;
 
+import dev.millrace.records.MillraceException;
 import dev.millrace.cluster.sequencer.Draft.Step;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
@@ -96,6 +97,9 @@ final class DerivedDrafts {
                 completeFrom = Math.max(completeFrom, grid.lastEndAtOrBefore(starts[input]));
             }
         }
+        if (Derivation.opensWithRaised(create.stream())) {
+            completeFrom = start;
+        }
         // Its rows were let in once already, and the results that wait for them must not wait behind new records.
         StreamInfo info = streams.create(new Statement.CreateStream(
                 create.stream(), create.line(), "", create.schema(), RETENTION_MS, Priority.HIGH));
@@ -119,6 +123,10 @@ final class DerivedDrafts {
 
     /** For a query on the derived stream that starts now: a window that starts before this may lack rows. */
     long completeFrom(StreamInfo stream) {
+        if (Derivation.opensWithRaised(stream.name()) && !createdInfo.containsKey(stream.id())) {
+            // It was planned as the repeat of an alarm that has since gone, and would miss what the stream opened with.
+            throw new MillraceException(ErrorCode.UNAVAILABLE, "the alarm changed meanwhile; nothing was applied");
+        }
         return Objects.requireNonNull(find(stream.id())).completeFrom(placeOf(stream));
     }
 

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.sinks;
 
+import dev.millrace.cluster.delivery.AlarmRow;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.NumberOutput;
 import dev.millrace.cluster.delivery.ResultLine;

@@ -1,5 +1,7 @@
 package dev.millrace.cluster.sinks;
 
+import dev.millrace.cluster.delivery.AlarmRow;
+import dev.millrace.cluster.delivery.Rows;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.view.Parcel;
 import dev.millrace.cluster.view.QueryInfo;

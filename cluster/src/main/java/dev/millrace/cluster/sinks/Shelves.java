@@ -1,5 +1,7 @@
 package dev.millrace.cluster.sinks;
 
+import dev.millrace.cluster.delivery.AlarmRow;
+import dev.millrace.cluster.delivery.Rows;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;

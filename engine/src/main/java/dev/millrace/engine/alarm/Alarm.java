@@ -1,5 +1,6 @@
 package dev.millrace.engine.alarm;
 
+import dev.millrace.engine.Lookup;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
@@ -28,6 +29,11 @@ public interface Alarm {
     long retainedBytes();
 
     RaisedNow raised();
+
+    /** Only those in these parts. A sequence has none. */
+    default RaisedNow raised(Lookup.Parts parts) {
+        return RaisedNow.NONE;
+    }
 
     /** See {@link RaisedNow#heldBack}. */
     default int heldBack() {

@@ -72,7 +72,9 @@ public final class AlarmMaker {
             @Nullable KeyFilter filter,
             WatermarkMoves moves,
             LongPredicate holdsRowsUpAt) {
-        if (plan.source() instanceof QueryPlan.Windowed) {
+        if (plan.rule() instanceof AlarmRule.OnRaised counts) {
+            return new CountAlarm(counts.conditions(), query.completeFrom(), readingsFor(plan), judge, log.marksOf(query));
+        } else if (plan.source() instanceof QueryPlan.Windowed) {
             return new WindowAlarm(plan, query, readingsFor(plan), judge, filter, log);
         }
         KeyFormat keys = readingsFor(plan).keys;

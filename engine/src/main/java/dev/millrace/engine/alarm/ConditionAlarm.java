@@ -1,5 +1,6 @@
 package dev.millrace.engine.alarm;
 
+import dev.millrace.engine.Lookup;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
@@ -180,9 +181,14 @@ abstract class ConditionAlarm implements Alarm {
 
     @Override
     public RaisedNow raised() {
+        return raised(Lookup.Parts.ALL);
+    }
+
+    @Override
+    public RaisedNow raised(Lookup.Parts parts) {
         Changes rows = changes.forRaised();
         states.values().stream()
-                .filter(KeyState::isRaised)
+                .filter(state -> state.isRaised() && parts.have(state.key.hashCode()))
                 .sorted(Comparator.comparing(state -> state.key))
                 .forEach(state -> {
                     rows.addAgain(Objects.requireNonNull(state.raisedBy));

@@ -246,8 +246,7 @@ public final class LatestRows implements Alarm {
     private LongList codesIn(Lookup.Parts parts) {
         LongList found = new LongArrayList();
         entries.keySet().forEach((long code) -> {
-            int part = Math.floorMod(Key.hashOf(codes.bytesOf(code)), Lookup.PARTS);
-            if (part >= parts.from() && part < parts.until()) {
+            if (parts.have(Key.hashOf(codes.bytesOf(code)))) {
                 found.add(code);
             }
         });

@@ -1,5 +1,6 @@
 package dev.millrace.engine.alarm;
 
+import dev.millrace.engine.Lookup;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnVector;
@@ -222,7 +223,13 @@ public final class SilenceAlarm implements Alarm {
 
     @Override
     public RaisedNow raised() {
+        return raised(Lookup.Parts.ALL);
+    }
+
+    @Override
+    public RaisedNow raised(Lookup.Parts parts) {
         LongArrayList raised = new LongArrayList(raisedAt.keySet());
+        raised.removeIf((long code) -> !parts.have(Key.hashOf(codes.bytesOf(code))));
         codes.sort(raised);
         Changes rows = changes.forRaised();
         raised.forEach(code -> rows.add(codes.keyOf(code), true, raisedAt.get(code), heardAt.get(code), Bytes.EMPTY));

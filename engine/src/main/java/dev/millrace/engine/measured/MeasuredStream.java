@@ -362,7 +362,8 @@ final class MeasuredStream {
 
     @Nullable
     RaisedNow latest(long queryId, Lookup lookup) {
-        return inner.latest(queryId, lookup);
+        RaisedNow found = stops.containsKey(queryId) ? null : inner.latest(queryId, lookup);
+        return found == null ? null : found.atWatermark(watermark);
     }
 
     Collection<QueryStop> stops() {

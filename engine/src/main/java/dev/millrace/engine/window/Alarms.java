@@ -406,6 +406,8 @@ final class Alarms {
         StandingAlarm alarm = byId.get(queryId);
         if (alarm != null && lookup instanceof Lookup.Shelved) {
             return alarm.handling == null ? RaisedNow.NONE : alarm.handling.shelved();
+        } else if (alarm != null && !alarm.query.stopped && lookup instanceof Lookup.Raised some) {
+            return alarm.keys.raised(some.parts());
         }
         return alarm != null && !alarm.query.stopped && alarm.keys instanceof LatestRows rows
                 ? rows.find(lookup)

@@ -24,7 +24,7 @@ public interface Promise {
                         new QuietWhenHealthy(),
                         new NotOurDelay(),
                         new RaisedIsExact(),
-                        new Posted(),
+                        new Posted(), new Counted(),
                         new LatestIsExact(),
                         new Seamless(),
                         new Stacked(),

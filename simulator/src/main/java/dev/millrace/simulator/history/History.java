@@ -68,6 +68,10 @@ public final class History {
     /** A sink, and all that has reached its receiver. */
     public record SinkRun(String name, String query, boolean givesAlerts, List<Webhooks.Post> posts) {}
 
+    /** An alarm that raises while another has at least so many keys raised, of all or of one parity, and what its subscriber saw. */
+    public record RaisedCount(String name, Life below, boolean byParity, int least, long startsAt, History heard) {}
+
+    public final List<RaisedCount> raisedCounts = new ArrayList<>();
     public final List<SinkRun> sinks = new ArrayList<>();
     /** When each sink was created, by name, as the ticks tell it. */
     public final Map<String, Long> sinkStarts = new HashMap<>();

@@ -27,14 +27,19 @@ final class AlarmHandler {
         this.queries = queries;
     }
 
-    void handleOne() {
-        List<Life> alarms = history.lives.values().stream()
+    /** The live ones that are not greedy, and have no statement under way. */
+    static List<Life> idleAlarms(History history, Definer definer) {
+        return history.lives.values().stream()
                 .map(lives -> lives.get(lives.size() - 1))
                 .filter(life -> life.spec().alarm() != null
                         && !life.spec().isGreedy()
                         && !life.isDropped()
                         && !definer.isBusyWith(life.spec().name()))
                 .toList();
+    }
+
+    void handleOne() {
+        List<Life> alarms = idleAlarms(history, definer);
         if (!alarms.isEmpty()) {
             handle(dice.oneOf(alarms), dice.oneOf(List.of(Kind.values())));
         }

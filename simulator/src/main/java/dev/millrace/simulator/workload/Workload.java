@@ -1,5 +1,6 @@
 package dev.millrace.simulator.workload;
 
+import java.util.stream.Stream;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.simulator.fleet.Dice;
 import dev.millrace.simulator.fleet.Fleet;
@@ -16,7 +17,7 @@ import java.util.function.BooleanSupplier;
 
 /** All the clients of a run, drawn from its seed. */
 public final class Workload {
-    /** Only seeds from this on draw sinks, so that the earlier ones stay the runs that they were chosen for. */
+    /** Only seeds from this on draw sinks and alarms ON RAISED, so that the earlier ones stay the runs that they were chosen for. */
     public static final long FIRST_WIDER_SEED = 1_000_000;
 
     private final Fleet fleet;
@@ -31,6 +32,7 @@ public final class Workload {
     private final Switcher switcher;
     private final Layerer layerer;
     private final SinkKeeper sinks;
+    private final RaisedCounter counter;
     private final boolean hasTable;
     private final AlarmWatcher alarms;
     private final List<Producer> producers = new ArrayList<>();
@@ -52,6 +54,7 @@ public final class Workload {
         dice = fleet.dice();
         definer = new Definer(fleet, history);
         sinks = new SinkKeeper(fleet, history, definer);
+        counter = new RaisedCounter(fleet, history, definer);
         logReader = new LogReader(fleet, history, codec);
         alarms = new AlarmWatcher(fleet, history);
         boolean expires = dice.chance(0.4);
@@ -80,6 +83,7 @@ public final class Workload {
 
     public void stopFollowing() {
         layerer.stopFollowing();
+        counter.followers().forEach(Follower::stop);
         followers.forEach(Follower::stop);
     }
 
@@ -103,7 +107,7 @@ public final class Workload {
         if (readsUnderWay > 0) {
             behind.add("a read of the log");
         }
-        followers.stream()
+        Stream.concat(followers.stream(), counter.followers().stream())
                 .filter(follower -> !follower.hasReached(time))
                 .forEach(follower -> behind.add(follower.toString()));
         behind.addAll(layerer.behind(time));
@@ -191,6 +195,7 @@ public final class Workload {
                     new AlarmHandler(dice, history, definer, queries)::handleOne);
         }
         if (world.seed() >= FIRST_WIDER_SEED) {
+            repeat(dice.anyScale(1000, 8000), () -> changingQueries, counter::addOne);
             sinks.troubleReceiversWhile(() -> changingQueries);
             repeat(dice.anyScale(300, 4000), () -> changingQueries, () -> sinks.changeOne(lastingNames));
         }
@@ -232,7 +237,7 @@ public final class Workload {
         }
         String name = dice.oneOf(List.copyOf(history.lives.keySet()));
         List<Life> lives = history.livesOf(name);
-        if (definer.isBusyWith(name)) {
+        if (definer.isBusyWith(name) || counter.reads(name)) {
             return;
         }
         if (!lives.get(lives.size() - 1).isDropped()) {

@@ -105,7 +105,7 @@ sortKey : condition (ASC | DESC)? (NULLS nulls=IDENTIFIER)? ;
 
 item : '*' | condition (AS? name)? ;
 
-source : TABLE '(' window ')' | window | relation ;
+source : TABLE '(' window ')' | window | function=IDENTIFIER '(' raised=name ')' | relation ;
 
 relation : name | '(' selects ')' ;
 

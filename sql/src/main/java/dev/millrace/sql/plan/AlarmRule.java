@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * When an alarm raises and clears. Its expressions are over a <em>reading</em>: a result row of the alarm's source, whose
  * first {@link #keyCount} columns are the key.
  */
-public sealed interface AlarmRule permits AlarmRule.OnCondition, AlarmRule.OnSilence {
+public sealed interface AlarmRule permits AlarmRule.OnCondition, AlarmRule.OnSilence, AlarmRule.OnRaised {
     int keyCount();
 
     /** The measurement time that the timers follow, or null for the time at which the reading is given. */
@@ -30,6 +30,22 @@ public sealed interface AlarmRule permits AlarmRule.OnCondition, AlarmRule.OnSil
             @Nullable Measured measured,
             long holdMs,
             @Nullable Roster roster) implements AlarmRule {}
+
+    /**
+     * Conditions on how many keys another alarm has raised. The source reads a {@linkplain Derivation#opensWithRaised stream of that alarm's
+     * changes}. Each of its columns after the key is how much a count has changed, and the conditions see their running totals.
+     */
+    record OnRaised(OnCondition conditions) implements AlarmRule {
+        @Override
+        public int keyCount() {
+            return conditions.keyCount();
+        }
+
+        @Override
+        public @Nullable Measured measured() {
+            return null;
+        }
+    }
 
     /**
      * The keys to expect, in place of those that were seen: the primary keys of a table's rows that meet a condition.

@@ -18,6 +18,16 @@ public record Derivation(List<Input> inputs, List<Join> joins) {
     public static final int STAMP = 0;
     public static final int ROW_NUMBER = 1;
     public static final int FIRST_BLOCK = 2;
+    /** Begins the name of a stream that {@link #opensWithRaised}. */
+    public static final String RAISED = "raised";
+
+    /**
+     * Whether the stream's one input is an alarm, and its first millisecond has a raise for each key that is raised then. Its rows thus add up
+     * to what is raised, but only for a reader that begins with it.
+     */
+    public static boolean opensWithRaised(Name stream) {
+        return stream.isInternal() && stream.key().startsWith(Name.internal(RAISED).key());
+    }
 
     /** A query that is read. The checksum is of the {@link ResultSchema} that it was planned on */
     public record Input(Name query, int checksum, int columnCount, Cadence cadence) {

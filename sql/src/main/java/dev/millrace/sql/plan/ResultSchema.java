@@ -1,5 +1,6 @@
 package dev.millrace.sql.plan;
 
+import org.jspecify.annotations.Nullable;
 import dev.millrace.records.Column;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Name;
@@ -17,6 +18,7 @@ import java.util.stream.IntStream;
  * @param nullColumns those that are always NULL, and so fit any type
  * @param flavours of each column
  * @param absentColumns those that may have {@link Absences}
+ * @param alarmKeys for an alarm, how many columns its key has
  */
 public record ResultSchema(
         List<Column> columns,
@@ -25,7 +27,7 @@ public record ResultSchema(
         List<Integer> nullColumns,
         List<Flavour> flavours,
         List<Integer> absentColumns,
-        OwnTime ownTime) {
+        OwnTime ownTime, @Nullable Integer alarmKeys) {
     private static final Expr WINDOW_END = new Expr.Input(1, ColumnType.TIMESTAMP);
 
     /** What release 0.2.0 took the checksum of. */
@@ -49,11 +51,11 @@ public record ResultSchema(
                         .filter(column -> absences.arePossibleIn(plan, column))
                         .boxed()
                         .toList(),
-                OwnTime.NONE);
+                OwnTime.NONE, plan instanceof QueryPlan.Alarm alarm ? alarm.rule().keyCount() : null);
     }
 
     public ResultSchema with(OwnTime time) {
-        return new ResultSchema(columns, cadence, endColumns, nullColumns, flavours, absentColumns, time);
+        return new ResultSchema(columns, cadence, endColumns, nullColumns, flavours, absentColumns, time, alarmKeys);
     }
 
     /** The log holds it, so it leaves out which names are quoted, as release 0.2.0 did. Only flavours that were stored add to it. */

@@ -1,5 +1,6 @@
 package dev.millrace.sql.planner;
 
+import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
@@ -120,6 +121,10 @@ final class Layers {
     }
 
     Planned plan(AlarmContext alarm) {
+        if (alarm.source().raised != null) {
+            RaisedPlanner.checkFunction(alarm.source());
+            return new RaisedPlanner(alarm, resultsOf(alarm.source().raised), cohort, budget).plan(streams::tableOf);
+        }
         Origin written = originOf(alarm.source(), alarm.alias, alarm.join());
         boolean needsRecords =
                 MergedSubquery.judgesRows(alarm) && (hasOwnTime(written) || MergedSubquery.hasTimers(alarm));
@@ -321,6 +326,10 @@ final class Layers {
     }
 
     private Origin originOf(SourceContext source, @Nullable NameContext alias, List<JoinContext> joins) {
+        if (source.raised != null) {
+            RaisedPlanner.checkFunction(source);
+            throw SqlErrors.bad(source.start, "RAISED can be read only by CREATE ALARM ... ON, or by a SELECT that is sent by itself");
+        }
         RelationContext first = source.window() != null ? source.window().relation() : source.relation();
         int ofResults = (int)
                 joins.stream().takeWhile(join -> isResults(join.relation())).count();
@@ -389,19 +398,22 @@ final class Layers {
         if (relation.name() == null) {
             return within(relation.selects(), () -> branchesOf(relation.selects()));
         }
-        Name name = Tokens.name(relation.name());
-        List<Branch> branches = named.get(name.key());
-        if (branches != null) {
-            return branches;
-        }
+        List<Branch> branches = named.get(Tokens.name(relation.name()).key());
+        return branches != null ? branches : List.of(resultsOf(relation.name()));
+    }
+
+    private Branch resultsOf(NameContext relation) {
+        Name name = Tokens.name(relation);
         if (ownName != null && ownName.key().equals(name.key())) {
             throw SqlErrors.bad(relation.start, "a query cannot read its own results");
         }
-        ResultSchema results = Objects.requireNonNull(queries.apply(name));
-        if (results.columns().isEmpty()) {
+        ResultSchema results = queries.apply(name);
+        if (results == null) {
+            throw SqlErrors.at(relation.start, ErrorCode.UNKNOWN_QUERY, "no such query or alarm: " + name.written());
+        } else if (results.columns().isEmpty()) {
             throw SqlErrors.bad(relation.start, QueryPlan.Latest.GIVES_NO_RESULTS);
         }
         // However it is spelt, its readers share one derived stream.
-        return List.of(new Branch(new Name(name.key(), true), results, null, relation.start));
+        return new Branch(new Name(name.key(), true), results, null, relation.start);
     }
 }

@@ -1,4 +1,4 @@
-package dev.millrace.cluster.sinks;
+package dev.millrace.cluster.delivery;
 
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.records.ResultValues;
@@ -7,13 +7,13 @@ import dev.millrace.records.wire.Bytes;
 import java.util.Objects;
 
 /** What a row of an alarm's results does, and to which key. The key is a view of the row's first values. */
-record AlarmRow(Bytes key, boolean raises, long at) {
+public record AlarmRow(Bytes key, boolean raises, long at) {
     /** No key can have the name of the column that follows them. */
-    static int keyCountOf(QueryInfo alarm) {
+    public static int keyCountOf(QueryInfo alarm) {
         return alarm.columnNames().indexOf("alarm");
     }
 
-    static AlarmRow of(Bytes values, int keyCount) {
+    public static AlarmRow of(Bytes values, int keyCount) {
         ByteReader in = new ByteReader(values);
         for (int column = 0; column < keyCount; column++) {
             ResultValues.skip(in);

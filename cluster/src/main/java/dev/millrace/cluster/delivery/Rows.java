@@ -1,4 +1,4 @@
-package dev.millrace.cluster.sinks;
+package dev.millrace.cluster.delivery;
 
 import dev.millrace.records.Invariants;
 import dev.millrace.records.ResultValues;
@@ -9,18 +9,18 @@ import dev.millrace.records.wire.MalformedBytesException;
 import org.jspecify.annotations.Nullable;
 
 /** Gives whole rows of {@link ResultValues}, from pieces that may be cut anywhere. */
-final class Rows {
+public final class Rows {
     private final int width;
     private Bytes unread;
     private long bytesToCome;
 
-    Rows(int width, Bytes first, long bytesToCome) {
+    public Rows(int width, Bytes first, long bytesToCome) {
         this.width = width;
         unread = first;
         this.bytesToCome = bytesToCome;
     }
 
-    void add(Bytes piece) {
+    public void add(Bytes piece) {
         bytesToCome -= piece.length();
         unread = unread.length() == 0
                 ? piece
@@ -30,17 +30,16 @@ final class Rows {
                         .view();
     }
 
-    boolean areSpent() {
+    public boolean areSpent() {
         return bytesToCome == 0 && unread.length() == 0;
     }
 
-    int heldBytes() {
+    public int heldBytes() {
         return unread.length();
     }
 
     /** Null at the end, or if it needs the next piece. */
-    @Nullable
-    Bytes next() {
+    public @Nullable Bytes next() {
         if (unread.length() == 0) {
             return null;
         }

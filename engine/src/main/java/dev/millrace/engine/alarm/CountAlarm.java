@@ -1,0 +1,198 @@
+package dev.millrace.engine.alarm;
+
+import dev.millrace.sql.plan.AlarmRule;
+import java.util.Arrays;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import dev.millrace.records.ResultValues;
+import java.util.Set;
+import java.util.stream.Stream;
+import java.util.TreeSet;
+import dev.millrace.engine.time.Stretches;
+
+/** Conditions on how many keys another alarm has raised. It is given each millisecond's changes of the counts, and a count stands until its next one. */
+final class CountAlarm extends ConditionAlarm {
+    private static final long JUDGED_KEY_WORK = 150;
+    private static final int BYTES_BESIDE_A_TALLY = 150;
+
+    private static final class Tally {
+        final long[] counts;
+        /** Whether its latest change had a mark. */
+        boolean hasGap;
+        /** It is not judged again until a count changes. */
+        boolean isClearedByHand;
+
+        Tally(int width) {
+            counts = new long[width];
+        }
+    }
+
+    private final Readings buffer;
+    private final Stretches marks;
+    private final int width;
+    /** Nobody is given its results that end before this, so it only counts until then. */
+    private final long firstEnd;
+
+    private final Map<Key, Tally> tallies = new LinkedHashMap<>();
+    /** In the order of the next result's rows. */
+    private final Set<Key> toJudge = new TreeSet<>();
+    /** When to judge every key: at the start, and under a new rule. To do so again changes nothing. */
+    private long reviewAt;
+
+    private long resumedAt;
+    private long tallyBytes;
+
+    CountAlarm(AlarmRule.OnCondition rule, long completeFrom, Readings buffer, Judge judge, Stretches marks) {
+        super(rule, new Changes(buffer.keys, false), judge);
+        this.buffer = buffer;
+        this.marks = marks;
+        width = buffer.types().size() - rule.keyCount();
+        firstEnd = reviewAt = completeFrom + 1;
+        if (rule.keyCount() == 0) {
+            tallyOf(new Key(new byte[0]));
+        }
+    }
+
+    @Override
+    long timeOf(Readings readings, int row) {
+        return readings.end();
+    }
+
+    @Override
+    long dueAt(KeyState state) {
+        return state.since + holdMs(state);
+    }
+
+    @Override
+    boolean begin(Readings readings) {
+        return false;
+    }
+
+    @Override
+    boolean wantsQuietKeys(Readings readings) {
+        return true;
+    }
+
+    @Override
+    void take(Readings readings, int row, boolean raises) {
+        Key key = readings.key(row);
+        Tally tally = tallyOf(key);
+        for (int count = 0; count < width; count++) {
+            tally.counts[count] += readings.batch.column(rule.keyCount() + count).longs[row];
+        }
+        tally.hasGap = marks.overlap(readings.end() - 1, readings.end());
+        tally.isClearedByHand = false;
+        toJudge.add(key);
+        // The block was judged as if its changes were counts, so its faults are none.
+        judge.takeFaults();
+    }
+
+    @Override
+    void finish(long end) {
+        if (end < firstEnd) {
+            toJudge.forEach(this::forgetIfZero);
+            toJudge.clear();
+            return;
+        }
+        if (end >= reviewAt) {
+            reviewAt = NEVER;
+            toJudge.addAll(tallies.keySet());
+            toJudge.addAll(keptKeys());
+        }
+        Stream.of(raising, clearing).forEach(onHold -> onHold.stream().takeWhile(state -> dueAt(state) <= end).forEach(state -> toJudge.add(state.key)));
+        toJudge.forEach(key -> judgeCounts(key, end));
+        toJudge.clear();
+    }
+
+    private void judgeCounts(Key key, long end) {
+        judge.effort.spend(JUDGED_KEY_WORK);
+        Tally tally = tallyOf(key);
+        if (!tally.isClearedByHand) {
+            ByteWriter row = new ByteWriter();
+            buffer.keys.writeValues(key.bytes, row);
+            Arrays.stream(tally.counts).forEach(count -> row.putByte(ResultValues.INTEGER).putSigned(count));
+            buffer.begin(end);
+            buffer.add(new ByteReader(row.view()));
+            KeyState state = keep(key);
+            boolean raises = judge.meets(rule.raise(), buffer, 0);
+            state.holdHasGap = tally.hasGap || marks.overlap(end - 1, end);
+            step(state, state.isRaised() ? !raises && judge.meets(rule.clear(), buffer, 0) : raises, buffer, 0);
+        }
+        forgetIfZero(key);
+    }
+
+    private Tally tallyOf(Key key) {
+        return tallies.computeIfAbsent(key, unseen -> {
+            tallyBytes += bytesOf(key);
+            return new Tally(width);
+        });
+    }
+
+    private void forgetIfZero(Key key) {
+        if (rule.keyCount() > 0 && Arrays.stream(tallyOf(key).counts).allMatch(count -> count == 0)) {
+            tallies.remove(key);
+            tallyBytes -= bytesOf(key);
+        }
+    }
+
+    private long bytesOf(Key key) {
+        return BYTES_BESIDE_A_TALLY + key.bytes.length + (long) Long.BYTES * width;
+    }
+
+    @Override
+    public void clearByHand(Bytes key, long end) {
+        Key cleared = new Key(key.toArray());
+        leave(cleared, end, Changes.BY_HAND);
+        tallyOf(cleared).isClearedByHand = true;
+        toJudge.add(cleared);
+    }
+
+    @Override
+    public long nextEnd() {
+        return Stream.of(raising, clearing).filter(onHold -> !onHold.isEmpty()).mapToLong(onHold -> Math.max(resumedAt + 1, dueAt(onHold.first()))).reduce(reviewAt, Math::min);
+    }
+
+    @Override
+    public void resumeAt(long time) {
+        resumedAt = time;
+        reviewAt = reviewAt > time ? reviewAt : NEVER;
+    }
+
+    @Override
+    public void judgeHoldsAgain(Readings block) {
+        reviewAt = Math.max(firstEnd, resumedAt + 1);
+    }
+
+    @Override
+    public int keyCount() {
+        return Math.max(super.keyCount(), tallies.size());
+    }
+
+    @Override
+    public long retainedBytes() {
+        return super.retainedBytes() + tallyBytes;
+    }
+
+    @Override
+    void writeOwn(ByteWriter out) {
+        out.putSigned(reviewAt).putUnsigned(tallies.size());
+        tallies.forEach((key, tally) -> {
+            out.putBytes(Bytes.of(key.bytes)).putByte(tally.hasGap ? 1 : 0).putByte(tally.isClearedByHand ? 1 : 0);
+            Arrays.stream(tally.counts).forEach(out::putSigned);
+        });
+    }
+
+    @Override
+    void readOwn(ByteReader in) {
+        reviewAt = in.getSigned();
+        for (int left = in.getCount(); left > 0; left--) {
+            Tally tally = tallyOf(new Key(in.getBytes().toArray()));
+            tally.hasGap = in.getByte() != 0;
+            tally.isClearedByHand = in.getByte() != 0;
+            Arrays.setAll(tally.counts, count -> in.getSigned());
+        }
+    }
+}
