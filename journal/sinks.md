@@ -28,6 +28,7 @@ A sink does not keep results from expiring, as a reader of results does. A dead 
 
 - A raise's row does not say that its key is shelved, and what is raised lacks a key that has cleared again, which is the usual reason to shelve one. So the sink asks the shard for the shelves themselves, once an attempt.
   A `SHELVE` ends the attempt, and the sequencer refuses a parcel that was cut before it.
+- Shelves go with their alarm. The simulator found a paused sink that paged for shelved keys once the alarm had been dropped. If any key may have been shelved, a notice now stands for such an alarm's unsent raises.
 - Alertmanager forgets an alert unless it is sent again. Keeping the firing keys in the sink would need a million keys in the view or on the node. A refresh instead reads what is raised, waits until the sink has sent the changes up to that read, and skips the keys that have changed since.
 - `endsAt` is always given, since a `resolve_timeout` of under 30 s would otherwise make alerts flap.
 

@@ -44,6 +44,13 @@ class SqlShellTest {
         assertThat(entriesRunBy(previous + "\nexit\nnever;\n")).containsExactly(query);
     }
 
+    @Test
+    void itsHistoryLeavesOutASinksSecret() throws IOException {
+        assertThat(entriesRunBy("SHOW SINKS;\nCREATE SINK k FROM q\nWITH (authorization = 'sesame');\n"))
+                .hasSize(2);
+        assertThat(dir.resolve("history")).content().contains("SHOW SINKS").doesNotContain("sesame");
+    }
+
     private List<String> entriesRunBy(String keys) throws IOException {
         List<String> entries = new ArrayList<>();
         Consumer<String> execute = entry -> {

@@ -1,8 +1,7 @@
 package dev.millrace.cluster.derived;
 
-import java.util.concurrent.CompletableFuture;
-import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Delivery;
+import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.routing.Entrance;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Pulse;
@@ -15,12 +14,13 @@ import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Tick;
-import dev.millrace.records.Condition.Derived.Place;
 import dev.millrace.engine.Lookup;
+import dev.millrace.records.Condition.Derived.Place;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -79,13 +79,19 @@ public final class Derivers implements Ticks.Listener {
     private final Pulse review;
     private final Map<Integer, Duty> duties = new TreeMap<>();
 
-    public Derivers(Environment environment, Ticks ticks, Delivery delivery, AlarmKeys alarms, Entrance entrance, TableHost tables) {
+    public Derivers(
+            Environment environment,
+            Ticks ticks,
+            Delivery delivery,
+            AlarmKeys alarms,
+            Entrance entrance,
+            TableHost tables) {
         this.environment = environment;
         this.ticks = ticks;
         view = ticks.view();
         closeTimes = new CloseTimes(view);
-        hosts = Stream.generate(() ->
-                        new Host(environment, view, delivery, alarms, entrance, tables, closeTimes, environment.newCpuQueue()))
+        hosts = Stream.generate(() -> new Host(
+                        environment, view, delivery, alarms, entrance, tables, closeTimes, environment.newCpuQueue()))
                 .limit(environment.cpuCount())
                 .toList();
         review = new Pulse(environment.loop(), REVIEW_MS, this::review);

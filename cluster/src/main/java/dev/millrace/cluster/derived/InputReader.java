@@ -1,16 +1,15 @@
 package dev.millrace.cluster.derived;
 
-import dev.millrace.cluster.view.ClusterView;
-import java.util.Objects;
-import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.DerivedStream;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.engine.derived.Alignment;
 import dev.millrace.engine.derived.InputWindow;
 import dev.millrace.engine.time.WindowGrid;
@@ -23,6 +22,7 @@ import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.Derivation;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -157,7 +157,8 @@ final class InputReader implements Subscriber {
     /** Returns whether it has come any further. */
     boolean takeLines() {
         if (opensWithRaised && hasLostChanges()) {
-            fail("or its own shard has gone on without lost records, so its counts may be wrong; CREATE OR REPLACE counts afresh");
+            fail(
+                    "or its own shard has gone on without lost records, so its counts may be wrong; CREATE OR REPLACE counts afresh");
         }
         long before = alignment.through();
         boolean took = false;
@@ -283,7 +284,8 @@ final class InputReader implements Subscriber {
                 .filter(loss -> loss.at() > after)
                 .flatMap(loss -> Stream.ofNullable(loss.shard()))
                 .anyMatch(shard -> view.catalog().queries().stream()
-                        .filter(query -> query.registration().streamId() == info.id() || (isOurs(query) && query.name().key().equals(name.key())))
+                        .filter(query -> query.registration().streamId() == info.id()
+                                || (isOurs(query) && query.name().key().equals(name.key())))
                         .anyMatch(query -> view.shardMap().hasHad(shard, query)));
     }
 

@@ -1,28 +1,28 @@
 package dev.millrace.cluster.derived;
 
 import dev.millrace.cluster.delivery.AlarmRow;
-import java.util.ArrayList;
-import java.util.Arrays;
-import dev.millrace.records.wire.ByteWriter;
-import dev.millrace.records.wire.Bytes;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import dev.millrace.records.ErrorCode;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import dev.millrace.cluster.runtime.MemoryAccount;
-import dev.millrace.cluster.runtime.MemoryUse;
-import dev.millrace.records.MillraceException;
-import dev.millrace.records.Name;
-import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.delivery.ResultLine;
-import dev.millrace.records.ResultValues;
 import dev.millrace.cluster.delivery.Rows;
 import dev.millrace.cluster.delivery.Subscriber;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.engine.Lookup;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.Name;
+import dev.millrace.records.ResultValues;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Finds the keys that an alarm had raised at a past time, the same on any node and however much later. It reads the keys that are raised now, a
@@ -33,7 +33,8 @@ final class Opening implements Subscriber {
     private static final int PARTS_IN_A_PAGE = Lookup.PARTS / 16;
 
     private static final int BYTES_BESIDE_A_KEY = 90;
-    private static final Comparator<Bytes> IN_ORDER = (one, other) -> Arrays.compareUnsigned(one.array(), other.array());
+    private static final Comparator<Bytes> IN_ORDER =
+            (one, other) -> Arrays.compareUnsigned(one.array(), other.array());
 
     private final Derivers.Host host;
     private final Name name;
@@ -60,13 +61,22 @@ final class Opening implements Subscriber {
     private boolean gap;
 
     /** It must be given the alarm's lines after the millisecond before the end. */
-    Opening(Derivers.Host host, Name name, long life, long end, Consumer<ResultLine.Window> then, Consumer<MillraceException> otherwise) {
+    Opening(
+            Derivers.Host host,
+            Name name,
+            long life,
+            long end,
+            Consumer<ResultLine.Window> then,
+            Consumer<MillraceException> otherwise) {
         this.host = host;
         this.name = name;
         this.end = end;
         this.then = then;
         this.otherwise = otherwise;
-        alarm = host.view().catalog().lives(name).stream().filter(each -> each.startsAt() == life).findFirst().orElseThrow();
+        alarm = host.view().catalog().lives(name).stream()
+                .filter(each -> each.startsAt() == life)
+                .findFirst()
+                .orElseThrow();
         keyCount = AlarmRow.keyCountOf(alarm);
         neededThrough = end;
         memory = host.environment().memory().share(MemoryUse.WINDOWS).newHolding();
@@ -74,8 +84,14 @@ final class Opening implements Subscriber {
 
     void start() {
         CompletableFuture<List<ResultLine>> reply = new CompletableFuture<>();
-        host.environment().loop().whenDone(reply, (lines, error) -> take(error == null ? lines.get(0) : new ResultLine.Failed((MillraceException) error)));
-        host.alarms().lookUp(name.key(), new Lookup.Raised(new Lookup.Parts(partsRead, partsRead + PARTS_IN_A_PAGE)), reply);
+        host.environment()
+                .loop()
+                .whenDone(
+                        reply,
+                        (lines, error) ->
+                                take(error == null ? lines.get(0) : new ResultLine.Failed((MillraceException) error)));
+        host.alarms()
+                .lookUp(name.key(), new Lookup.Raised(new Lookup.Parts(partsRead, partsRead + PARTS_IN_A_PAGE)), reply);
     }
 
     void close() {
@@ -126,18 +142,27 @@ final class Opening implements Subscriber {
     }
 
     private void offLoop(Runnable work, Runnable next) {
-        host.queue().submit(() -> {
-                    work.run();
-                    return keyBytes;
-                }, bytes -> {
-                    long mostBytes = host.environment().memory().share(MemoryUse.WINDOWS).limitBytes() / 2;
-                    if (bytes > mostBytes) {
-                        fail(new MillraceException(ErrorCode.LIMIT_EXCEEDED, "its raised keys are past the limit of " + (mostBytes >> 10) + " KiB"));
-                    } else if (!closed) {
-                        memory.resize(bytes);
-                        next.run();
-                    }
-                });
+        host.queue()
+                .submit(
+                        () -> {
+                            work.run();
+                            return keyBytes;
+                        },
+                        bytes -> {
+                            long mostBytes = host.environment()
+                                            .memory()
+                                            .share(MemoryUse.WINDOWS)
+                                            .limitBytes()
+                                    / 2;
+                            if (bytes > mostBytes) {
+                                fail(new MillraceException(
+                                        ErrorCode.LIMIT_EXCEEDED,
+                                        "its raised keys are past the limit of " + (mostBytes >> 10) + " KiB"));
+                            } else if (!closed) {
+                                memory.resize(bytes);
+                                next.run();
+                            }
+                        });
     }
 
     private void fail(MillraceException error) {

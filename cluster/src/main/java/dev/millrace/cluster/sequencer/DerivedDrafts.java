@@ -1,6 +1,5 @@
 package dev.millrace.cluster.sequencer;
 
-import dev.millrace.records.MillraceException;
 import dev.millrace.cluster.sequencer.Draft.Step;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
@@ -17,6 +16,7 @@ import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.Condition.Derived.Place;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
+import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.records.Priority;
 import dev.millrace.sql.Statement;

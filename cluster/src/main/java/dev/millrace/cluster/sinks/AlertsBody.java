@@ -1,8 +1,8 @@
 package dev.millrace.cluster.sinks;
 
-import dev.millrace.cluster.delivery.AlarmRow;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.NumberOutput;
+import dev.millrace.cluster.delivery.AlarmRow;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.records.Name;

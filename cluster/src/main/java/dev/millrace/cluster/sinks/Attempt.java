@@ -13,6 +13,7 @@ import dev.millrace.records.MillraceException;
 import dev.millrace.records.Notice;
 import dev.millrace.records.wire.Bytes;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -135,7 +136,8 @@ final class Attempt {
     }
 
     private void cut(ParcelCutter.Sieve sieve) {
-        List<ResultLine> lines = feed.take();
+        List<ResultLine> lines = new ArrayList<>(paging == null ? List.of() : paging.takeNotice(position));
+        lines.addAll(feed.take());
         long now = view.time();
         offLoop(() -> Optional.ofNullable(cutter.cut(lines, now, sieve)), post -> {
             cutterHasLines = post.isPresent();
@@ -191,7 +193,7 @@ final class Attempt {
     }
 
     private void reach(SinkPosition further) {
-        position = further.refreshedAt(position.refreshedAt());
+        position = further.refreshedAt(position.refreshedAt(), position.hadShelves());
     }
 
     private void sendPieceOf(Refresh refresh, Paging of) {
@@ -204,7 +206,8 @@ final class Attempt {
                 post(piece.get(), this::proceed);
             } else {
                 of.onRefreshed();
-                position = position.refreshedAt(refresh.begunAt());
+                position =
+                        position.refreshedAt(refresh.begunAt(), shelves.anyEndsIn(refresh.begunAt(), Long.MAX_VALUE));
                 owesMove = true;
                 proceed();
             }

@@ -5,6 +5,7 @@ import dev.millrace.cluster.view.Sink;
 import dev.millrace.cluster.view.SinkPosition;
 import dev.millrace.engine.Lookup;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.Notice;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,7 @@ final class Paging {
     private @Nullable MillraceException error;
     private @Nullable Shelves shelves;
     private boolean isReadingShelves;
+    private boolean hasToldOfWithholding;
     private @Nullable Refresh refresh;
 
     Paging(SinkHost.Context context, Sink sink, Runnable onRead) {
@@ -67,9 +69,11 @@ final class Paging {
     /** Begins the reads that are due. */
     void review(SinkPosition position) {
         long now = context.view().time();
-        if (shelves == null) {
+        if (isDropped(position.life())) {
+            shelves = Objects.requireNonNullElse(shelves, Shelves.GONE);
+        } else if (shelves == null) {
             if (!isReadingShelves && isPastLastOrder(now)) {
-                readShelves();
+                readShelves(position.life());
             }
         } else if (refresh == null && owesRefresh(position.refreshedAt()) && hasRoom(now - position.refreshedAt())) {
             Refresh begun = new Refresh(sink, position.refreshedAt(), now);
@@ -87,17 +91,45 @@ final class Paging {
         Shelves known = shelves();
         Refresh underWay = refresh;
         boolean mayBeFiring = sink.shelvedAt() > position.refreshedAt();
+        boolean withholds = withholdsRaises(position);
         return row -> {
             if (underWay != null) {
                 underWay.noteChange(row.key());
             }
-            return known.until(row.key()) > now && (row.raises() || !mayBeFiring);
+            return withholds ? row.raises() : known.until(row.key()) > now && (row.raises() || !mayBeFiring);
         };
+    }
+
+    /** The line, if one is due, that says that raises are being left out. */
+    List<ResultLine> takeNotice(SinkPosition position) {
+        if (hasToldOfWithholding || !withholdsRaises(position)) {
+            return List.of();
+        }
+        hasToldOfWithholding = true;
+        return List.of(new ResultLine.StreamNotice(
+                "",
+                new Notice(Notice.Cause.LOST, position.after(), context.view().time(), 0),
+                List.of()));
+    }
+
+    /** Whether some keys may be shelved, and nothing says which any more. */
+    private boolean withholdsRaises(SinkPosition position) {
+        boolean predatesSink = position.refreshedAt() == 0 && position.life() < sink.createdAt();
+        return shelves().areGone()
+                && (predatesSink
+                        || position.hadShelves()
+                        || sink.shelvedAt() > Math.max(position.life(), position.refreshedAt()));
     }
 
     /** A refresh waits for memory, but not until its alerts lapse. */
     private boolean hasRoom(long sinceRefreshMs) {
         return !context.memory().isFull() || sinceRefreshMs > AlertsBody.LEASE_MS / 3;
+    }
+
+    /** Its shelves and its raised keys have then gone with it, and a read of the name could be of another query. */
+    private boolean isDropped(long life) {
+        return context.view().catalog().lives(sink.query()).stream()
+                .noneMatch(each -> each.startsAt() == life && !each.isDropped());
     }
 
     /** A replica that answers a read may lack the orders of the open epoch. */
@@ -106,13 +138,13 @@ final class Paging {
                 .allMatch(life -> life.isDropped() || life.lastClosing(now) > sink.shelvedAt());
     }
 
-    private void readShelves() {
+    private void readShelves(long life) {
         isReadingShelves = true;
         context.alarms()
                 .lookUp(
                         sink.query().key(),
                         new Lookup.Shelved(),
-                        replyTo(answer -> context.queue().submit(() -> Shelves.of(answer), read -> {
+                        replyTo(answer -> context.queue().submit(() -> Shelves.of(answer, life), read -> {
                             shelves = read;
                             onRead.run();
                         })));

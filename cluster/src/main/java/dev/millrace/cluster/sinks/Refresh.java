@@ -1,8 +1,8 @@
 package dev.millrace.cluster.sinks;
 
 import dev.millrace.cluster.delivery.AlarmRow;
-import dev.millrace.cluster.delivery.Rows;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.delivery.Rows;
 import dev.millrace.cluster.view.Sink;
 import dev.millrace.cluster.view.SinkPosition;
 import dev.millrace.records.wire.Bytes;

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
  * @param isOver whether it has heard of the life's DROP or stop
  * @param logTime it has all that the log had closed by then
  * @param refreshedAt when Alertmanager was last sent all that is raised, or 0
+ * @param hadShelves whether any key was shelved then
  * @param told the checksums of the latest notices about streams. They have no cursor, so each new subscription gives them again
  */
 public record SinkPosition(
@@ -21,6 +22,7 @@ public record SinkPosition(
         boolean isOver,
         long logTime,
         long refreshedAt,
+        boolean hadShelves,
         List<Integer> told) {
     private static final int MOST_TOLD = 32;
 
@@ -34,6 +36,7 @@ public record SinkPosition(
                 false,
                 query.givesAfter(),
                 0,
+                false,
                 List.of());
     }
 
@@ -48,40 +51,70 @@ public record SinkPosition(
     }
 
     public SinkPosition inLife(long startsAt) {
-        return new SinkPosition(startsAt, after, noticesAfter, partEnd, partRows, isOver, logTime, refreshedAt, told);
+        return new SinkPosition(
+                startsAt, after, noticesAfter, partEnd, partRows, isOver, logTime, refreshedAt, hadShelves, told);
     }
 
     public SinkPosition past(long end) {
         SinkPosition moved = new SinkPosition(
-                life, Math.max(after, end), noticesAfter, partEnd, partRows, isOver, logTime, refreshedAt, told);
+                life,
+                Math.max(after, end),
+                noticesAfter,
+                partEnd,
+                partRows,
+                isOver,
+                logTime,
+                refreshedAt,
+                hadShelves,
+                told);
         return end >= partEnd ? moved.within(0, 0) : moved;
     }
 
     public SinkPosition within(long end, int rows) {
-        return new SinkPosition(life, after, noticesAfter, end, rows, isOver, logTime, refreshedAt, told);
+        return new SinkPosition(life, after, noticesAfter, end, rows, isOver, logTime, refreshedAt, hadShelves, told);
     }
 
     public SinkPosition pastNotices(long at) {
         return new SinkPosition(
-                life, after, Math.max(noticesAfter, at), partEnd, partRows, isOver, logTime, refreshedAt, told);
+                life,
+                after,
+                Math.max(noticesAfter, at),
+                partEnd,
+                partRows,
+                isOver,
+                logTime,
+                refreshedAt,
+                hadShelves,
+                told);
     }
 
     public SinkPosition over() {
-        return new SinkPosition(life, after, noticesAfter, partEnd, partRows, true, logTime, refreshedAt, told);
+        return new SinkPosition(
+                life, after, noticesAfter, partEnd, partRows, true, logTime, refreshedAt, hadShelves, told);
     }
 
     public SinkPosition atLogTime(long time) {
         return new SinkPosition(
-                life, after, noticesAfter, partEnd, partRows, isOver, Math.max(logTime, time), refreshedAt, told);
+                life,
+                after,
+                noticesAfter,
+                partEnd,
+                partRows,
+                isOver,
+                Math.max(logTime, time),
+                refreshedAt,
+                hadShelves,
+                told);
     }
 
-    public SinkPosition refreshedAt(long time) {
-        return new SinkPosition(life, after, noticesAfter, partEnd, partRows, isOver, logTime, time, told);
+    public SinkPosition refreshedAt(long time, boolean anyShelved) {
+        return new SinkPosition(life, after, noticesAfter, partEnd, partRows, isOver, logTime, time, anyShelved, told);
     }
 
     public SinkPosition toldOf(int notice) {
         List<Integer> latest =
                 Stream.concat(Stream.of(notice), told.stream()).limit(MOST_TOLD).toList();
-        return new SinkPosition(life, after, noticesAfter, partEnd, partRows, isOver, logTime, refreshedAt, latest);
+        return new SinkPosition(
+                life, after, noticesAfter, partEnd, partRows, isOver, logTime, refreshedAt, hadShelves, latest);
     }
 }

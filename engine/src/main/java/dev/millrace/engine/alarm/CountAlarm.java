@@ -1,17 +1,17 @@
 package dev.millrace.engine.alarm;
 
-import dev.millrace.sql.plan.AlarmRule;
-import java.util.Arrays;
+import dev.millrace.engine.time.Stretches;
+import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.sql.plan.AlarmRule;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import dev.millrace.records.ResultValues;
 import java.util.Set;
-import java.util.stream.Stream;
 import java.util.TreeSet;
-import dev.millrace.engine.time.Stretches;
+import java.util.stream.Stream;
 
 /** Conditions on how many keys another alarm has raised. It is given each millisecond's changes of the counts, and a count stands until its next one. */
 final class CountAlarm extends ConditionAlarm {
@@ -102,7 +102,10 @@ final class CountAlarm extends ConditionAlarm {
             toJudge.addAll(tallies.keySet());
             toJudge.addAll(keptKeys());
         }
-        Stream.of(raising, clearing).forEach(onHold -> onHold.stream().takeWhile(state -> dueAt(state) <= end).forEach(state -> toJudge.add(state.key)));
+        Stream.of(raising, clearing)
+                .forEach(onHold -> onHold.stream()
+                        .takeWhile(state -> dueAt(state) <= end)
+                        .forEach(state -> toJudge.add(state.key)));
         toJudge.forEach(key -> judgeCounts(key, end));
         toJudge.clear();
     }
@@ -113,7 +116,8 @@ final class CountAlarm extends ConditionAlarm {
         if (!tally.isClearedByHand) {
             ByteWriter row = new ByteWriter();
             buffer.keys.writeValues(key.bytes, row);
-            Arrays.stream(tally.counts).forEach(count -> row.putByte(ResultValues.INTEGER).putSigned(count));
+            Arrays.stream(tally.counts)
+                    .forEach(count -> row.putByte(ResultValues.INTEGER).putSigned(count));
             buffer.begin(end);
             buffer.add(new ByteReader(row.view()));
             KeyState state = keep(key);
@@ -152,7 +156,10 @@ final class CountAlarm extends ConditionAlarm {
 
     @Override
     public long nextEnd() {
-        return Stream.of(raising, clearing).filter(onHold -> !onHold.isEmpty()).mapToLong(onHold -> Math.max(resumedAt + 1, dueAt(onHold.first()))).reduce(reviewAt, Math::min);
+        return Stream.of(raising, clearing)
+                .filter(onHold -> !onHold.isEmpty())
+                .mapToLong(onHold -> Math.max(resumedAt + 1, dueAt(onHold.first())))
+                .reduce(reviewAt, Math::min);
     }
 
     @Override

@@ -69,7 +69,8 @@ final class StandingAlarm {
         this.readings = readings;
         this.filter = filter;
         follow(plan, keys);
-        readsPartialWindows = plan instanceof QueryPlan.Sequence || (plan instanceof QueryPlan.Alarm counting && counting.rule() instanceof AlarmRule.OnRaised);
+        readsPartialWindows = plan instanceof QueryPlan.Sequence
+                || (plan instanceof QueryPlan.Alarm counting && counting.rule() instanceof AlarmRule.OnRaised);
         AlarmRule.Measured measured =
                 plan instanceof QueryPlan.Alarm alarm ? alarm.rule().measured() : null;
         stampColumn = measured == null ? OptionalInt.empty() : OptionalInt.of(measured.column());

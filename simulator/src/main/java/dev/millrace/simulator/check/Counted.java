@@ -1,18 +1,18 @@
 package dev.millrace.simulator.check;
 
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.simulator.history.History;
+import dev.millrace.simulator.history.QuerySpec;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import dev.millrace.simulator.history.QuerySpec;
-import dev.millrace.cluster.delivery.ResultLine;
 import java.util.Set;
 import java.util.TreeMap;
-import dev.millrace.simulator.history.History;
+import org.jspecify.annotations.Nullable;
 
 /** An alarm ON RAISED changes just where the reference's raised keys pass its threshold, counting those from before it began. */
 final class Counted implements Promise {
@@ -26,13 +26,17 @@ final class Counted implements Promise {
                     Map.Entry<Long, List<Object>> next = due.pollFirstEntry();
                     List<@Nullable Object> values = Reference.valuesOf(window.rows());
                     require(
-                            next != null && next.getKey() == window.end() && values.equals(next.getValue()) && !window.isPartial(),
+                            next != null
+                                    && next.getKey() == window.end()
+                                    && values.equals(next.getValue())
+                                    && !window.isPartial(),
                             () -> alarm.name() + " has " + values + " at " + window.end() + ", not " + next);
                 } else if (line instanceof ResultLine.Progress progress) {
                     require(due.floorKey(progress.time()) == null, () -> alarm.name() + " skips " + due.firstEntry());
                 } else if (line instanceof ResultLine.Stopped stopped) {
                     require(
-                            !history.stoppedOnFullDisks.isEmpty() && stopped.message().contains("filling the disks"),
+                            !history.stoppedOnFullDisks.isEmpty()
+                                    && stopped.message().contains("filling the disks"),
                             () -> alarm.name() + ": " + stopped.message());
                     break;
                 }
@@ -55,11 +59,13 @@ final class Counted implements Promise {
             rows.forEach(row -> raisedBelow.put(row.subList(0, keyCount), "raised".equals(row.get(keyCount))));
             for (long odd : alarm.byParity() ? List.of(0L, 1L) : List.of(0L)) {
                 long count = raisedBelow.entrySet().stream()
-                        .filter(key -> key.getValue() && (!alarm.byParity() || (key.getKey().get(0) instanceof Long k && k % 2 == odd)))
+                        .filter(key -> key.getValue()
+                                && (!alarm.byParity() || (key.getKey().get(0) instanceof Long k && k % 2 == odd)))
                         .count();
                 if (count >= alarm.least() ? raised.add(odd) : raised.remove(odd)) {
                     List<Object> row = List.of(odd, raised.contains(odd) ? "raised" : "cleared", end, end, count);
-                    changes.computeIfAbsent(end, unused -> new ArrayList<>()).addAll(row.subList(alarm.byParity() ? 0 : 1, row.size()));
+                    changes.computeIfAbsent(end, unused -> new ArrayList<>())
+                            .addAll(row.subList(alarm.byParity() ? 0 : 1, row.size()));
                 }
             }
         });

@@ -134,6 +134,13 @@ final class Posted implements Promise {
         require(
                 changes.keySet().containsAll(got.keySet()),
                 () -> sink.name() + " paged for " + got.keySet() + ", not " + changes.keySet());
+        // An alarm's shelves go with it, and a notice then stands for its last raises.
+        boolean mayLackRaises = (wasStopped(elements)
+                        || history.livesOf(sink.query()).stream()
+                                .anyMatch(life -> life.isDropped() && life.endsAt() > after))
+                && elements.stream()
+                        .anyMatch(element ->
+                                String.valueOf(element.get("annotations")).contains("results were lost"));
         changes.forEach((key, ofKey) -> {
             List<Alert> sent = withoutRepeats(got.getOrDefault(key, List.of()).stream());
             String where = sink.name() + " sent " + sent + " for " + key;
@@ -142,9 +149,16 @@ final class Posted implements Promise {
                 List<Alert> due = withoutRepeats(ofKey.stream()
                         .filter(change -> change.end() > after && change.end() <= through)
                         .map(Change::alert));
-                require(Collections.indexOfSubList(sent, due) >= 0, () -> where + ", not " + due);
+                require(mayLackRaises || Collections.indexOfSubList(sent, due) >= 0, () -> where + ", not " + due);
                 require(
-                        Collections.indexOfSubList(withoutRepeats(ofKey.stream().map(Change::alert)), sent) >= 0,
+                        mayLackRaises
+                                ? ofKey.stream().map(Change::alert).toList().containsAll(sent)
+                                        && sent.containsAll(due.stream()
+                                                .filter(alert -> !alert.fires())
+                                                .toList())
+                                : Collections.indexOfSubList(
+                                                withoutRepeats(ofKey.stream().map(Change::alert)), sent)
+                                        >= 0,
                         () -> where + ", of " + ofKey);
             } else {
                 Alert first = shelved.get(0).alert();

@@ -1,6 +1,5 @@
 package dev.millrace.simulator.workload;
 
-import java.util.stream.Stream;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.simulator.fleet.Dice;
 import dev.millrace.simulator.fleet.Fleet;
@@ -14,6 +13,7 @@ import dev.millrace.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** All the clients of a run, drawn from its seed. */
 public final class Workload {

@@ -245,6 +245,35 @@ class SinksTest {
     }
 
     @Test
+    void aDroppedAlarmsLastChangesAreSentThoughItsNameHasGoneToAQuery() {
+        Desk desk = new Desk(ALARM + PAGE + "ALTER SINK page PAUSE");
+        sendSlowly(desk, 1, 0, 230);
+        desk.sql("DROP ALARM off; CREATE QUERY off AS SELECT m FROM s; ALTER SINK page RESUME");
+        sendSlowly(desk, 2, 0);
+        assertThat(shown(desk)).isEqualTo("+1 -1");
+        assertThat(listed(desk, "problem")).isEqualTo("there is no running alarm named off");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SHELVE, SINK, PAUSE", "SINK, SHELVE, PAUSE", "SINK, PAUSE, SHELVE", "SHELVE, SINK PAUSE"})
+    void aShelvedKeyPagesNobodyEvenAfterItsAlarmIsDropped(String requests) {
+        Desk desk = new Desk(ALARM);
+        sendSlowly(desk, 1, 0);
+        for (String request : requests.split(", ", -1)) {
+            desk.sql(request.replace("SINK", PAGE)
+                    .replace("PAUSE", "ALTER SINK page PAUSE")
+                    .replace("SHELVE", "SHELVE ALARM off FOR 1 HOUR"));
+            desk.world.runFor(2_000);
+        }
+        posts(desk).clear();
+        sendSlowly(desk, 1, 230, 0);
+        desk.sql("DROP ALARM off; ALTER SINK page RESUME");
+        desk.world.runFor(2_000);
+        assertThat(shown(desk)).isEqualTo("-1");
+        assertThat(elements(desk).findFirst().orElseThrow().toString()).contains("MillraceNotice", "cause=lost");
+    }
+
+    @Test
     void anExportHasNoSecretAndReplays() {
         Desk desk = new Desk(ALARM + JSON.replace(URL + "'", URL + "?key=sesame', authorization = 'Bearer sesame'")
                 + "ALTER SINK feed PAUSE");

@@ -26,7 +26,8 @@ public record Derivation(List<Input> inputs, List<Join> joins) {
      * to what is raised, but only for a reader that begins with it.
      */
     public static boolean opensWithRaised(Name stream) {
-        return stream.isInternal() && stream.key().startsWith(Name.internal(RAISED).key());
+        return stream.isInternal()
+                && stream.key().startsWith(Name.internal(RAISED).key());
     }
 
     /** A query that is read. The checksum is of the {@link ResultSchema} that it was planned on */

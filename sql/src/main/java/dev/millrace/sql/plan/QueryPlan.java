@@ -133,7 +133,8 @@ public sealed interface QueryPlan
         public List<ColumnType> resultTypes() {
             List<ColumnType> types = new ArrayList<>(source.resultTypes().subList(0, rule.keyCount()));
             types.addAll(List.of(ColumnType.VARCHAR, ColumnType.TIMESTAMP, ColumnType.TIMESTAMP));
-            if ((rule instanceof AlarmRule.OnRaised counts ? counts.conditions() : rule) instanceof AlarmRule.OnCondition conditions) {
+            if ((rule instanceof AlarmRule.OnRaised counts ? counts.conditions() : rule)
+                    instanceof AlarmRule.OnCondition conditions) {
                 conditions.report().forEach(reported -> types.add(reported.type()));
             }
             if (givesReasons()) {

@@ -1,6 +1,5 @@
 package dev.millrace.sql.plan;
 
-import org.jspecify.annotations.Nullable;
 import dev.millrace.records.Column;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Name;
@@ -9,6 +8,7 @@ import dev.millrace.records.wire.Codec;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a query that reads another's results knows of them.
@@ -27,7 +27,8 @@ public record ResultSchema(
         List<Integer> nullColumns,
         List<Flavour> flavours,
         List<Integer> absentColumns,
-        OwnTime ownTime, @Nullable Integer alarmKeys) {
+        OwnTime ownTime,
+        @Nullable Integer alarmKeys) {
     private static final Expr WINDOW_END = new Expr.Input(1, ColumnType.TIMESTAMP);
 
     /** What release 0.2.0 took the checksum of. */
@@ -51,7 +52,8 @@ public record ResultSchema(
                         .filter(column -> absences.arePossibleIn(plan, column))
                         .boxed()
                         .toList(),
-                OwnTime.NONE, plan instanceof QueryPlan.Alarm alarm ? alarm.rule().keyCount() : null);
+                OwnTime.NONE,
+                plan instanceof QueryPlan.Alarm alarm ? alarm.rule().keyCount() : null);
     }
 
     public ResultSchema with(OwnTime time) {

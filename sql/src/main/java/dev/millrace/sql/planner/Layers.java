@@ -328,7 +328,9 @@ final class Layers {
     private Origin originOf(SourceContext source, @Nullable NameContext alias, List<JoinContext> joins) {
         if (source.raised != null) {
             RaisedPlanner.checkFunction(source);
-            throw SqlErrors.bad(source.start, "RAISED can be read only by CREATE ALARM ... ON, or by a SELECT that is sent by itself");
+            throw SqlErrors.bad(
+                    source.start,
+                    "RAISED can be read only by CREATE ALARM ... ON, or by a SELECT that is sent by itself");
         }
         RelationContext first = source.window() != null ? source.window().relation() : source.relation();
         int ofResults = (int)

@@ -1,30 +1,30 @@
 package dev.millrace.sql.planner;
 
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.Name;
+import dev.millrace.records.Schema;
+import dev.millrace.records.wire.Codec;
+import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.Cadence;
-import dev.millrace.records.wire.Codec;
-import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Derivation;
 import dev.millrace.sql.plan.Expr;
-import java.util.function.Function;
-import java.util.List;
 import dev.millrace.sql.plan.Literals;
-import dev.millrace.records.MillraceException;
-import dev.millrace.records.Name;
-import java.util.Objects;
 import dev.millrace.sql.plan.Operator;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.RowScope;
-import dev.millrace.records.Schema;
-import dev.millrace.sql.syntax.SqlErrors;
-import dev.millrace.sql.Statement;
-import java.util.stream.Stream;
 import dev.millrace.sql.plan.Timing;
-import dev.millrace.sql.syntax.Tokens;
+import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlParser.AlarmContext;
 import dev.millrace.sql.syntax.SqlParser.NameContext;
 import dev.millrace.sql.syntax.SqlParser.SourceContext;
+import dev.millrace.sql.syntax.Tokens;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.antlr.v4.runtime.Token;
 
 /** Plans an alarm ON RAISED as one that counts each millisecond's changes, and then makes each count a sum of +1 and -1. */
@@ -54,7 +54,9 @@ final class RaisedPlanner {
 
     static void checkFunction(SourceContext source) {
         if (!Tokens.keyword(source.function).equals("RAISED")) {
-            throw SqlErrors.bad(source.start, "only RAISED takes just a name; a window is written as TUMBLE(stream, time, INTERVAL '1' MINUTE)");
+            throw SqlErrors.bad(
+                    source.start,
+                    "only RAISED takes just a name; a window is written as TUMBLE(stream, time, INTERVAL '1' MINUTE)");
         }
     }
 
@@ -62,7 +64,8 @@ final class RaisedPlanner {
         if (!alarm.join().isEmpty()) {
             throw SqlErrors.bad(
                     alarm.join(0).start,
-                    "RAISED cannot be joined, since a row could change between a key's raise and its clear; join in " + below.query().written() + ", and add the columns to its PER");
+                    "RAISED cannot be joined, since a row could change between a key's raise and its clear; join in "
+                            + below.query().written() + ", and add the columns to its PER");
         } else if (!AlarmPlanner.hasAggregate(alarm) || Sequences.areIn(alarm)) {
             throw onlyCounts();
         }
@@ -92,25 +95,42 @@ final class RaisedPlanner {
     private Origin origin() {
         Name qualifier = Tokens.name(alarm.alias != null ? alarm.alias : alarm.source().raised);
         Origin changes = new Derivations(List.of(below), qualifier, budget).origin(List.of(), false, place);
-        StreamColumns.OfResults results = Objects.requireNonNull(changes.columns().results());
+        StreamColumns.OfResults results =
+                Objects.requireNonNull(changes.columns().results());
         Statement.Derived derived = Objects.requireNonNull(changes.derived());
-        Name stream = ContentNames.of(Derivation.RAISED, Codec.of(Derivation.class).encode(derived.derivation()), cohort);
+        Name stream =
+                ContentNames.of(Derivation.RAISED, Codec.of(Derivation.class).encode(derived.derivation()), cohort);
         StreamColumns columns = new StreamColumns(
                 changes.columns().schema(),
-                new StreamColumns.OfResults(results.columns(), List.of(), new Cadence(1, 1, Timing.PLAIN).overResults(), 1, results.ownTime()));
+                new StreamColumns.OfResults(
+                        results.columns(),
+                        List.of(),
+                        new Cadence(1, 1, Timing.PLAIN).overResults(),
+                        1,
+                        results.ownTime()));
         return new Origin(stream, stream, columns, List.of(), derived);
     }
 
     /** A clear has the same key as its raise, and nothing else. */
     private void checkReadsOnlyKeys(QueryPlan.Windowed source) {
-        boolean readsMore = Stream.of(Stream.of(RowScope.unwrap(source.filter())), source.keys().stream(), source.aggregates().stream().map(Aggregate::argument))
+        boolean readsMore = Stream.of(
+                        Stream.of(RowScope.unwrap(source.filter())),
+                        source.keys().stream(),
+                        source.aggregates().stream().map(Aggregate::argument))
                 .flatMap(Function.identity())
                 .anyMatch(this::readsBesideKeys);
-        if (readsMore || source.outputs().stream().anyMatch(output -> output instanceof Expr.Input input && input.index() < WINDOW_BOUNDS)) {
-            List<String> keys = below.schema().columns().stream().limit(keyCount).map(column -> column.name().written()).toList();
+        if (readsMore
+                || source.outputs().stream()
+                        .anyMatch(output -> output instanceof Expr.Input input && input.index() < WINDOW_BOUNDS)) {
+            List<String> keys = below.schema().columns().stream()
+                    .limit(keyCount)
+                    .map(column -> column.name().written())
+                    .toList();
             throw SqlErrors.bad(
                     place,
-                    "an alarm on RAISED can read only the keys of " + below.query().written() + ", which are " + keys + "; add what it needs to that alarm's PER");
+                    "an alarm on RAISED can read only the keys of "
+                            + below.query().written() + ", which are " + keys
+                            + "; add what it needs to that alarm's PER");
         }
     }
 
@@ -127,9 +147,15 @@ final class RaisedPlanner {
 
     private Aggregate changeOf(Aggregate count) {
         Expr isSkipped = new Expr.Call(Operator.IS_NULL, List.of(count.argument()), ColumnType.BOOLEAN);
-        Expr raises = Comparisons.compare(Operator.EQUAL, new Expr.Input(FIRST_KEY + keyCount, ColumnType.VARCHAR), new Expr.TextLiteral("raised"), place);
+        Expr raises = Comparisons.compare(
+                Operator.EQUAL,
+                new Expr.Input(FIRST_KEY + keyCount, ColumnType.VARCHAR),
+                new Expr.TextLiteral("raised"),
+                place);
         Expr sign = Calls.choose(List.of(raises), List.of(integer(1), integer(-1)), place);
-        Expr change = count.argument().equals(Literals.TRUE) ? sign : Calls.choose(List.of(isSkipped), List.of(integer(0), sign), place);
+        Expr change = count.argument().equals(Literals.TRUE)
+                ? sign
+                : Calls.choose(List.of(isSkipped), List.of(integer(0), sign), place);
         return new Aggregate(Aggregate.Kind.SUM, change, ColumnType.BIGINT);
     }
 
@@ -138,6 +164,8 @@ final class RaisedPlanner {
     }
 
     private MillraceException onlyCounts() {
-        return SqlErrors.bad(place, "an alarm on RAISED needs a COUNT, as in RAISE WHEN COUNT(*) >= 2, and takes no DISTINCT, other aggregate or LAG");
+        return SqlErrors.bad(
+                place,
+                "an alarm on RAISED needs a COUNT, as in RAISE WHEN COUNT(*) >= 2, and takes no DISTINCT, other aggregate or LAG");
     }
 }

@@ -235,7 +235,9 @@ public final class RequestPlanner {
 
     /** A repeat or a replacement goes on with the running query's subqueries. A cascade may have taken that query. */
     private String cohortOf(Name query, ParserRuleContext statement, boolean replaces) {
-        if (!Sequences.areIn(statement) && !(statement instanceof CreateAlarmContext create && create.alarm().source().raised != null)) {
+        if (!Sequences.areIn(statement)
+                && !(statement instanceof CreateAlarmContext create
+                        && create.alarm().source().raised != null)) {
             return "";
         }
         String running =
