@@ -58,11 +58,15 @@ record Checkpoint(
         return new Bytes[] {head.view(), state, full.slice(stateAt + 1, full.length() - stateAt - 1)};
     }
 
-    /** Where a shard of this lane starts from nothing. */
+    /** Where a shard of this lane starts from nothing. It holds no records, so no loss makes it void. */
     static Checkpoint beginning(Lane lane, ClusterView view) {
         HeavyLane heavy = view.heavyLane(lane);
         return heavy == null
                 ? new Checkpoint(0, 1, Bytes.EMPTY)
-                : new Checkpoint(heavy.openedAt(), heavy.openedByTick() + 1, Bytes.EMPTY);
+                : new Checkpoint(
+                        heavy.openedAt(),
+                        heavy.openedByTick() + 1,
+                        Bytes.EMPTY,
+                        view.losses().latestAt());
     }
 }

@@ -120,6 +120,20 @@ class BackupTest {
     }
 
     @Test
+    void aLaneThatOpensAfterTheLostEndGivesResults() {
+        source.backUp(store);
+        Site restored = emptyNodes(3).restore(store);
+        restored.ask(node -> node.sql(
+                "CREATE QUERY quick AS SELECT COUNT(*) AS n FROM TUMBLE(s, accepted_at, INTERVAL '0.25' SECOND) GROUP BY window_end",
+                null));
+        world.runFor(1000);
+        send(restored, "s", ++sequence, LongStream.of(7));
+        assertThat(restored.read("quick", 0, world.wallMs() + 1000))
+                .anyMatch(line -> line instanceof ResultLine.Window window && window.rowCount() == 1);
+        restored.awaitReady();
+    }
+
+    @Test
     void aRepeatCopiesOnlyWhatIsNew() {
         addBulk();
         long first = source.backUp(store).copiedBytes();
