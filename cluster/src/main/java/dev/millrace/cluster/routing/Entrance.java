@@ -78,7 +78,7 @@ public final class Entrance {
         loop = environment.loop();
         homes = new Homes(ticks.view(), address);
         peers = new PeerDelays(environment.clock(), messenger.health(), local::copyDelayMs);
-        producers = new Producers(environment);
+        producers = new Producers(environment, homes);
         router = rule.apply(new Router.Context(environment, messenger, ticks, homes, peers, local::delayMs));
         forwarding = new Forwarding(environment, messenger, ticks, this::route);
     }

@@ -1,5 +1,7 @@
 package dev.millrace.cluster.routing;
 
+import it.unimi.dsi.fastutil.HashCommon;
+
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
@@ -31,13 +33,21 @@ final class Producers {
 
     private static final long WEIGHED_OVER_MS = 100;
 
+    /** A key's producers that each send this much would, if they all turned heavy, bury their home before a reply could move them. */
+    private static final long SIZEABLE_BYTES = HEAVY_BYTES / 32;
+
+    /** So a large cluster gives their key several homes beforehand. It has reducers for the partials that this adds. */
+    private static final int NODES_PER_HOME = 24;
+
     private final Environment environment;
+    private final Homes homes;
     private final MemoryAccount.Share.Holding memory;
     private final long mostProducers;
     private final Map<String, Producer> byId = new ConcurrentHashMap<>();
     private long sweepAtMs = Long.MIN_VALUE;
 
-    Producers(Environment environment) {
+    Producers(Environment environment, Homes homes) {
+        this.homes = homes;
         this.environment = environment;
         MemoryAccount.Share share = environment.memory().share(MemoryUse.INGEST);
         memory = share.newHolding();
@@ -93,6 +103,7 @@ final class Producers {
         private final int ownTag;
         private int tag = Homes.NO_TAG;
         private boolean isHeavy;
+        private boolean isSizeable;
         private long recentBytes;
         private long weighedAtMs = nowMs();
         private int lastTagRead = UNSEEN;
@@ -141,14 +152,20 @@ final class Producers {
             weighedAtMs = nowMs;
             boolean wasHeavy = isHeavy;
             isHeavy = recentBytes >= (wasHeavy ? HEAVY_BYTES / 2 : HEAVY_BYTES);
+            isSizeable = recentBytes >= (isSizeable ? SIZEABLE_BYTES / 4 : SIZEABLE_BYTES);
             reviewAtMs = isHeavy && !wasHeavy && tag != ownTag && !isUnread() ? nowMs : reviewAtMs;
         }
 
         /** A tag that changes from request to request is none. A heavy producer has one of its own, so a hot key's producers spread. */
         void readTag(Bytes rows) {
             int read = Homes.tagOf(ConstantColumns.hashOf(rows));
-            tag = isHeavy ? ownTag : isUnread() || read == lastTagRead ? read : Homes.NO_TAG;
+            tag = isHeavy ? ownTag : shareOf(isUnread() || read == lastTagRead ? read : Homes.NO_TAG);
             lastTagRead = read;
+        }
+
+        private int shareOf(int read) {
+            int share = isSizeable ? ownTag % Math.max(1, homes.sound().size() / NODES_PER_HOME) : 0;
+            return share == 0 ? read : Homes.tagOf(HashCommon.murmurHash3(share << Short.SIZE | read));
         }
 
         void moveTo(@Nullable String address) {
