@@ -24,8 +24,8 @@ public record NodeOptions(
     /** About 50 ms of a core. */
     public static final long DEFAULT_SHARD_BUDGET = 300_000;
 
-    /** With fewer, a replica merges their partials in less time than dealing them and another hop would take. */
-    public static final int DEFAULT_LEAST_FOLDERS_REDUCED = 16;
+    /** With fewer, a replica merges their partials in less time than another hop would take. See journal/reducers.md. */
+    public static final int DEFAULT_LEAST_FOLDERS_REDUCED = 32;
 
     public NodeOptions(List<String> join, @Nullable String rack, String router, long shardBudget, boolean awaitsInit) {
         this(join, rack, router, shardBudget, awaitsInit, DEFAULT_LEAST_FOLDERS_REDUCED);

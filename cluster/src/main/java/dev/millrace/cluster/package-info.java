@@ -8,7 +8,7 @@
  * <ol>
  *   <li>Agreement: {@code runtime}, {@code storage}, {@code view}, {@code consensus}, {@code ticks}, {@code placement},
  *       {@code sequencer}, {@code control}.
- *   <li>Records in: {@code log}, {@code admission}, {@code coverage}, {@code fold}, {@code tables}, {@code reruns},
+ *   <li>Records in: {@code log}, {@code admission}, {@code coverage}, {@code fold}, {@code tables}, {@code reduce}, {@code reruns},
  *       {@code routing}.
  *   <li>Results out: {@code results}, {@code delivery}, {@code derived}, {@code shards}, {@code alarms}.
  *   <li>Clients' other calls: {@code definitions}, {@code status}, {@code overview}, {@code access}.

@@ -65,7 +65,7 @@ class ReducersTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"15, 0", "20, 6"})
+    @CsvSource({"31, 0", "33, 11"})
     void byDefaultOnlyManyFoldersHaveReducersAndOnlyWhileTheyFold(int nodes, int hands) {
         scene = new Scene(nodes, PER_KEY);
         begin();

@@ -17,6 +17,7 @@ final class Inquiry {
     private Hand.State state = Hand.State.WORKING;
     private @Nullable BitSet lacking;
     private long askAtMs = Long.MIN_VALUE;
+    private int answers;
 
     Inquiry(Hand hand, String address) {
         this.hand = hand;
@@ -37,7 +38,8 @@ final class Inquiry {
                 progress -> {
                     state = progress.state();
                     lacking = BitSet.valueOf(progress.lacking());
-                    askAtMs = clock.steadyMs() + gapMs;
+                    // Each answer costs a busy reducer time, so the longer it takes, the less often it is asked.
+                    askAtMs = clock.steadyMs() + ++answers * gapMs;
                 },
                 () -> askAtMs = Long.MIN_VALUE);
     }

@@ -1,13 +1,12 @@
 package dev.millrace.cluster.routing;
 
-import it.unimi.dsi.fastutil.HashCommon;
-
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.encoding.ConstantColumns;
 import dev.millrace.records.wire.Bytes;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;

@@ -35,6 +35,7 @@ public enum Cause {
             Map.entry(CLUSTER + "ticks.", TICKS),
             Map.entry("io.microraft.", TICKS),
             Map.entry(CLUSTER + "fold.", FOLDING),
+            Map.entry(CLUSTER + "reduce.", FOLDING),
             Map.entry(CLUSTER + "reruns.", FOLDING),
             Map.entry(CLUSTER + "coverage.", WINDOWS),
             Map.entry(CLUSTER + "shards.", WINDOWS),
