@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Groups with one pane of rows, and their order by key. They outlast the pane, since they are likely to recur. */
 public class Groups extends GroupRecords {
+    /** What sorting costs for each group, in lookups. */
+    private static final int LOOKUPS_FOR_A_SORT = 4;
+
     /** By tile, the groups that have rows. */
     long[] filled = new long[1];
 
@@ -19,6 +22,9 @@ public class Groups extends GroupRecords {
 
     /** Some of the first groups in order of key, unless they are no more than the sorted ones. */
     private int[] order = IntArrays.EMPTY_ARRAY;
+
+    /** Lookups since the last sort that another would have saved. */
+    private long unsortedLookups;
 
     public Groups(CellLayout layout) {
         super(layout);
@@ -103,9 +109,30 @@ public class Groups extends GroupRecords {
         }
     }
 
+    final int sortedCount() {
+        return sortedCount;
+    }
+
+    final boolean isMostlySorted() {
+        return sortedCount > size() - size() / 4;
+    }
+
     /** Reads these groups' records, or as many as there are, and returns something of them. */
     final long warmRecords(int from, int count) {
         return warmWords(from * stride, Math.min(size(), from + count) * stride);
+    }
+
+    /** Hears of groups that were looked for in order of key. */
+    final void noteWalkable(int[] groups, int count) {
+        for (int i = 0; i < count; i++) {
+            unsortedLookups += (sortedCount - 1 - groups[i]) >>> 31;
+        }
+    }
+
+    final void sortIfWorthIt() {
+        if (unsortedLookups > (long) LOOKUPS_FOR_A_SORT * size() && mayRenumber()) {
+            sort();
+        }
     }
 
     /** They are either all the groups in order of key, or some in order of number. */
@@ -120,6 +147,7 @@ public class Groups extends GroupRecords {
         }
         sortedCount = count == size() ? count : stillSorted;
         order = IntArrays.EMPTY_ARRAY;
+        unsortedLookups = 0;
         super.rearrange(groups, count);
     }
 

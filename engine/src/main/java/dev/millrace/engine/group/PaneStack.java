@@ -35,6 +35,9 @@ final class PaneStack extends PaneLog {
     /** Of flipped panes, which are the only ones that can be joined. */
     private static final int LEAST_THINNED = LONGEST_SEGMENT / 2;
 
+    /** About a tile of ordinary cells. */
+    static final int MOST_WARMED_WORDS = 512;
+
     private final CellLayout layout;
     private @Nullable PaneStack upper;
     private int backSize;
@@ -170,7 +173,9 @@ final class PaneStack extends PaneLog {
     long warm(int step) {
         long read = step == 0
                 ? backStart + size()
-                : step == 1 ? warmEnds(0) + warmWords(0, Math.min(capacity(), 512)) : step == 2 ? warmEnds(1) : 0;
+                : step == 1
+                        ? warmEnds(0) + warmWords(0, Math.min(capacity(), MOST_WARMED_WORDS))
+                        : step == 2 ? warmEnds(1) : 0;
         return step > 0 && upper != null ? read + upper.warm(step - 1) : read;
     }
 

@@ -22,7 +22,7 @@ public class SlidingGroups extends Groups {
     private static final int MOST_SUFFIXES = 4;
 
     /** Up to so many groups, coming back to them would cost more than sliding them does. */
-    private static final int MOST_UNPREPARED = 4 * Tile.SLOTS;
+    private static final int MOST_UNPREPARED = Tile.SLOTS / 2;
 
     private static final PaneStack[] NO_STACKS = {};
     private static final int OWN_BYTES = 96;
@@ -216,7 +216,12 @@ public class SlidingGroups extends Groups {
             return step == 0 ? warmForMerge(0) : warmRecords(0, Tile.SLOTS) + filled[0] + retainedBytes();
         }
         PaneStack stack = findStack(0);
-        return stack == null ? 0 : stack.warm(step - 2);
+        long read = stack == null || suffixes != null ? 0 : stack.warm(step - 2);
+        int depth = step - 2;
+        for (Suffix suffix = suffixes; suffix != null && depth >= 0; suffix = suffix.next) {
+            read += suffix.warm(depth--);
+        }
+        return read;
     }
 
     @Override

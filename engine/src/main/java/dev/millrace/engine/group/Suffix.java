@@ -29,6 +29,13 @@ final class Suffix extends Cells {
         return super.retainedBytes() + (long) Long.BYTES * filled.length;
     }
 
+    /** Reads the first totals, this many references away, and returns something of them. */
+    long warm(int step) {
+        return step == 0
+                ? start
+                : step == 1 ? filled[0] + warmWords(0, Math.min(usedWords, PaneStack.MOST_WARMED_WORDS)) : 0;
+    }
+
     void empty(int groups, int wordCount) {
         Arrays.fill(filled, 0);
         detachAll();

@@ -81,11 +81,9 @@ final class Merging {
         for (ByteReader in = new ByteReader(partial); in.remaining() > 0; ) {
             int read = 0;
             while (read < entries.length && in.remaining() > 0) {
-                PartialEntry entry = PartialEntry.read(in);
-                if (quietAlarms == null || !quietAlarms.hold(entry, epochStart)) {
-                    entries[read++] = entry;
-                }
+                entries[read++] = PartialEntry.read(in);
             }
+            read = quietAlarms == null ? read : quietAlarms.hold(entries, read, epochStart);
             read = folds.commons.places.isEmpty() ? read : mergeByPlace(entries, read);
             int count = 0;
             for (int i = 0; i < read; i++) {

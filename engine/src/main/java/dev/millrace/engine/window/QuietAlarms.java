@@ -83,6 +83,9 @@ final class QuietAlarms {
     private final int[] uses = new int[CAPACITY];
     private final int[] passed = new int[CAPACITY];
     private final Watch[] owners = new Watch[CAPACITY];
+    /** Only written, so that the compiler keeps the reads that warm the cache. */
+    long warmed;
+
     private long tick = Long.MIN_VALUE;
 
     /** The tick in which a fold changed, so that no more is held. */
@@ -129,13 +132,27 @@ final class QuietAlarms {
         }
     }
 
-    /** Returns whether it has taken the entry. {@link #endTick} comes between the entries of two ticks. */
-    boolean hold(PartialEntry entry, long ofTick) {
+    /** Moves the entries that it does not take to the front, and returns their number. {@link #endTick} comes between those of two ticks. */
+    int hold(PartialEntry[] entries, int count, long ofTick) {
         tick = ofTick;
-        Watch watch = byQuery.get(entry.queryId());
-        if (watch == null) {
-            return false;
+        // They are all looked up first, so that their cache misses overlap.
+        Watch[] watches = new Watch[count];
+        for (int i = 0; i < count; i++) {
+            watches[i] = byQuery.get(entries[i].queryId());
         }
+        for (Watch watch : watches) {
+            warmed += watch == null ? 0 : watch.uses.length;
+        }
+        int others = 0;
+        for (int i = 0; i < count; i++) {
+            if (watches[i] == null || !hold(entries[i], watches[i])) {
+                entries[others++] = entries[i];
+            }
+        }
+        return others;
+    }
+
+    private boolean hold(PartialEntry entry, Watch watch) {
         // A longer entry is a vector of its own, and its cost is counted.
         boolean fits = (long) entry.body().length() * watch.uses.length <= LONGEST_HELD;
         if (!watch.isQuiet || !fits || entry.faults() > 0 || interruptedAt == tick) {
