@@ -81,3 +81,6 @@ refused with cores to spare. The driver also took as long to write a record as a
 
 In the same runs `topics` took about 135 as CSV and 180 as NDJSON, `web` 300, and `payments` 620 and 840. Seven tenths of what is left for the storm is the
 scan itself, in which each field waits for the end of the one before. Keeping decimals as digits, to spare two divisions, would save a twentieth, and was not built.
+
+Once [lateness made no more work](healing-lateness.md), the same parsers took far more. Text bodies of up to 8 KiB are now read on the loop. On three nodes that shared 8 cores, the storm's worst 5 s were
+219 ms at 4M NDJSON records a second, 331 at 6M, and 303 at 8M of CSV. Each is one run, and each missed 300 ms in its cold start.
