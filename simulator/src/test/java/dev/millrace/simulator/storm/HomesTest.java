@@ -25,13 +25,13 @@ class HomesTest {
     private static final int PRODUCERS = 48;
     private static final int ROWS = 50;
 
-    private final CountingCluster cluster = new CountingCluster(1, NODES, "default", 1, 1);
+    private CountingCluster cluster = new CountingCluster(1, NODES, "default", 1, 1);
     private final int[] entries =
             IntStream.range(0, PRODUCERS).map(producer -> producer % NODES).toArray();
     private final List<MillraceException> errors = new ArrayList<>();
     private final List<Long> acksMs = new ArrayList<>();
     private long sequence;
-    private boolean isHot;
+    private int paddingBytes;
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
@@ -60,13 +60,26 @@ class HomesTest {
     void aRegionThatTurnsHotSpreadsAtOnceAndGathersAgainAfterwards() {
         offer(4500, true, producer -> 7);
         int home = entries[0];
-        isHot = true;
+        paddingBytes = 250_000;
         offer(200, true, producer -> 7);
         assertThat(IntStream.of(entries).distinct().count()).isGreaterThan(NODES / 2);
-        isHot = false;
+        paddingBytes = 0;
         offer(6000, true, producer -> 7);
 
         assertThat(entries).containsOnly(home);
+        cluster.settleAndCheck();
+        assertThat(errors).isEmpty();
+    }
+
+    @Test
+    void onALargeClusterABusyRegionHasSeveralHomesAndAQuietOneHasOne() {
+        cluster = new CountingCluster(1, 48, "default", 1, 1);
+        offer(4500, true, producer -> 7);
+        assertThat(IntStream.of(entries).distinct()).hasSize(1);
+        paddingBytes = 10_000;
+        offer(4500, true, producer -> 7);
+
+        assertThat(IntStream.of(entries).distinct()).hasSize(2);
         cluster.settleAndCheck();
         assertThat(errors).isEmpty();
     }
@@ -120,7 +133,7 @@ class HomesTest {
                 ProducerNumber number = new ProducerNumber("p" + producer, sequence);
                 Ingest request = new Ingest(
                         CountingCluster.streamName(0),
-                        isHot ? RecordFormat.CSV : RecordFormat.BINARY,
+                        paddingBytes > 0 ? RecordFormat.CSV : RecordFormat.BINARY,
                         bodyOf(regions.applyAsInt(producer)),
                         number);
                 long dueAt = cluster.world().wallMs() + 2L * producer;
@@ -141,8 +154,8 @@ class HomesTest {
     }
 
     private Bytes bodyOf(int region) {
-        return isHot
-                ? Bytes.of(("k\n" + (region + "\n").repeat(ROWS) + "\n".repeat(250_000))
+        return paddingBytes > 0
+                ? Bytes.of(("k\n" + (region + "\n").repeat(ROWS) + "\n".repeat(paddingBytes))
                         .getBytes(StandardCharsets.US_ASCII))
                 : CountingCluster.rowsOf(region, ROWS);
     }
