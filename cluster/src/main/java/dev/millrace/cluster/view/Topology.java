@@ -101,7 +101,7 @@ public final class Topology {
         return turnOf(address, shard) * (shard.isForked() ? FORKS_TURN_MS : TURN_MS);
     }
 
-    /** A submission waits for the next multiple of this. With none waiting, ticks are {@link #IDLE_TICK_MS} apart. */
+    /** There is at most one tick in each such period. With no submission waiting, ticks are {@link #IDLE_TICK_MS} apart. */
     public long tickPeriodMs() {
         return view.tickPeriodMs();
     }
