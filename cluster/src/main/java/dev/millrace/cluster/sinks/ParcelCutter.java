@@ -7,7 +7,6 @@ import dev.millrace.cluster.view.Parcel;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.Sink;
 import dev.millrace.cluster.view.SinkPosition;
-import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Notice;
 import dev.millrace.records.wire.Bytes;
@@ -25,10 +24,6 @@ final class ParcelCutter {
     private static final int GATHERED_BYTES = 256 << 10;
     /** A window that is longer goes on in the next post. */
     private static final int WINDOW_BYTES = 4 << 20;
-    /** Stands for both while the sinks' memory is full, so that slow receivers cannot keep the others waiting for it. */
-    static final int ASSURED_BYTES = 16 << 10;
-    /** On a small heap, both are cut to fit so many times. */
-    private static final int PARTS_IN_SHARE = 4;
     /** They go in the log. */
     private static final int MOST_ASIDES = 16;
 
@@ -146,7 +141,7 @@ final class ParcelCutter {
     private boolean isFull() {
         if (earlier == null) {
             return body != null
-                    && (body.length() >= limit(GATHERED_BYTES)
+                    && (body.length() >= memory.fit(GATHERED_BYTES)
                             || asides.size() >= MOST_ASIDES
                             || rowsSeen >= GATHERED_BYTES);
         }
@@ -155,12 +150,6 @@ final class ParcelCutter {
                 .filter(aside -> aside.afterWindows() == windows)
                 .forEach(aside -> addAside(aside.json()));
         return windows == earlier.windows();
-    }
-
-    private long limit(int usualBytes) {
-        return memory.isFull()
-                ? Math.min(ASSURED_BYTES, memory.limitBytes() / Limits.SINKS)
-                : Math.min(usualBytes, memory.limitBytes() / PARTS_IN_SHARE);
     }
 
     private void take(ResultLine line) {
@@ -240,7 +229,7 @@ final class ParcelCutter {
 
     private boolean mustSplit(OpenWindow window) {
         return earlier == null
-                ? body().length() - window.bodyOffset >= limit(sink.givesAlerts() ? GATHERED_BYTES : WINDOW_BYTES)
+                ? body().length() - window.bodyOffset >= memory.fit(sink.givesAlerts() ? GATHERED_BYTES : WINDOW_BYTES)
                 : earlier.to().partEnd() == window.head.end() && earlier.to().partRows() == window.rowsRead;
     }
 

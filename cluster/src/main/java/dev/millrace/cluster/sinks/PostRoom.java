@@ -5,20 +5,28 @@ import dev.millrace.cluster.runtime.MemoryUse;
 
 /** The sinks' part of the memory for replies. Receivers that hang cannot take the rest from users. Any thread may ask about it. */
 final class PostRoom {
+    /** A post may always be so long, so that slow receivers cannot keep the others waiting. Each takes a tick, however short it is. */
+    static final int ASSURED_BYTES = 16 << 10;
+
     private static final int PARTS_IN_SHARE = 3;
+    private static final int POSTS_IN_ROOM = 4;
+    private static final int ASSURED_POSTS_IN_A_PIECE = 32;
 
     private final MemoryAccount.Share.Holding charged;
     private final long limitBytes;
+    private final long assuredBytes;
     private volatile boolean isFull;
 
     PostRoom(MemoryAccount memory) {
         MemoryAccount.Share replies = memory.share(MemoryUse.REPLIES);
         charged = replies.newHolding();
         limitBytes = replies.limitBytes() / PARTS_IN_SHARE;
+        assuredBytes = Math.min(ASSURED_BYTES, memory.indivisiblePieceBytes() / ASSURED_POSTS_IN_A_PIECE);
     }
 
-    long limitBytes() {
-        return limitBytes;
+    /** The size at which to cut a post that would usually be so long. */
+    long fit(int usualBytes) {
+        return Math.max(assuredBytes, isFull ? 0 : Math.min(usualBytes, limitBytes / POSTS_IN_ROOM));
     }
 
     boolean isFull() {

@@ -144,7 +144,7 @@ public final class SinkHost implements Ticks.Listener {
                 && sink.obstacle(context.view().catalog()).isEmpty()
                 && (failure == null || context.view().time() - failure.lastAt() >= retryAfterMs(failure.count()))
                 && (earlier == null
-                        || earlier.length() <= 3 * ParcelCutter.ASSURED_BYTES
+                        || earlier.length() <= 3 * PostRoom.ASSURED_BYTES
                         || !context.memory().isFull());
     }
 
