@@ -7,6 +7,7 @@ import dev.millrace.simulator.history.AlarmSpec;
 import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.history.Life;
 import dev.millrace.simulator.history.QuerySpec;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -17,6 +18,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * seen. Alertmanager gets each key's changes, until the key is shelved.
  */
 final class Posted implements Promise {
+    /** A new sink has recorded whether any key is shelved before it has sent the results of so long. */
+    private static final long FIRST_REFRESH_MS = 5_000;
+
     private record Line(long end, List<@Nullable Object> values) {}
 
     private record Alert(boolean fires, long at) {}
@@ -134,32 +140,20 @@ final class Posted implements Promise {
         require(
                 changes.keySet().containsAll(got.keySet()),
                 () -> sink.name() + " paged for " + got.keySet() + ", not " + changes.keySet());
-        // An alarm's shelves go with it, and a notice then stands for its last raises.
-        boolean mayLackRaises = (wasStopped(elements)
-                        || history.livesOf(sink.query()).stream()
-                                .anyMatch(life -> life.isDropped() && life.endsAt() > after))
-                && elements.stream()
-                        .anyMatch(element ->
-                                String.valueOf(element.get("annotations")).contains("results were lost"));
+        Predicate<Change> mayBeWithheld = mayBeWithheld(elements, after, history);
         changes.forEach((key, ofKey) -> {
             List<Alert> sent = withoutRepeats(got.getOrDefault(key, List.of()).stream());
             String where = sink.name() + " sent " + sent + " for " + key;
             List<Change> shelved = fromFirstShelf(ofKey, history);
             if (shelved.isEmpty()) {
+                List<Alert> all = withoutRepeats(ofKey.stream().map(Change::alert));
                 List<Alert> due = withoutRepeats(ofKey.stream()
-                        .filter(change -> change.end() > after && change.end() <= through)
+                        .filter(change ->
+                                change.end() > after && change.end() <= through && !mayBeWithheld.test(change))
                         .map(Change::alert));
-                require(mayLackRaises || Collections.indexOfSubList(sent, due) >= 0, () -> where + ", not " + due);
-                require(
-                        mayLackRaises
-                                ? ofKey.stream().map(Change::alert).toList().containsAll(sent)
-                                        && sent.containsAll(due.stream()
-                                                .filter(alert -> !alert.fires())
-                                                .toList())
-                                : Collections.indexOfSubList(
-                                                withoutRepeats(ofKey.stream().map(Change::alert)), sent)
-                                        >= 0,
-                        () -> where + ", of " + ofKey);
+                boolean mayHaveHoles = ofKey.stream().anyMatch(mayBeWithheld);
+                require(hasInOrder(sent, due, mayHaveHoles), () -> where + ", not " + due);
+                require(hasInOrder(all, sent, mayHaveHoles), () -> where + ", of " + ofKey);
             } else {
                 Alert first = shelved.get(0).alert();
                 require(
@@ -175,6 +169,35 @@ final class Posted implements Promise {
                         () -> where + ", which is shelved and still fires");
             }
         });
+    }
+
+    /** An alarm's shelves go with it. If it had any, or the sink never got to ask, a notice stands for the raises after the time that it names. */
+    private static Predicate<Change> mayBeWithheld(
+            List<Map<String, @Nullable Object>> elements, long createdAt, History history) {
+        Pattern loss = Pattern.compile("results were lost.* between (\\S+) and");
+        long toldFrom = elements.stream()
+                .flatMap(element ->
+                        loss.matcher(String.valueOf(element.get("annotations"))).results())
+                .mapToLong(notice -> Instant.parse(notice.group(1)).toEpochMilli())
+                .reduce(Long.MAX_VALUE, Math::min);
+        boolean wasStopped = wasStopped(elements);
+        return change -> change.alert().fires()
+                && change.end() > toldFrom
+                && (change.life().isDropped() || wasStopped)
+                && ((change.life().startsAt() < createdAt && toldFrom - createdAt <= FIRST_REFRESH_MS)
+                        || history
+                                .alarmOrders
+                                .of(change.life().spec().name(), change.life().startsAt())
+                                .stream()
+                                .anyMatch(applied -> applied.order().kind() == AlarmOrders.Kind.SHELVE));
+    }
+
+    private static boolean hasInOrder(List<Alert> whole, List<Alert> part, boolean mayHaveHoles) {
+        int found = 0;
+        for (Alert alert : whole) {
+            found += found < part.size() && part.get(found).equals(alert) ? 1 : 0;
+        }
+        return mayHaveHoles ? found == part.size() : Collections.indexOfSubList(whole, part) >= 0;
     }
 
     private static Map<String, List<Change>> changesByKey(List<Reference.Result> results) {
