@@ -58,6 +58,6 @@ lie within that bound.
   groups. Numbering texts in one array alone gained nothing that a busy machine could show. With a counting sort in place of the chains, and
   both ends of each key fetched early, folding went from 448 to 316 ns, and finishing a partial from 102 to 27 ms.
 - The storm gains least. Most of its folds have one group, so there is nothing to pack, and a window still costs about 500 ns, mostly in reaching it.
-  Closing the keyless folds of one shape as one vector was not tried.
+  Closing the keyless folds of one shape as one vector was not tried [until later](flat-windows.md).
 
 Besides the kept folders, 180 random checkpoints in the old format were restored once by both versions of the code, and gave the same 56,283 windows.

@@ -63,6 +63,11 @@ final class MeasuredSimulationTest {
     }
 
     @Test
+    void equalsASerialRunWithMoreForksThanCores() {
+        run(1, unused -> Shape.ofNodes(5).withShardBudget(1));
+    }
+
+    @Test
     void equalsASerialRunWhileItsWindowsAreSplitByKey() {
         Set<KeyRange> slices = new HashSet<>();
         run(1, unused -> {
