@@ -187,3 +187,18 @@ None holds 300 ms, and 25 s would make every small machine wait nine times as lo
 A restarted voter applies every Raft entry since its last snapshot, and `Applier` puts a task for each on the loop's one queue. On a busy machine that was 3,400 tasks of 1 to 2 ms in cold code, and requests waited 5 s behind them.
 The node is not ready meanwhile, but a client that still sends to it waits. **This is not mended.** Feeding the loop one entry at a time would let other tasks pass, but they would then see an older state than they do now,
 and we have not checked that all of them may.
+
+## With the flat engine
+
+The warm-up now opens connections all along, and has a few queries with measured time, joins, ranking and other aggregates. Neither change was measured by itself.
+
+A node optimises about 6,000 methods, a third of them after it is ready. Few are thrown away: about 100 in the first 6 s of load. Those seconds also have two or three pauses of 35 to 65 ms on each node, which copy what registration left.
+These are single runs of `bench storm --rate 20000000 --warmup 8 --seconds 6` on 8 cores of a busy machine.
+
+| Flags | The calm's worst 5 s, ms | The storm's | Compilers' cores in the calm |
+|---|---|---|---|
+| None | 381 | 236 | 1.42 |
+| Four optimising threads, whose queue neither drops tasks nor raises the thresholds | 559 | 321 | 1.67 |
+| No optimising of the SQL compiler, Raft, controllers or Java's streams | 351 | 239 | 1.48 |
+
+Neither is a gain, so the flags stay. Collecting between registration and the first records, and an AOT cache, are still to be tried.

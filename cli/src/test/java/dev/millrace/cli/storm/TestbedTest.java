@@ -14,32 +14,47 @@ import dev.millrace.bench.measure.Phase;
 import dev.millrace.bench.scenario.DemoStorm;
 import dev.millrace.bench.workload.Load;
 import dev.millrace.records.text.RecordFormat;
+import dev.millrace.server.runtime.FreePorts;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.net.ConnectException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class TestbedTest {
+    /** A node marks if its loop is this late again and again. */
+    private static final long LEAST_STALL_MS = 50;
+
     @Test
     void aRealNodeAgreesWithTheReferenceAndLeavesNothingBehind(@TempDir Path dir) throws IOException {
         Load load = new Load(50_000, 1000, 2000, 40, 200, 200);
         Settings settings =
                 new Settings(new DemoStorm(), 3, load, 4000, 5, 4, RecordFormat.BINARY, null, null, null, 0);
         Report report;
+        long silenceMs;
 
         try (Testbed testbed =
                 new Testbed(dir, false, new LiveView(new PrintStream(OutputStream.nullOutputStream())))) {
-            testbed.startCluster(1, null, null, false, List.of());
+            int port = FreePorts.inARow(2);
+            testbed.startCluster(1, port, null, false, List.of());
+            CompletableFuture<Long> probing = CompletableFuture.supplyAsync(() -> longestSilenceMs(port));
             report = testbed.run(settings);
+            silenceMs = probing.join();
         }
 
-        // A busy machine can stall the node, which must then mark. SimulatedStormTest shows that a healthy run has no
-        // marks.
+        // A busy machine can stall the node, which must then mark.
         boolean isMarked = !report.marks().isEmpty();
+        assertThat(!isMarked || silenceMs > LEAST_STALL_MS)
+                .as("marks %s, after at most %d ms of silence", report.marks(), silenceMs)
+                .isTrue();
         assertThat(report.marks().keySet()).isSubsetOf("gap", "delayed_notice");
         assertThat(report.failures())
                 .hasSize(isMarked ? 1 : 0)
@@ -67,5 +82,22 @@ class TestbedTest {
                 .isPositive();
         assertThat(ReportText.of(report))
                 .contains("cores, by cause", "released", isMarked ? "Marks " : "Marks     none");
+    }
+
+    /** Asks until the node stops. Each answer needs its loop, its disk and a fresh tick. */
+    private static long longestSilenceMs(int port) {
+        URI probe = URI.create("http://127.0.0.1:" + port + "/v1/upgrade");
+        long longestNanos = 0;
+        while (true) {
+            long askedAt = System.nanoTime();
+            try (InputStream reply = probe.toURL().openStream()) {
+                reply.readAllBytes();
+            } catch (ConnectException stopped) {
+                return TimeUnit.NANOSECONDS.toMillis(longestNanos);
+            } catch (IOException refused) {
+                // A refusal for want of a tick takes its time too.
+            }
+            longestNanos = Math.max(longestNanos, System.nanoTime() - askedAt);
+        }
     }
 }
