@@ -40,6 +40,13 @@ class SimulationTest {
         assertThat(Simulation.runHealthy(seed, line -> {}).windows()).isPositive();
     }
 
+    /** When it was chosen, this seed restarted four of five voters while all clocks were 269 ms slow. */
+    @Test
+    @KnownBug(value = "W79", seconds = 400)
+    void aClusterSoonHasNoProblemOnceItsClocksAreSetRight() {
+        assertThat(Simulation.run(820040, line -> {}).acknowledged()).isPositive();
+    }
+
     /** This seed draws 40 nodes. */
     @Test
     @KnownBug(value = "W62", heapMib = 2048)
