@@ -17,7 +17,7 @@ final class AlertTable extends FoldTable {
     /** For a row's offset and length. */
     private static final int ROW_BYTES = 7;
 
-    /** A link is where its row starts, the row's length, and the entry's next link or 0. */
+    /** A link is where its rows start, their length, and the entry's next link or 0. */
     private static final int START = 0;
 
     private static final int LENGTH = 1;
@@ -71,9 +71,7 @@ final class AlertTable extends FoldTable {
             }
             added += size;
             if (added <= room) {
-                int link = newLink(start, encoded.size() - start);
-                links[lastLinks[entries[i]] + NEXT] = link;
-                lastLinks[entries[i]] = link;
+                append(entries[i], start, encoded.size() - start);
             } else {
                 refusedBytes.addTo(entries[i], size);
             }
@@ -129,6 +127,17 @@ final class AlertTable extends FoldTable {
             ResultValues.write(columns[column], row, encoded);
         }
         return Lengths.end(encoded, from);
+    }
+
+    /** Rows that lie together share a link, so an alert that takes every row holds little beside them. */
+    private void append(int entry, int start, int length) {
+        int last = lastLinks[entry];
+        if (last != firstLinks[entry] && links[last + START] + links[last + LENGTH] == start) {
+            links[last + LENGTH] += length;
+        } else {
+            lastLinks[entry] = newLink(start, length);
+            links[last + NEXT] = lastLinks[entry];
+        }
     }
 
     private int newLink(int start, int length) {
