@@ -26,11 +26,13 @@ public final class SameOnReplicas {
 
     private record Line(long place, @Nullable WindowNote note, int rowCount, String rows) {}
 
-    /** It has every line that is placed after the one time and through the other. */
-    private record Copy(String node, long after, long through, List<Line> lines) {
-        List<Line> within(long from, long to) {
+    /** It has every line that is placed after the one time and through the other, but for those that it has deleted. */
+    private record Copy(String node, long after, long through, long lastDeletedEnd, List<Line> lines) {
+        /** On measured time a window ends before its place. */
+        List<Line> within(long from, long to, long deletedEnd) {
             return lines.stream()
                     .filter(line -> line.place > from && line.place <= to)
+                    .filter(line -> deletedEnd == 0 || line.note == null || line.note.end() > deletedEnd)
                     .toList();
         }
     }
@@ -79,8 +81,9 @@ public final class SameOnReplicas {
             Copy other = copies.get(at);
             long from = Math.max(one.after, other.after);
             long to = Math.min(one.through, other.through);
-            List<Line> lines = one.within(from, to);
-            List<Line> others = other.within(from, to);
+            long deletedEnd = Math.max(one.lastDeletedEnd, other.lastDeletedEnd);
+            List<Line> lines = one.within(from, to, deletedEnd);
+            List<Line> others = other.within(from, to, deletedEnd);
             if (!lines.equals(others)) {
                 throw new Violation(
                         getClass().getSimpleName(),
@@ -105,6 +108,7 @@ public final class SameOnReplicas {
         List<Line> lines = new ArrayList<>();
         long wholeAfter = after;
         long reached = after;
+        long lastDeletedEnd = 0;
         long[] partEnds = {0};
         while (reached < through) {
             ReadReply reply =
@@ -121,13 +125,14 @@ public final class SameOnReplicas {
                     lines.add(new Line(window.place(), window.note(), window.rowCount(), window.length() + ":" + rows));
                 }
                 wholeAfter = Math.max(wholeAfter, page.lastDeleted()[0]);
+                lastDeletedEnd = Math.max(lastDeletedEnd, page.lastDeleted()[0]);
                 reached = page.throughs()[0];
                 partEnds = page.partEnds();
             } else {
                 break;
             }
         }
-        return new Copy(host.address(), wholeAfter, Math.min(reached, through), lines);
+        return new Copy(host.address(), wholeAfter, Math.min(reached, through), lastDeletedEnd, lines);
     }
 
     private ReadReply ask(Host host, ReadResults request) {
