@@ -126,7 +126,6 @@ final class IndexRig implements MatchSink {
     @Override
     public void matched(int template, int[] rows, int[] slots, int count) {
         for (int i = 0; i < count; i++) {
-
             for (int slot = slots[i]; slot != NO_SLOT; slot = folds.get(slot).looser) {
                 Fold fold = folds.get(slot);
                 Invariants.check(fold.term.template == template && !fold.rows.get(rows[i]), "a match is told once");
