@@ -48,6 +48,8 @@ class RowOrderTest {
         shard.merge(lane.epochEnd(START), fold.finish().get(0));
         Map<Long, List<Window>> windows = new HashMap<>();
         Window.collect(shard.advanceTo(START + 1000), windows);
-        return windows.get(0L).stream().flatMap(window -> window.rows().stream()).toList();
+        return windows.get(0L).stream()
+                .flatMap(window -> window.rows().stream())
+                .toList();
     }
 }
