@@ -47,6 +47,13 @@ class SimulationTest {
         assertThat(Simulation.run(820040, line -> {}).acknowledged()).isPositive();
     }
 
+    /** This seed has crashes and slow disks, but no partition. */
+    @Test
+    @KnownBug(value = "C43", seconds = 400)
+    void noSubscriberStandsInsideAWindowWhileNodesCrash() {
+        assertThat(Simulation.run(1000125, line -> {}).acknowledged()).isPositive();
+    }
+
     /** This seed draws 40 nodes. */
     @Test
     @KnownBug(value = "W62", heapMib = 2048)
