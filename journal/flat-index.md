@@ -31,6 +31,7 @@ A test in the first design was guessed at 1.5 ns and took 17, much of it a cache
 The first is in `experiments/shared-range-tests.patch`.
 
 The third is about as quick as the checklists were, needs no building at a row's first visit, and **takes up to three times their memory**: 138 MB against 51 for 40,000 `distances`, and 14 against 13 for `prefixes`.
+With 160,000 near misses more, `distances` takes 691 MB, since terms that no row will visit now get their copies too. The array never shrinks until the tree starts again.
 Leaves keep no tests past their first 1,024 entries, which with less splitting ahead took `ratios` from 62 MB to 24.
 
 Smaller leaves did not pay. Letting a leaf have about 10, 25 or 50 tests free of charge gave `fleet` 489, 451 and 431 ns, and `drawn` 660, 625 and 606, taking turns in one JVM. It has 40.
