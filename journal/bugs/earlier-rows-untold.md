@@ -5,6 +5,7 @@ A subscriber was told only of the rows that were accepted while its definition w
 | Case | Fix |
 |---|---|
 | A reader is created while its input has an open window that already lacks a row. That needs only a `HOP`, two layers, or an hourly `INCREASE` | The reader's twins are read from the earliest place at which such a row could have been late |
+| A subscriber of such a reader comes seconds later. The promise check found this: by then the trail of a watermark that follows the data had thinned, and its lower bound said that no window had closed | The trail gives an upper bound for that question. Rows that do not reach the reader are left out afterwards |
 | A sliding replacement leaves a row out while it gathers, and the old definition did not match that row, or counted it in a longer window | Its twin adds those rows up, and gives them as a second row when it takes over |
 | `PURGE` took a dropped input out of the catalog, and its dropped readers could no longer find its twin | It stays until they have gone. Its results are still deleted at once |
 

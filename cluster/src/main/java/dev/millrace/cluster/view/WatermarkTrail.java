@@ -20,16 +20,23 @@ public final class WatermarkTrail {
         return watermarks.getLong(lastAtMost(times, time));
     }
 
+    /** It had reached no more than this by that time. */
+    long atMost(long time) {
+        int mark = lastAtMost(times, time);
+        return watermarks.getLong(mayLackMarksAfter(mark) ? mark + 1 : mark);
+    }
+
     /** A time, no later than {@code now}, by which no window that ends after {@code end} had closed. */
     public long timeBefore(long end, long now) {
         int mark = lastAtMost(watermarks, end);
         if (mark == times.size() - 1) {
             return now;
         }
-        long next = times.getLong(mark + 1);
-        return mayDropBetween(times.getLong(mark), next, times.getLong(times.size() - 1))
-                ? times.getLong(mark)
-                : Math.min(now, next - 1);
+        return mayLackMarksAfter(mark) ? times.getLong(mark) : Math.min(now, times.getLong(mark + 1) - 1);
+    }
+
+    private boolean mayLackMarksAfter(int mark) {
+        return mark < times.size() - 1 && mayDropBetween(times.getLong(mark), times.getLong(mark + 1), times.topLong());
     }
 
     /** Drops each mark whose neighbours are no further apart than half the newer one's age. */

@@ -60,6 +60,21 @@ final class EarlierRowsTest {
     }
 
     @Test
+    void soIsOneWhoComesWhenTheWatermarkOfThatTimeIsKnownOnlyRoughly() {
+        desk.sql(count("under", SLIDING));
+        desk.send(T - 90_000);
+        leaveOut(T + 2_000);
+        desk.sql(copy("under"));
+        desk.world.runFor(2_000);
+        List<Notice> told = desk.notices("r");
+
+        for (int round = 1; round <= 8; round++) {
+            advanceTo(T + 10_000 + 6_000L * round);
+            assertThat(desk.notices("r")).isEqualTo(told).hasSize(1);
+        }
+    }
+
+    @Test
     void butNotOfThoseWhoseWindowsHadAllClosed() {
         desk.sql(count("under", SLIDING));
         leaveOut(T + 2_000);

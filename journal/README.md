@@ -1,0 +1,132 @@
+# The journal
+
+Each file records one design decision: the problem, what was tried and measured, and why one way was chosen. It was true when it was written, and [the manual](../README.md#documentation) says what holds today.
+[bugs/](bugs) has a file for each bug. Most are named by its id, which an open one also has in the [known issues](../docs/known-issues.md).
+
+- [accepted-losses](accepted-losses.md): Telling subscribers of an accepted loss
+- [access-control](access-control.md): One gate, and where tokens live
+- [active-replicas](active-replicas.md): Three active replicas of each shard, not an owner with followers
+- [alarm-edges](alarm-edges.md): Alarms at the edges: gaps, empty windows, old readings and tables
+- [alarms](alarms.md): Alarms
+- [backup](backup.md): Online backup, restore and standby
+- [baseline](baseline.md): The baseline
+- [bounded-folds](bounded-folds.md): Folds that give up
+- [bounded-window-steps](bounded-window-steps.md): Bounding a shard's steps
+- [broad-load](broad-load.md): No forks for a load that many share
+- [cheap-requests](cheap-requests.md): What a request costs
+- [checking-counted-or-told](checking-counted-or-told.md): Checking that each row counts or is told
+- [checks-after-the-fixes](checks-after-the-fixes.md): A review of the checks after the fixes
+- [client-retries](client-retries.md): The client hedges early, and bounds its connections
+- [clock-steps](clock-steps.md): Clock steps
+- [column-encoding](column-encoding.md): Every column is a run of bit-packed integers
+- [connectors](connectors.md): Connectors: positions and fingerprints, and not producer numbers
+- [console-notices](console-notices.md): Notices in the console
+- [console](console.md): A console that fails stale
+- [cost-of-telling](cost-of-telling.md): What the fixes of 0.4.0 cost
+- [cpu-by-cause](cpu-by-cause.md): Cores by cause, and delay by stage
+- [credit](credit.md): One admission rule, by credit
+- [crew](crew.md): A crew that folds, and a front that closes
+- [delivering-a-second](delivering-a-second.md): What delivering results costs
+- [disk-account](disk-account.md): The disk account
+- [draining](draining.md): Refusing a drain
+- [earlier-figures](earlier-figures.md): Figures of earlier builds
+- [engine-speed](engine-speed.md): The engine's speed on one thread
+- [epochs-and-coverage](epochs-and-coverage.md): Fixed epochs for coverage, and spares that may hold many batches
+- [exact-sums](exact-sums.md): Exact sums: two doubles and a spill
+- [expression-evaluator](expression-evaluator.md): Evaluating expressions: one vectorised interpreter
+- [failed-syncs](failed-syncs.md): What a restart may trust after a failed sync
+- [failover](failover.md): Delay through failures on 24 machines
+- [figures-0.2.0](figures-0.2.0.md): The runs behind release 0.2.0's figures
+- [file-faults](file-faults.md): Files and values that were misread
+- [flat-index](flat-index.md): A flat index, built as filters come
+- [flat-windows](flat-windows.md): Sliding many small folds as vectors
+- [folding-by-aggregate](folding-by-aggregate.md): Folding by aggregate
+- [further-aggregates](further-aggregates.md): Variances, distinct counts and percentiles
+- [giving-way](giving-way.md): Why a flood delayed the others
+- [healing-lateness](healing-lateness.md): Falling behind makes no more work
+- [heavy-lane](heavy-lane.md): Heavy lanes: moving a query by understudy, on counted work
+- [holding-up-bystanders](holding-up-bystanders.md): What a bystander waits for
+- [holding-watermarks](holding-watermarks.md): Holding watermarks
+- [homes](homes.md): Homes: routing requests by their keys
+- [hours-and-annotations](hours-and-annotations.md): Files with numbered hours, and InfluxDB's annotated CSV
+- [jvm-profiles](jvm-profiles.md): JVM flags, and a launcher that runs from a copy
+- [kafka-notices](kafka-notices.md): `kafka out`: notices go to the topic of losses, once
+- [kafka-order-and-losses](kafka-order-and-losses.md): Kafka: merge the partitions by stamp, and stop on every loss
+- [large-clusters](large-clusters.md): What grows with the number of nodes
+- [leases](leases.md): Giving windows under a lease
+- [live-changes](live-changes.md): Changing and showing live definitions
+- [log-group-commit](log-group-commit.md): How long a request waits for its batch
+- [log-repair-and-retention](log-repair-and-retention.md): Each node audits its own disk
+- [long-requests](long-requests.md): Requests that create many queries
+- [lost-lines-after-a-hold](lost-lines-after-a-hold.md): `lost` lines long after a hold, in a test of partitions
+- [matching](matching.md): Matching: a tree that rows split
+- [measured-time](measured-time.md): Measured time
+- [memory-account](memory-account.md): One account for a node's heap
+- [memory-outside-the-account](memory-outside-the-account.md): Memory that the account saw too late, or not at all
+- [meter-arithmetic](meter-arithmetic.md): Meter arithmetic
+- [mixes](mixes.md): Mixes are data, and the reference knows where each query can match
+- [more-than-one-loss](more-than-one-loss.md): Rot, a second lost disk, and wrong clocks
+- [node-io](node-io.md): One Netty loop for the node and its peers, and HTTP beside it
+- [notices](notices.md): Notices, and cursors that name their life
+- [odd-slides](odd-slides.md): Slides of tenths and quarters of a second
+- [one-fetch](one-fetch.md): One paced fetch
+- [one-level](one-level.md): One level
+- [one-pace](one-pace.md): One pace, one tree and one verdict
+- [one-row-a-series-and-stamp](one-row-a-series-and-stamp.md): Line protocol: one row for each series and stamp
+- [ordered-pipelining](ordered-pipelining.md): Order with 64 requests in flight
+- [outside-assumptions](outside-assumptions.md): Checking what the code assumes of others, and its defaults
+- [packaging](packaging.md): Packaging, and pages that are tested
+- [packed-panes](packed-panes.md): Panes by tiles of 64 groups, packed
+- [peak-rate](peak-rate.md): What limits the storm's rate on 8 cores
+- [placing-by-backlog](placing-by-backlog.md): Where window state lives
+- [points-count-once](points-count-once.md): Line protocol: a fingerprint for each point
+- [postgres-protocol](postgres-protocol.md): The PostgreSQL protocol: one port, a thread each, and commits that wait
+- [priority](priority.md): Priority: stricter terms, and weights
+- [promise-check-0.3.0-format-4](promise-check-0.3.0-format-4.md): A promise check of 0.3.0 with data format 4
+- [promise-check-0.3.0-format-5-again](promise-check-0.3.0-format-5-again.md): A second promise check of 0.3.0 with data format 5
+- [promise-check-0.3.0-format-5](promise-check-0.3.0-format-5.md): A promise check of 0.3.0 with data format 5
+- [promise-check-0.3.0-format-6](promise-check-0.3.0-format-6.md): A promise check of 0.3.0 with data format 6
+- [promise-check-0.3.0](promise-check-0.3.0.md): Promise checks for 0.3.0
+- [promise-check-0.4.0](promise-check-0.4.0.md): A promise check of 0.4.0
+- [promise-checker](promise-checker.md): A second, black-box checker
+- [promises-again](promises-again.md): Checking every promise again
+- [queries-over-queries](queries-over-queries.md): Queries over queries
+- [quiet-alarms](quiet-alarms.md): Alarms that keep no key are not woken
+- [raft-on-the-loop](raft-on-the-loop.md): MicroRaft on the node's loop
+- [raised-counts](raised-counts.md): Alarms on RAISED
+- [reducers](reducers.md): Reducers
+- [reported-faults](reported-faults.md): Faults seen in other engines
+- [reruns](reruns.md): One way to make a partial again
+- [reserves](reserves.md): Reserves: 1,000 nodes on one box
+- [restored-simulator-checks](restored-simulator-checks.md): Restoring the simulator's loosened checks
+- [result-feeds](result-feeds.md): A feed takes results from any replica
+- [results-in-pieces](results-in-pieces.md): Results in pieces
+- [rounds](rounds.md): Rounds: one sync and one prompt tick
+- [routing](routing.md): Where each step runs
+- [run-and-ingest](run-and-ingest.md): One file, the same results from `run` and `ingest`
+- [running-files](running-files.md): Running queries over files
+- [shared-constants](shared-constants.md): Aggregates that differ only in a constant
+- [shared-panes](shared-panes.md): Windows: suffixes of shared panes
+- [simulated-storm](simulated-storm.md): The storm in the simulator
+- [simulator](simulator.md): Simulating whole clusters
+- [sinks](sinks.md): Sinks
+- [soak-and-second-check](soak-and-second-check.md): A soak for containment, and the promises checked again
+- [spare-replicas](spare-replicas.md): Spare replicas still compute every window
+- [splitting-shards](splitting-shards.md): Splitting shards
+- [sql-compiler](sql-compiler.md): Compiling SQL: a small ANTLR grammar, one statement at a time
+- [stated-progress](stated-progress.md): Stated progress
+- [stopped-queries](stopped-queries.md): A query's stop is in the log
+- [stored-results](stored-results.md): Stored results are sorted by query, and filed by retention
+- [storm-check](storm-check.md): Checking every answer of the storm
+- [storm-driver](storm-driver.md): The storm's driver at 20M to 40M records a second
+- [storm-on-a-cluster](storm-on-a-cluster.md): What stood between the baseline and a fast storm
+- [stricter-checks](stricter-checks.md): Checks that had been loosened, and data from real processes
+- [tables](tables.md): Tables: one appended copy on every node
+- [text-parsing](text-parsing.md): Text is parsed straight into columns, and never guessed at
+- [tls](tls.md): BoringSSL, and not the JDK's TLS
+- [twins](twins.md): Telling a query's subscribers of the rows that it left out
+- [upgrades](upgrades.md): Upgrades: handing over, resting, and folders that must open
+- [vote-gate](vote-gate.md): The vote gate, seats and founding
+- [warm-up](warm-up.md): A node that says it is ready is warm
+- [whole-second-burst](whole-second-burst.md): The wait at each second, and what makes it worse on busy cores
+- [whole-storm](whole-storm.md): The whole storm, against release 0.1.0
