@@ -19,7 +19,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintStream;
-import java.net.ConnectException;
+import java.net.SocketException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -92,7 +92,7 @@ class TestbedTest {
             long askedAt = System.nanoTime();
             try (InputStream reply = probe.toURL().openStream()) {
                 reply.readAllBytes();
-            } catch (ConnectException stopped) {
+            } catch (SocketException stopped) {
                 return TimeUnit.NANOSECONDS.toMillis(longestNanos);
             } catch (IOException refused) {
                 // A refusal for want of a tick takes its time too.

@@ -57,10 +57,11 @@ public final class LateSource {
     private LateSource goingBackFor(QueryInfo reader, ClusterView view) {
         QueryInfo query = Objects.requireNonNull(view.catalog().query(Twin.queryOf(twin.id())));
         long earliest = earliestStampFor(reader.givesEndsAfter());
-        long reached = clock instanceof WindowClock.OfData data ? view.watermarks(data.streamId()).atMost(reader.givesAfter()) : clock.endAt(reader.givesAfter(), view);
+        long reached = clock instanceof WindowClock.OfData data
+                ? view.watermarks(data.streamId()).atMost(reader.givesAfter())
+                : clock.endAt(reader.givesAfter(), view);
         // A row is left out only once a window that holds it has closed.
-        long closed =
-                WindowGrid.of(query.registration().plan()).lastEndAtOrBefore(reached);
+        long closed = WindowGrid.of(query.registration().plan()).lastEndAtOrBefore(reached);
         long after = Math.min(reader.givesAfter(), clock.placeOf(earliest, view));
         return earliest < closed ? new LateSource(query.twinFor(reader, after), clock, layers) : this;
     }
