@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One run: faults under load, recovery, a calm spell under load, a reading back of everything, and the checks. */
 public final class Simulation {
+    /** Seeds from this on have reducers however few nodes fold. Earlier ones have the default, which small clusters run. */
+    static final long FIRST_REDUCED_SEED = 2_000_000;
+
     /** Each step of recovery must be done within this, which leaves room for a 20 s wait to replace a node. */
     private static final long CONVERGE_WITHIN_MS = 60_000;
 
@@ -67,7 +70,8 @@ public final class Simulation {
         history.allowances.removeAll(withdrawn);
         world = new World(seed);
         Shape drawn = Shape.draw(new Dice(world.random()));
-        Shape shape = healthy ? drawn.withHeap(HEALTHY_HEAP_BYTES) : drawn;
+        Shape sized = healthy ? drawn.withHeap(HEALTHY_HEAP_BYTES) : drawn;
+        Shape shape = seed >= FIRST_REDUCED_SEED ? sized.withReducers() : sized;
         fleet = new Fleet(world, shape, trace);
         long packetMicros = fleet.dice().chance(0.5) ? fleet.dice().anyScale(1, DEAREST_PACKET_MICROS) : 0;
         world.network().setPacketMicros(packetMicros);

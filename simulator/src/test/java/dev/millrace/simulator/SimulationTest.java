@@ -21,7 +21,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SimulationTest {
     static LongStream quickSet() {
         return LongStream.concat(
-                LongStream.rangeClosed(1, 30), LongStream.range(0, 10).map(seed -> Workload.FIRST_WIDER_SEED + seed));
+                LongStream.rangeClosed(1, 30),
+                LongStream.of(Workload.FIRST_WIDER_SEED, Simulation.FIRST_REDUCED_SEED)
+                        .flatMap(first -> LongStream.range(first, first + 10)));
     }
 
     @Execution(ExecutionMode.CONCURRENT)

@@ -41,9 +41,7 @@ public record Shape(
 
         long memoryBytes = dice.anyScale(LEAST_MEMORY_BYTES, 256 << 20);
         long heapBytes = dice.chance(0.3) ? dice.anyScale(1 << 20, 8 << 20) : Math.max(AMPLE_HEAP_BYTES, memoryBytes);
-        Shape shape =
-                new Shape(nodes, racks, dice.between(1, 4), Math.min(memoryBytes, heapBytes), heapBytes, shardBudget);
-        return roll % 2 == 0 ? shape.withReducers() : shape;
+        return new Shape(nodes, racks, dice.between(1, 4), Math.min(memoryBytes, heapBytes), heapBytes, shardBudget);
     }
 
     /** With less memory a node may have none to spare for forks' live partials, and they then ask for each batch once it is overdue. */
