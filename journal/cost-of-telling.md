@@ -1,7 +1,7 @@
 # What the fixes of 0.4.0 cost
 
 Three nodes on 8 cores of a quiet 32-core VM, with `bench storm --nodes 3 --cpus 0-7 --warmup 20 --seconds 20` and new seeds. 29dc2e93 and 7ee865ca ran
-alternately, three times each. The storm at 2 million records a second is in [the manual](../docs/performance.md), and did not change beyond the noise.
+alternately, three times each. The storm at 2 million records a second had worst 5 s of 156, 121 and 133 ms before, and 209, 133 and 122 after. It did not change beyond the noise.
 
 ## The mix `assets`, at 1 million a second
 
