@@ -3,6 +3,8 @@
 A model that wrote none of the product checked it against [the list of promises](../promises/PROMISES.md), from 46d08ea1 to 355ba376.
 **No acknowledged record was lost or doubled, and no window differed from the serial run. A dropped query's last `late` notice was usually lost, which 7ea8227e fixed. Two small faults of notices are open.**
 
+[The last section](#repeated-after-the-redesigns) has the newest verdicts.
+
 Each node was a process. The runs shared six cores of a busy 32-core machine, often two or three at once, so they say little about delay.
 
 ## The runs
@@ -90,3 +92,47 @@ The violation is of P25: a `lost` line of `increase` had no late row. A hold of 
 `outside/serial.py` knows and `outside/judge.py` does not. So by reading it is the judge's mistake. The run was not repeated, and the judge is unchanged.
 
 The sentence in `http.md` about cursors with only `after` was added after a check failed, and is a weakening of P85. It is now among the known issues.
+
+## Repeated after the redesigns
+
+Another model that wrote none of the product checked it once ticks, leases, ordered producers, admission, the fold, windows, reruns, backups, sinks and upgrades had been rewritten or added. It added P105 to P111 to the list.
+**No acknowledged record was lost or doubled, and no window differed from the serial run. A new reader's first `late` notice could go missing, which abbee3bb fixed. Two runs had marks that their judges could not explain.**
+
+Up to six clusters shared 12 cores, so the runs say nothing about delay. No judge was changed. No run cut a network or the power.
+
+| Commit | Run | Nodes | Seed | Faults | Result |
+|---|---|---|---|---|---|
+| f61eb66f | `promises local` | 5 | 173901 | old-disk, kill, empty-disk | D, E |
+| f61eb66f | `promises local` | 3 | 173903 | pause, old-disk, kill | D |
+| f61eb66f | `promises local --secure` | 3 | 173908 | corrupt, pause, kill-all, cut-off | D |
+| f61eb66f | `outside` | 3 | 173902 | old, cut-off, kill-all, leader-kill | F |
+| f61eb66f | `outside` | 5 | 173904 | corrupt twice, chaos, chaos-empty | Passed |
+| f61eb66f | 24 drills: all but `demo` and `changing_topic` | | 173905, 173906 | | Passed |
+| f61eb66f | Sinks and order | 3 | 173907 | 9 | Passed |
+| f61eb66f | 18 scripts for the open bugs of 0.3.0 | | | | 17 passed. In the other, four cases of counters that fall or wrap got a mark and other figures than they expect, as was known |
+| f61eb66f | `promises upgrade`, from a killed 0.3.0 | 3 | | 1 | Every record and window was right. The old Java example did not compile, since the release was a source tree with no jar |
+| f2f403ff | The same, with the jar beside the old launcher | 3 | | 1 | Passed |
+| 1eed4625 | The first three runs again, after the fix | 5, 3, 3 | The same | 13, with a stall and a declare-lost | Passed |
+| 1eed4625 | `promises local` | 5 | 180701 | kill-all, cut-off, corrupt, stall, drain | Passed |
+| 1eed4625 | `outside` | 3 | 180702 | cut-off, old, leader-kill, kill-all, pause-all | Passed |
+| 1eed4625 | Sinks and order | 3 | 180703 | 8 | Passed |
+
+The outside check judged 2.4 million records. Neither checker reaches sinks or `Producer-After`, so a one-off script did, which is not in the project. Four producers each kept six ordered requests in flight, one of them to random nodes,
+while nodes were killed, paused and wiped. Three webhook sinks posted to a receiver that refused a tenth of the posts or left them unanswered. One sink was paused and one replaced, and the cluster was then restored from a backup.
+All 44,189 requests were in the log once and in order, each sink gave its subscription's lines, and no key had two bodies.
+
+| | Promise | What clients saw | State |
+|---|---|---|---|
+| D | P10, P85 | On a watermark that follows the data, a new reader's first notice told a live subscriber of the earlier rows that its windows lacked. A later subscriber got no such notice, or a lower count, so a window was short and untold. One node with no fault showed it too | [Fixed](bugs/earlier-rows-untold.md) by abbee3bb. The cause was older than the redesigns |
+| E | P25 | Four lines were marked in the 657 ms between two holds, 544 to 627 ms before the second. The judge lets a mark reach back 530 ms. Requests were then taking over 200 ms | Open, and seen once. The cause is not proven, and that the seed passed later shows no fix. The values were right |
+| F | P25 | `delayed` notices went on for at least 46 s after the last fault, which is longer than the judge allows. Clients had met refusals or slow replies almost without a break for 66 s | Open, and seen once. By reading, `Stall` joins such signs and marks for as long again as all of them, while the judge doubles each fault by itself. So it is probably the judge's mistake |
+
+| Verdict | Promises |
+|---|---|
+| Kept, as far as [the checkers reach](../docs/promises.md#what-the-checker-does-not-reach) | P1 to P9, P11 to P24, P26 to P39, P42 to P46, P51, P54 to P62, P64 to P77, P79, P81 to P84, P86, P87, P90, P94, P96 to P98, P101, P109 |
+| Violated, and kept since the fix | P10, P85 |
+| Violated | P25 (E, F) |
+| Kept in the part that was tried | P63, P78, P88, P89, P92 and P95, by the bug scripts alone. P91 for `tail`, P103 for secrets, P105 over HTTP, and P110 for a pause and a replacement |
+| Not exercised | P40, P41, P47 to P50, P52, P53, P80, P93, P99, P100, P102, P104, P106 to P108, P111 |
+
+So this check says nothing of Alertmanager, S3, rolling upgrades, limits, the soak, the storm or large clusters.
