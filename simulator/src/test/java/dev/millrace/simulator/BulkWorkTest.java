@@ -18,8 +18,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -127,6 +129,33 @@ final class BulkWorkTest {
                 .containsExactly(results.get(2 * QUERIES).startsAt());
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPSERT INTO limits VALUES (1, 5000)",
+                "CREATE QUERY top AS SELECT id FROM q",
+                "CREATE OR REPLACE QUERY q AS SELECT id FROM s WHERE id > 0"
+            })
+    void newQueriesGoInInstalmentsWhateverComesWithThem(String other) {
+        scene.sql(0, "CREATE TABLE limits (id BIGINT PRIMARY KEY, least INT)");
+
+        List<StatementResult> results = scene.await(scene.node(0)
+                .sql(
+                        repeat("CREATE QUERY p%d AS SELECT least FROM s JOIN limits USING (id)", QUERIES) + ";" + other,
+                        null));
+
+        assertInInstalments(results, StatementResult::startsAt);
+    }
+
+    @Test
+    void soDoReplacements() {
+        String creates = repeat("CREATE OR REPLACE QUERY p%d AS SELECT id FROM s WHERE id = 1", QUERIES);
+        scene.sql(0, creates);
+
+        assertInInstalments(
+                scene.await(scene.node(0).sql(creates.replace("= 1", "= 2"), null)), StatementResult::startsAt);
+    }
+
     /** The old stream must outlast its last query, and each name's next query must begin as its last one ends. */
     @KnownBug("C9")
     @Test
@@ -222,9 +251,14 @@ final class BulkWorkTest {
     }
 
     private static void assertInInstalments(List<StatementResult> results) {
+        assertInInstalments(results, StatementResult::endsAt);
+    }
+
+    private static void assertInInstalments(
+            List<StatementResult> results, Function<StatementResult, @Nullable Long> time) {
         assertThat(results.subList(0, QUERIES).stream()
                         .collect(Collectors.groupingBy(
-                                result -> Objects.requireNonNull(result.endsAt()), Collectors.counting()))
+                                result -> Objects.requireNonNull(time.apply(result)), Collectors.counting()))
                         .values())
                 .allMatch(inOneTick -> inOneTick <= 500);
     }

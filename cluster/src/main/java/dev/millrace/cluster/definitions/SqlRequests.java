@@ -7,6 +7,7 @@ import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.sequencer.DefinitionTexts;
 import dev.millrace.cluster.sequencer.Instalments;
+import dev.millrace.cluster.sequencer.Pieces;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Definition;
@@ -15,6 +16,7 @@ import dev.millrace.cluster.view.Relief;
 import dev.millrace.cluster.view.Role;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.Submission;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
@@ -27,6 +29,7 @@ import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.Notices;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -86,10 +89,11 @@ public final class SqlRequests {
     }
 
     private void compile(Request request, boolean viewIsFresh) {
-        Known known = new Known(ticks.view(), address + " " + ticks.view().time() + " " + compilations++);
+        long id = compilations++;
+        Known known = new Known(ticks.view(), address + " " + ticks.view().time() + " " + id);
         waitingChars += request.text().length();
         WorkQueue queue = request.text().length() <= SHORT_REQUEST_CHARS ? shortRequests : longRequests;
-        queue.submit(() -> tryToCompile(request, known, viewIsFresh), rest -> {
+        queue.submit(() -> tryToCompile(request, id, known, viewIsFresh), rest -> {
             waitingChars -= request.text().length();
             if (known.gaveCohorts() && !viewIsFresh) {
                 ticks.afterFreshTick(
@@ -108,9 +112,9 @@ public final class SqlRequests {
         }
     }
 
-    private Runnable tryToCompile(Request request, Known known, boolean viewIsFresh) {
+    private Runnable tryToCompile(Request request, long id, Known known, boolean viewIsFresh) {
         try {
-            return compileNow(request, known, viewIsFresh);
+            return compileNow(request, id, known, viewIsFresh);
         } catch (RuntimeException | StackOverflowError thrown) {
             MillraceException failure = Contained.failureOf(thrown);
             return () -> request.reply().completeExceptionally(failure);
@@ -118,7 +122,7 @@ public final class SqlRequests {
     }
 
     /** Safe on any thread. Gives what is left to do on the loop. */
-    private Runnable compileNow(Request request, Known known, boolean viewIsFresh) {
+    private Runnable compileNow(Request request, long id, Known known, boolean viewIsFresh) {
         List<Statement> statements;
         Definitions defined = new Definitions();
         try {
@@ -150,17 +154,20 @@ public final class SqlRequests {
         }
         List<Definition> definitions = defined.all();
         Submission.Definitions submission = asSubmission(request, Instalments.of(definitions));
+        List<Submission.Definitions> pieces = Pieces.of(submission, id, definitions.size());
+        long bytes = meter.bytesOf(definitions);
         List<NewQuery> newQueries = newQueriesIn(statements);
         WrittenRows rows = WrittenRows.of(statements);
-        Runnable submit = () -> submit(request, submission, definitions, rows, outcome -> {
-            if (!viewIsFresh
-                    && outcome instanceof Outcome.Refused refused
-                    && refused.code().retryable()) {
-                compile(request, true);
-            } else {
-                reply(request, outcome, newQueries);
-            }
-        });
+        Runnable submit = () -> submit(
+                request, ticks.view().follows(Edition.SEVENTH) ? pieces : List.of(submission), bytes, rows, outcome -> {
+                    if (!viewIsFresh
+                            && outcome instanceof Outcome.Refused refused
+                            && refused.code().retryable()) {
+                        compile(request, true);
+                    } else {
+                        reply(request, outcome, newQueries);
+                    }
+                });
         return new ClosedWindows(ticks, statements, request.reply()::completeExceptionally).before(submit);
     }
 
@@ -181,8 +188,8 @@ public final class SqlRequests {
 
     private void submit(
             Request request,
-            Submission.Definitions submission,
-            List<Definition> definitions,
+            List<Submission.Definitions> pieces,
+            long bytes,
             WrittenRows rows,
             Consumer<Outcome> then) {
         MillraceException refusal = rows.refusal(tables);
@@ -190,15 +197,27 @@ public final class SqlRequests {
             refuseForGood(request, refusal, true);
             return;
         }
-        long bytes = meter.bytesOf(definitions);
         MillraceException noRoom = meter.reserve(bytes);
         if (noRoom != null) {
             refuseForGood(request, noRoom, true);
             return;
         }
-        propose(submission, outcome -> {
+        proposeInTurn(pieces.iterator(), outcome -> {
             meter.release(bytes);
             then.accept(outcome);
+        });
+    }
+
+    private void proposeInTurn(Iterator<Submission.Definitions> pieces, Consumer<Outcome> then) {
+        propose(pieces.next(), outcome -> {
+            if (!pieces.hasNext() || outcome instanceof Outcome.Refused) {
+                then.accept(outcome);
+            } else if (outcome instanceof Outcome.Done) {
+                proposeInTurn(pieces, then);
+            } else {
+                then.accept(new Outcome.Refused(
+                        ErrorCode.UNAVAILABLE, "the leader did not answer in time; nothing was applied"));
+            }
         });
     }
 

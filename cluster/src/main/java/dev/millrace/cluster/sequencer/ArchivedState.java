@@ -52,6 +52,7 @@ public final class ArchivedState {
                 old.recovery(),
                 old.series(),
                 old.filedAudit(),
-                old.view().time()));
+                old.view().time(),
+                null));
     }
 }

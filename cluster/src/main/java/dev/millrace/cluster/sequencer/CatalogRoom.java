@@ -7,6 +7,7 @@ import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Judges whether a request's definitions fit. A node knows only of its own requests, so the sequencer has the last word. */
 public final class CatalogRoom {
@@ -25,17 +26,28 @@ public final class CatalogRoom {
 
     /** Throws the refusal, unless the steps fit or free as much as they take. */
     static void require(List<Draft.Step> steps, Catalog catalog, Registry registry, long limitBytes) {
-        if (limitBytes == UNLIMITED) {
-            return;
+        MillraceException refusal = limitBytes == UNLIMITED
+                ? null
+                : refusalOf(neededFor(steps, catalog, registry), catalog, registry, limitBytes);
+        if (refusal != null) {
+            throw refusal;
         }
+    }
+
+    static long neededFor(List<Draft.Step> steps, Catalog catalog, Registry registry) {
         long neededBytes = 0;
         for (Draft.Step step : steps) {
             neededBytes += Charges.ofText(step.text()) + growthBy(step.change(), catalog, registry);
         }
+        return neededBytes;
+    }
+
+    static @Nullable MillraceException refusalOf(
+            long neededBytes, Catalog catalog, Registry registry, long limitBytes) {
         long usedBytes = catalog.bytes() + registry.textBytes();
-        if (neededBytes > 0 && usedBytes + neededBytes > limitBytes) {
-            throw refusal(neededBytes, usedBytes, limitBytes);
-        }
+        return neededBytes > 0 && usedBytes + neededBytes > limitBytes
+                ? refusal(neededBytes, usedBytes, limitBytes)
+                : null;
     }
 
     private static long growthBy(Change change, Catalog catalog, Registry registry) {

@@ -2,9 +2,11 @@ package dev.millrace.cluster.sequencer;
 
 import dev.millrace.cluster.view.Chain;
 import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.time.Edition;
+import org.jspecify.annotations.Nullable;
 
 /** What the leader concludes from reports, which the other voters never see. Stored by position. */
 public sealed interface Decision
@@ -29,7 +31,8 @@ public sealed interface Decision
                 Decision.Confirm,
                 Decision.TrimProducers,
                 Decision.Doubt,
-                Decision.ClocksSeemFast {
+                Decision.ClocksSeemFast,
+                Decision.Vetted {
     /** Only release 0.1.0 admitted a {@code reservist}. */
     record Admit(String address, String rack, long startId, boolean reservist) implements Decision {}
 
@@ -114,4 +117,12 @@ public sealed interface Decision
 
     /** The leader's {@link Chain} at the last tick that it had applied. It changes nothing, but a voter that differs stops. */
     record Confirm(long tickIndex, long checksum) implements Decision {}
+
+    /**
+     * The verdict of the leader's {@link Vetting} on the long request in this envelope.
+     *
+     * @param plan a {@link MixedList#plan}, or empty for instalments in the request's own order, or null if it must take one tick
+     */
+    record Vetted(int incarnation, long number, Outcome.@Nullable Refused refusal, long @Nullable [] plan)
+            implements Decision {}
 }

@@ -10,7 +10,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** A request that only drops and purges queries, and names too many for one tick. It goes in {@link Instalments}. */
 final class DropList {
@@ -35,18 +37,25 @@ final class DropList {
                                 && purged.add(purge.statement().name().key())));
     }
 
-    /** Those that could be refused, or decide whether another is. To draft them all would hold up the loop as long as to apply them. */
-    static List<Definition> doubtful(Submission.Definitions request, ClusterView view, Predicate<Name> isAllowed) {
+    /** Those that could be refused, or decide whether another is. The chores fill the list. */
+    static List<Definition> doubtful(
+            Submission.Definitions request, ClusterView view, Predicate<Name> isAllowed, Chores chores) {
         List<Definition> statements = request.statements();
         List<Definition> doubtful = new ArrayList<>();
-        for (int from = 0, to; from < statements.size(); from = to) {
-            to = endOf(from, statements);
+        chores.each(places(statements, from -> endOf(from, statements)), from -> {
+            int to = endOf(from, statements);
             boolean isAlone = to - from == (statements.get(from) instanceof Definition.OfGuard ? 2 : 1);
             if (!isAlone || !isSure(nameIn(statements.get(to - 1)), view, isAllowed)) {
                 doubtful.addAll(statements.subList(from, to));
             }
-        }
+        });
         return doubtful;
+    }
+
+    /** Where each statement begins among the definitions. */
+    static Iterable<Integer> places(List<Definition> definitions, IntUnaryOperator next) {
+        return () ->
+                IntStream.iterate(0, place -> place < definitions.size(), next).iterator();
     }
 
     /** The statements of the instalment that begins here. A guard stays with its statement. */

@@ -12,10 +12,7 @@ import dev.millrace.engine.time.Edition;
 import dev.millrace.records.wire.Codec;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -51,12 +48,7 @@ public final class Instalments {
         static final Codec<Statements> CODEC = Codec.of(Statements.class);
     }
 
-    private final Set<String> streamKeys = new TreeSet<>();
-
-    /** The keys of the queries that it names. They follow from the request, so no snapshot has them. */
-    private final Set<String> queryKeys = new HashSet<>();
-
-    private boolean guardsQueries;
+    private Mentions mentions = new Mentions();
     private final List<StatementResult> results = new ArrayList<>();
     private @Nullable Envelope envelope;
     private long[] plan = {};
@@ -103,6 +95,13 @@ public final class Instalments {
                 .toList();
     }
 
+    /** The same, with each instalment opened only when it is reached. */
+    static Iterable<Definition> oneByOne(Submission.Definitions request) {
+        return () -> request.statements().stream()
+                .flatMap(instalment -> open(instalment).stream())
+                .iterator();
+    }
+
     boolean areUnderWay() {
         return envelope != null;
     }
@@ -132,17 +131,18 @@ public final class Instalments {
                         || statement instanceof Definition.OfGuard
                         || statement instanceof Definition.OfRows
                         || (statement instanceof Definition.OfStreamDrop drop
-                                && !streamKeys.contains(drop.statement().name().key())));
+                                && !mentions.streamKeys.contains(
+                                        drop.statement().name().key())));
     }
 
     /** A drop turns a CREATE that was to be skipped, or to be a repeat, into one that can be refused. It also takes from a cascade's reply. */
     private boolean couldUpset(Definition statement, Submission.Definitions underWay) {
         if (statement instanceof Definition.OfDrop drop) {
-            return queryKeys.contains(drop.statement().name().key());
+            return mentions.queryKeys.contains(drop.statement().name().key());
         }
         return !areDrops
                 && statement instanceof Definition.OfStreamDrop drop
-                && ((guardsQueries && drop.statement().cascade())
+                && ((mentions.guardsQueries && drop.statement().cascade())
                         || underWay.statements().stream()
                                 .anyMatch(own -> own instanceof Definition.OfStreamDrop same
                                         && same.statement()
@@ -151,29 +151,15 @@ public final class Instalments {
                                                 .equals(drop.statement().name().key())));
     }
 
-    private void noteQueries(List<Definition> statements) {
-        for (Definition statement : statements) {
-            if (statement instanceof Definition.OfQuery query) {
-                queryKeys.add(query.name().key());
-            } else if (statement instanceof Definition.OfSink sink) {
-                queryKeys.add(sink.statement().query().key());
-                guardsQueries = true;
-            }
-            guardsQueries |= statement instanceof Definition.OfGuard guarded
-                    && guarded.guard().ofQuery();
-        }
-    }
-
-    /** The statements are {@link #allOf} it and have been checked, or none for a cascade. */
-    void begin(Envelope request, List<Definition> statements, Catalog catalog) {
+    /** It has been checked, unless it is a cascade. The mentions are those of {@link #allOf} it, if it has instalments. */
+    void begin(Envelope request, Mentions named, Catalog catalog) {
         envelope = request;
         areDrops = DropList.isLong(request.submission());
         if (!areIn(request.submission()) && !areDrops) {
             plan = Cascade.readersOf((Submission.Definitions) request.submission(), catalog)
                     .toArray();
         }
-        statements.forEach(statement -> streamKeys.add(streamKeyOf(statement)));
-        noteQueries(statements);
+        mentions = named;
     }
 
     void beginMixed(Envelope request, long[] checkedPlan) {
@@ -250,7 +236,8 @@ public final class Instalments {
     List<Saved> snapshot() {
         return envelope == null
                 ? List.of()
-                : List.of(new Saved(envelope, List.copyOf(streamKeys), plan, applied, appliedAt, List.copyOf(results)));
+                : List.of(new Saved(
+                        envelope, List.copyOf(mentions.streamKeys), plan, applied, appliedAt, List.copyOf(results)));
     }
 
     void restore(List<Saved> saved) {
@@ -260,21 +247,19 @@ public final class Instalments {
         plan = new long[0];
         applied = 0;
         appliedAt = 0;
-        streamKeys.clear();
-        queryKeys.clear();
-        guardsQueries = false;
+        mentions = new Mentions();
         results.clear();
         for (Saved underWay : saved) {
             envelope = underWay.envelope();
             areDrops = DropList.isLong(envelope.submission());
-            isMixed = MixedList.isLong(envelope.submission());
+            isMixed = MixedList.isPlan(underWay.plan());
             plan = underWay.plan();
             applied = underWay.applied();
             appliedAt = underWay.appliedAt();
-            streamKeys.addAll(underWay.streamKeys());
+
             results.addAll(underWay.results());
             if (areIn(envelope.submission())) {
-                noteQueries(allOf((Submission.Definitions) envelope.submission()));
+                mentions = Mentions.of(allOf((Submission.Definitions) envelope.submission()));
             }
         }
     }
@@ -283,14 +268,14 @@ public final class Instalments {
         return statement instanceof Definition.OfQuery query ? Charges.ofPlan(query.encodedPlan()) : 0;
     }
 
-    private static List<Definition> open(Definition instalment) {
+    static List<Definition> open(Definition instalment) {
         return Statements.CODEC
                 .decode(((Definition.OfInstalment) instalment).encoded())
                 .all();
     }
 
     /** Null for a statement that does not only add something. */
-    private static @Nullable String streamKeyOf(Definition statement) {
+    static @Nullable String streamKeyOf(Definition statement) {
         if (statement instanceof Definition.OfQuery query) {
             return query.replaces() ? null : query.stream().key();
         } else if (statement instanceof Definition.OfStream stream) {

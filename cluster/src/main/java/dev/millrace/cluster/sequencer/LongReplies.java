@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class LongReplies {
     private static final Codec<Outcome> OUTCOMES = Codec.of(Outcome.class);
     private static final int LONGEST_SHORT_BYTES = 200;
+    private static final int LONGEST_DIGESTED_BYTES = 64 << 10;
     private static final int ENTRY_BYTES = 200;
 
     record Saved(String key, long givenAt, byte[] encoded) {}
@@ -54,7 +55,7 @@ final class LongReplies {
         if (encoded.length() <= LONGEST_SHORT_BYTES) {
             return reply;
         }
-        String key = HexFormat.of().formatHex(encoded.sha256());
+        String key = keyOf(encoded);
         keep(new Saved(key, givenAt, encoded.toArray())).uses++;
         return new Outcome.Filed(key);
     }
@@ -96,6 +97,22 @@ final class LongReplies {
         oldestFirst.clear();
         bytes = 0;
         saved.forEach(this::keep);
+    }
+
+    /** In cold code a digest takes 30 ms a megabyte. So the longest go by a checksum, and are compared with the replies that share it. */
+    private String keyOf(Bytes encoded) {
+        if (encoded.length() <= LONGEST_DIGESTED_BYTES) {
+            return HexFormat.of().formatHex(encoded.sha256());
+        }
+        int checksum = encoded.checksum();
+        for (int tried = 0; ; tried++) {
+            String key = checksum + "/" + tried;
+            Entry entry = byKey.get(key);
+            if (entry == null
+                    || (entry.kept != null && Bytes.of(entry.kept.encoded()).equals(encoded))) {
+                return key;
+            }
+        }
     }
 
     private Entry keep(Saved reply) {

@@ -3,28 +3,34 @@ package dev.millrace.cluster.sequencer;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;
+import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StatementResult;
+import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
+import dev.millrace.cluster.view.TableInfo;
 import dev.millrace.records.Name;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A request that drops queries among other statements, and is too long for one tick. It goes in {@link Instalments}, in this order:
+ * A request that does more than add, or than drop, and is too long for one tick. It goes in {@link Instalments}, in this order:
  *
  * <ol>
- *   <li>In the tick of its check, whatever a later tick might refuse, or others depend on: new streams, replacements,
- *       and queries that read others or are read.
+ *   <li>In one tick, whatever a later one might refuse, or others depend on: new streams and columns, rows, orders, sinks, and queries
+ *       that read others or are read. An old query that would see those columns or rows ends in that tick too.
  *   <li>The other queries' statements. All those of one name share a tick, so a name that is dropped and created has no gap.
  *   <li>Those of them that are lone drops, so that a query ends no sooner than its successor under another name begins.
  *   <li>A DROP STREAM that may depend on those, with all that follows it.
@@ -44,13 +50,30 @@ final class MixedList {
     private final List<List<Integer>> loneDrops = new ArrayList<>();
     private final List<Integer> last = new ArrayList<>();
 
-    private MixedList(List<Definition> definitions, ClusterView view, Predicate<Name> isAllowed) {
+    private final Map<String, List<Integer>> byName = new LinkedHashMap<>();
+    /** The keys of the queries that the first part names. */
+    private final Set<String> needed = new HashSet<>();
+    /** The streams and tables whose columns or rows the first part changes. */
+    private final Set<Name> changed = new LinkedHashSet<>();
+
+    private final LongList plan = new LongArrayList();
+    /** A request that came in one piece has its replacements in the first part, as the logs of earlier releases need. */
+    private final boolean spreadsReplacements;
+
+    private boolean canLastWait = true;
+    private int countSinceCut;
+    private long bytesSinceCut;
+    private long spreadBytes;
+
+    private MixedList(
+            List<Definition> definitions, ClusterView view, Predicate<Name> isAllowed, boolean spreadsReplacements) {
+        this.spreadsReplacements = spreadsReplacements;
         this.definitions = definitions;
         this.view = view;
         this.isAllowed = isAllowed;
     }
 
-    /** By its statements alone. */
+    /** For a request that came in one piece, by its statements alone. */
     static boolean isLong(Submission submission) {
         return submission instanceof Submission.Definitions request
                 && request.statements().size() >= DropList.LEAST_STATEMENTS
@@ -72,31 +95,60 @@ final class MixedList {
                 || definition instanceof Definition.OfStreamDrop;
     }
 
-    /** Null if it cannot be cut up, or too little of it. */
-    static @Nullable MixedList of(Submission.Definitions request, ClusterView view, Predicate<Name> isAllowed) {
-        MixedList list = new MixedList(request.statements(), view, isAllowed);
-        return list.sort() && list.namesakes.size() + list.loneDrops.size() > Cascade.QUERIES ? list : null;
+    private static boolean mayGoFirst(Definition definition) {
+        return leavesOthersAlone(definition)
+                || definition instanceof Definition.OfRows
+                || definition instanceof Definition.OfAlteration
+                || definition instanceof Definition.OfAction
+                || definition instanceof Definition.OfSink
+                || definition instanceof Definition.OfSinkOrder;
     }
 
-    /** If these can be applied in this order, so can the plan. Only a DROP STREAM could be refused for want of a lone drop. */
-    List<Definition> doubtful() {
-        List<Integer> places = new ArrayList<>(first);
-        namesakes.forEach(places::addAll);
-        if (!last.isEmpty()) {
-            loneDrops.forEach(places::addAll);
-            places.addAll(last);
+    /** For a request that {@link #isLong}. Null if it cannot be cut up, or too little of it. */
+    static @Nullable MixedList of(Submission.Definitions request, ClusterView view, Predicate<Name> isAllowed) {
+        MixedList list = new MixedList(request.statements(), view, isAllowed, false);
+        Chores chores = new Chores();
+        list.sort(chores);
+        chores.doAll();
+        return list.isCutUp() ? list : null;
+    }
+
+    /** The same for one that came in pieces, as the last of the chores. */
+    static void sort(
+            Submission.Definitions request,
+            ClusterView view,
+            Predicate<Name> isAllowed,
+            Chores chores,
+            Consumer<@Nullable MixedList> then) {
+        MixedList list = new MixedList(request.statements(), view, isAllowed, true);
+        if (request.statements().stream().allMatch(MixedList::mayGoFirst)) {
+            list.sort(chores);
         }
-        return definitionsAt(places);
+        chores.then(() -> then.accept(list.isCutUp() ? list : null));
+    }
+
+    static boolean isPlan(long[] plan) {
+        return plan.length > 0 && plan[plan.length - 1] == CUT;
+    }
+
+    /**
+     * If these can be applied in this order, so can the plan. Only a DROP STREAM could be refused for want of a lone drop. The chores fill
+     * the list.
+     */
+    List<Definition> doubtful(Chores chores) {
+        List<Definition> found = new ArrayList<>();
+        Consumer<Integer> add = place -> found.addAll(statementAt(place, definitions));
+        chores.each(first, add);
+        chores.each(namesakes, places -> places.forEach(add));
+        if (!last.isEmpty()) {
+            chores.each(loneDrops, places -> places.forEach(add));
+            chores.each(last, add);
+        }
+        return found;
     }
 
     /** The statements in the order of their application, and where each instalment ends. */
     long[] plan() {
-        LongList plan = new LongArrayList();
-        first.forEach(place -> plan.add(place.longValue()));
-        plan.add(CUT);
-        addInstalments(namesakes, plan);
-        addInstalments(loneDrops, plan);
-        addInstalments(last.isEmpty() ? List.of() : List.of(last), plan);
         return plan.toLongArray();
     }
 
@@ -111,46 +163,85 @@ final class MixedList {
 
     /** Puts results that are in the plan's order into the request's. */
     static List<StatementResult> asRequested(List<StatementResult> results, long[] plan) {
-        long[] applied = Arrays.stream(plan).filter(place -> place != CUT).toArray();
-        long[] requested = Arrays.stream(applied).sorted().toArray();
-        StatementResult[] ordered = new StatementResult[applied.length];
-        for (int index = 0; index < applied.length; index++) {
-            ordered[Arrays.binarySearch(requested, applied[index])] = results.get(index);
+        StatementResult[] byPlace =
+                new StatementResult[(int) Arrays.stream(plan).max().orElseThrow() + 1];
+        Iterator<StatementResult> applied = results.iterator();
+        for (long place : plan) {
+            if (place != CUT) {
+                byPlace[(int) place] = applied.next();
+            }
         }
-        return List.of(ordered);
+        return Arrays.stream(byPlace).filter(Objects::nonNull).toList();
     }
 
-    /** Returns false if the last part cannot wait for the others. */
-    private boolean sort() {
-        Map<String, List<Integer>> byName = new LinkedHashMap<>();
-        Set<String> needed = new HashSet<>();
-        for (int place = 0, size; place < definitions.size(); place += size) {
-            List<Definition> statement = statementAt(place, definitions);
-            size = statement.size();
-            Definition main = statement.get(size - 1);
-            Name name = plainNameOf(main);
-            if (!last.isEmpty()
-                    || (main instanceof Definition.OfStreamDrop drop
-                            && (drop.statement().cascade() || !byName.isEmpty()))) {
-                last.add(place);
-            } else if (name != null) {
-                byName.computeIfAbsent(name.key(), key -> new ArrayList<>(2)).add(place);
-            } else {
-                first.add(place);
-                statement.forEach(each -> namesIn(each).forEach(other -> needed.add(other.key())));
+    private boolean isCutUp() {
+        boolean isHeavy = spreadsReplacements && spreadBytes > Instalments.INSTALMENT_BYTES;
+        return canLastWait && (isHeavy || namesakes.size() + loneDrops.size() > Cascade.QUERIES);
+    }
+
+    private void sort(Chores chores) {
+        chores.each(
+                DropList.places(
+                        definitions,
+                        place -> place + statementAt(place, definitions).size()),
+                this::sortStatement);
+        chores.each(byName.values(), this::sortName);
+        chores.each(
+                last, place -> canLastWait &= canWait(place, key -> byName.containsKey(key) || needed.contains(key)));
+        chores.then(() -> {
+            first.sort(null);
+            first.forEach(place -> plan.add(place.longValue()));
+            plan.add(CUT);
+        });
+        for (List<List<Integer>> groups : List.of(namesakes, loneDrops, List.of(last))) {
+            chores.each(groups, this::addToPlan);
+            chores.then(this::cut);
+        }
+    }
+
+    private void sortStatement(int place) {
+        Definition main = mainAt(place);
+        Name name = plainNameOf(main);
+        if (!last.isEmpty()
+                || (main instanceof Definition.OfStreamDrop drop
+                        && (drop.statement().cascade() || !byName.isEmpty()))) {
+            last.add(place);
+        } else if (name != null) {
+            byName.computeIfAbsent(name.key(), key -> new ArrayList<>(2)).add(place);
+        } else {
+            first.add(place);
+            statementAt(place, definitions).forEach(each -> namesIn(each).forEach(other -> needed.add(other.key())));
+            if (main instanceof Definition.OfRows rows) {
+                changed.add(rows.table());
+            } else if (main instanceof Definition.OfAlteration alteration) {
+                changed.add(alteration.statement().name());
             }
         }
-        byName.forEach((key, places) -> {
-            Definition main = mainAt(places.get(0));
-            boolean isSure = DropList.isSure(namesIn(main).get(0), view, isAllowed);
-            if (needed.contains(key) || !(isSure || isVacant(namesIn(main).get(0)))) {
-                first.addAll(places);
-            } else {
-                (isSure && places.size() == 1 && isDrop(main) ? loneDrops : namesakes).add(places);
-            }
-        });
-        first.sort(null);
-        return last.stream().allMatch(place -> canWait(place, key -> byName.containsKey(key) || needed.contains(key)));
+    }
+
+    private void sortName(List<Integer> places) {
+        Definition main = mainAt(places.get(0));
+        Name name = namesIn(main).get(0);
+        boolean isSure = DropList.isSure(name, view, isAllowed);
+        if (needed.contains(name.key())
+                || !(isSure || isVacant(name))
+                || changed.stream().anyMatch(source -> reads(name, source))) {
+            first.addAll(places);
+        } else {
+            (isSure && places.size() == 1 && isDrop(main) ? loneDrops : namesakes).add(places);
+        }
+    }
+
+    private boolean reads(Name query, Name source) {
+        StreamInfo stream = view.catalog().stream(source);
+        if (stream == null) {
+            return false;
+        }
+        TableInfo table = view.catalog().table(stream.id());
+        return view.catalog().lives(query).stream()
+                .filter(life -> !life.isDropped())
+                .map(QueryInfo::registration)
+                .anyMatch(live -> table == null ? live.streamId() == stream.id() : table.isJoinedBy(live, source));
     }
 
     private boolean canWait(int place, Predicate<String> isNamedEarlier) {
@@ -172,27 +263,24 @@ final class MixedList {
         return !name.isInternal() && catalog.lives(name).stream().allMatch(life -> life.isDropped());
     }
 
-    private void addInstalments(List<List<Integer>> groups, LongList plan) {
-        int count = 0;
-        long bytes = 0;
-        for (int group = 0; group < groups.size(); group++) {
-            for (int place : groups.get(group)) {
-                plan.add(place);
-                count++;
-                bytes += Instalments.bytesOf(mainAt(place));
-            }
-            if (count >= Cascade.QUERIES || bytes >= Instalments.INSTALMENT_BYTES || group == groups.size() - 1) {
-                plan.add(CUT);
-                count = 0;
-                bytes = 0;
-            }
+    private void addToPlan(List<Integer> sharingATick) {
+        for (int place : sharingATick) {
+            plan.add(place);
+            countSinceCut++;
+            bytesSinceCut += Instalments.bytesOf(mainAt(place));
+        }
+        if (countSinceCut >= Cascade.QUERIES || bytesSinceCut >= Instalments.INSTALMENT_BYTES) {
+            cut();
         }
     }
 
-    private List<Definition> definitionsAt(Collection<Integer> places) {
-        List<Definition> found = new ArrayList<>();
-        places.forEach(place -> found.addAll(statementAt(place, definitions)));
-        return found;
+    private void cut() {
+        if (countSinceCut > 0) {
+            plan.add(CUT);
+        }
+        spreadBytes += bytesSinceCut;
+        countSinceCut = 0;
+        bytesSinceCut = 0;
     }
 
     private Definition mainAt(int place) {
@@ -217,10 +305,10 @@ final class MixedList {
         return definition instanceof Definition.OfDrop || definition instanceof Definition.OfDropWithReaders;
     }
 
-    /** Null unless it drops or purges a query, or creates one that reads no other. */
-    private static @Nullable Name plainNameOf(Definition main) {
+    /** Null unless it drops or purges a query, or defines one that reads no other. */
+    private @Nullable Name plainNameOf(Definition main) {
         boolean isPlain = main instanceof Definition.OfQuery query
-                ? !query.replaces() && !query.stream().isInternal()
+                ? (spreadsReplacements || !query.replaces()) && !query.stream().isInternal()
                 : isDrop(main) || main instanceof Definition.OfPurge;
         return isPlain ? namesIn(main).get(0) : null;
     }
@@ -233,6 +321,10 @@ final class MixedList {
             return derived.plan().inputs().stream().map(input -> input.query()).toList();
         } else if (definition instanceof Definition.OfRepeat repeat) {
             return List.of(repeat.statement().name());
+        } else if (definition instanceof Definition.OfAction action) {
+            return List.of(action.statement().name());
+        } else if (definition instanceof Definition.OfSink sink) {
+            return List.of(sink.statement().query());
         }
         return isDrop(definition) || definition instanceof Definition.OfPurge
                 ? List.of(DropList.nameIn(definition))

@@ -34,6 +34,11 @@ public final class Owners {
      * @throws MillraceException having changed nothing, if the changes touch a query that the caller may not
      */
     public void admit(Caller caller, List<Change> changes, ClusterView view) {
+        judge(caller, changes, view).run();
+    }
+
+    /** Throws as {@link #admit} does, and leaves the rest of that to be run. */
+    Runnable judge(Caller caller, List<Change> changes, ClusterView view) {
         Catalog catalog = view.catalog();
         List<String> droppedKeys = new ArrayList<>();
         Set<Integer> derivedIds = new HashSet<>();
@@ -87,12 +92,16 @@ public final class Owners {
                 }
             }
         }
-        // A query that an administrator replaces stays its owner's. Anybody else may have ended it with a CASCADE, and
-        // taken its name.
-        Set<String> living =
-                caller.has(Role.ADMIN) || !view.follows(Edition.THIRD) ? new HashSet<>(createdKeys.values()) : Set.of();
-        droppedKeys.stream().filter(key -> !living.contains(key)).forEach(usersByQueryKey::remove);
-        createdKeys.values().forEach(key -> usersByQueryKey.putIfAbsent(key, caller.user()));
+        return () -> {
+            // A query that an administrator replaces stays its owner's. Anybody else may have ended it with a CASCADE,
+            // and
+            // taken its name.
+            Set<String> living = caller.has(Role.ADMIN) || !view.follows(Edition.THIRD)
+                    ? new HashSet<>(createdKeys.values())
+                    : Set.of();
+            droppedKeys.stream().filter(key -> !living.contains(key)).forEach(usersByQueryKey::remove);
+            createdKeys.values().forEach(key -> usersByQueryKey.putIfAbsent(key, caller.user()));
+        };
     }
 
     public List<Ownership> snapshot() {

@@ -106,16 +106,23 @@ final class Registry {
 
     /** Null if {@link #define} would apply a {@link DropList} for its caller. */
     Outcome.@Nullable Refused checkDrops(Submission.Definitions request, long time) {
-        List<Definition> doubtful = DropList.doubtful(request, view, name -> owners.allow(request.caller(), name));
+        Chores chores = new Chores();
+        List<Definition> doubtful =
+                DropList.doubtful(request, view, name -> owners.allow(request.caller(), name), chores);
+        chores.doAll();
         return checkFor(request.caller(), doubtful, time, CatalogRoom.UNLIMITED);
     }
 
     /** The {@link MixedList#plan}, or null if the request must be applied, or refused, in one tick. */
     long @Nullable [] planOf(Submission.Definitions request, long time, long roomBytes) {
         MixedList list = MixedList.of(request, view, name -> owners.allow(request.caller(), name));
-        return list == null || checkFor(request.caller(), list.doubtful(), time, roomBytes) != null
-                ? null
-                : list.plan();
+        if (list == null) {
+            return null;
+        }
+        Chores chores = new Chores();
+        List<Definition> doubtful = list.doubtful(chores);
+        chores.doAll();
+        return checkFor(request.caller(), doubtful, time, roomBytes) == null ? list.plan() : null;
     }
 
     private Outcome.@Nullable Refused checkFor(Caller caller, List<Definition> statements, long time, long roomBytes) {
@@ -199,6 +206,10 @@ final class Registry {
                 enact(new Change.QueryDropped(query.id(), query.shard(), time), "", make);
             }
         }
+    }
+
+    Owners owners() {
+        return owners;
     }
 
     Watermarks watermarks() {

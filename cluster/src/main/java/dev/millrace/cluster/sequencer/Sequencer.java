@@ -249,8 +249,7 @@ public final class Sequencer implements Root {
     }
 
     private long untilNextTickMs(long agreedMs) {
-        return cadence.untilNextMs(
-                agreedMs, lastTime(), !waiting.isEmpty() || state.instalments().areUnderWay());
+        return cadence.untilNextMs(agreedMs, lastTime(), !waiting.isEmpty() || state.hasLongRequest());
     }
 
     private void noteLeader() {
@@ -313,12 +312,12 @@ public final class Sequencer implements Root {
         isFirstProposal = false;
         hasDoubted = false;
         control.decide(raft, lastTime(), time, decisions);
-        Map<WaitingEnvelopes.Name, Envelope> due =
-                waiting.take(envelope -> !state.instalments().holdUp(envelope.submission(), state.view()));
+        Map<WaitingEnvelopes.Name, Envelope> due = waiting.take(envelope -> !state.holdsUp(envelope.submission()));
         stepWitness.review(due.values(), time, shownMs, decisions::add);
         MemoryAccount.Share catalog = environment.memory().share(MemoryUse.CATALOG);
         due.replaceAll((name, envelope) -> tableLoads.judge(envelope, time));
-        if (state.instalments().areUnderWay()
+        state.vet(catalog::limitBytes).ifPresent(decisions::add);
+        if (state.hasLongRequest()
                 || due.values().stream()
                         .anyMatch(envelope -> envelope.submission() instanceof Submission.Definitions)) {
             long repliesBytes = catalog.mostBytes() / CATALOG_PER_REPLIES;

@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +58,8 @@ public final class SequencerState {
             @Appended Recovery.@Nullable Saved recovery,
             @Appended SeriesRule.@Nullable Saved series,
             @Appended List<FiledPages.Place> filedAudit,
-            @Appended long committedTime) {
+            @Appended long committedTime,
+            @Appended Gathering.@Nullable Saved gathering) {
         static final Codec<Saved> CODEC = Codec.of(Saved.class);
     }
 
@@ -69,6 +71,7 @@ public final class SequencerState {
     private final Registry registry = new Registry(view);
     private final TickKeeper keeper = new TickKeeper();
     private final Instalments instalments = new Instalments();
+    private final Gathering gathering = new Gathering();
     private final AuditLog audit = new AuditLog();
     private final DerivedRule derived = new DerivedRule(view, registry, this::make);
     private final BatchJudge judge = new BatchJudge(view, registry, producers, conditions, derived);
@@ -84,6 +87,8 @@ public final class SequencerState {
     private long roomBytes;
 
     private boolean hasLostEnd;
+    /** No part of the state: only a leader has one. */
+    private @Nullable Vetting vetting;
 
     public ClusterView view() {
         return view;
@@ -110,8 +115,23 @@ public final class SequencerState {
         return producers.bytes();
     }
 
-    Instalments instalments() {
-        return instalments;
+    /** Whether a long request is being checked or applied. */
+    boolean hasLongRequest() {
+        return instalments.areUnderWay() || gathering.whole() != null;
+    }
+
+    /** Whether it must wait for a long request. */
+    boolean holdsUp(Submission submission) {
+        return instalments.holdUp(submission, view) || gathering.holdsUp(submission, view.time());
+    }
+
+    /** For the leader, once a tick. Checks more of the long request that awaits it, and gives the verdict once there is one. */
+    Optional<Decision> vet(LongSupplier catalogBytes) {
+        Gathering.Whole whole = gathering.whole();
+        if (whole != null && vetting == null) {
+            vetting = new Vetting(view, registry, whole, catalogBytes);
+        }
+        return Optional.ofNullable(vetting).map(Vetting::goOn);
     }
 
     /** Whether ticks may have been lost since the last. Whoever proposes the next must say so. */
@@ -160,10 +180,15 @@ public final class SequencerState {
         for (Envelope envelope : proposal.envelopes()) {
             // Their senders go on sending those that must wait.
             boolean isLong = isLong(envelope.submission());
-            boolean waits = instalments.holdUp(envelope.submission(), view)
+            boolean waits = holdsUp(envelope.submission())
                     || (isLong && instalments.areUnderWay())
                     || (inInstalments != null && envelope.submission() instanceof Submission.Definitions);
             if (waits || !origins.claim(envelope)) {
+                continue;
+            }
+            if (Gathering.labelOf(envelope.submission()) != null) {
+                Optional.ofNullable(gathering.take(envelope, time))
+                        .ifPresent(outcome -> receipts.add(receipt(envelope, outcome)));
                 continue;
             }
             if (isLong) {
@@ -196,7 +221,8 @@ public final class SequencerState {
         }
         registry.watermarks().move(lastTime, time, this::make);
         derived.move(changes, lastTime);
-        carryOut(others, inInstalments, receipts);
+        carryOut(others, inInstalments, proposal.decisions(), receipts);
+        gathering.age(time, instalments.areUnderWay());
         Lookalikes.splitOff(changes, view, this::split);
         lossRule.nameLostEnd(proposal);
         proposal.decisions().forEach(decisions::accept);
@@ -230,7 +256,8 @@ public final class SequencerState {
                 registry.watermarks().recovery().snapshot(),
                 conditions.series().snapshot(),
                 audit.filed().snapshot(),
-                lossRule.committedTime());
+                lossRule.committedTime(),
+                gathering.snapshot());
     }
 
     void restore(Saved saved) {
@@ -247,6 +274,8 @@ public final class SequencerState {
         points.restore(saved.points());
         conditions.series().restore(saved.series());
         instalments.restore(saved.instalments());
+        gathering.restore(saved.gathering());
+        vetting = null;
         hasLostEnd = saved.hasLostEnd();
         registry.watermarks().restoreSharing(saved.sharing());
         registry.watermarks().sources().restore(saved.sources());
@@ -282,11 +311,24 @@ public final class SequencerState {
                 || (view.follows(Edition.SECOND) && Cascade.isLong(submission, view.catalog()));
     }
 
-    private void carryOut(List<Envelope> envelopes, @Nullable Envelope inInstalments, List<Tick.Receipt> receipts) {
+    private void carryOut(
+            List<Envelope> envelopes,
+            @Nullable Envelope inInstalments,
+            List<Decision> decided,
+            List<Tick.Receipt> receipts) {
         envelopes.forEach(envelope -> receipts.add(receipt(envelope, carryOut(ifStillSynced(envelope.submission())))));
         if (inInstalments != null) {
             Optional.ofNullable(beginInstalments(inInstalments))
                     .ifPresent(outcome -> receipts.add(receipt(inInstalments, outcome)));
+        }
+        for (Decision decision : decided) {
+            Gathering.Whole whole = gathering.whole();
+            if (decision instanceof Decision.Vetted verdict && whole != null && whole.isJudgedBy(verdict)) {
+                gathering.clear();
+                vetting = null;
+                Optional.ofNullable(beginVetted(whole, verdict))
+                        .ifPresent(outcome -> receipts.add(receipt(whole.envelope(), outcome)));
+            }
         }
         instalments.goOn(
                 view.time(),
@@ -395,10 +437,33 @@ public final class SequencerState {
     }
 
     /** Null if the outcome is still to come. */
+    private @Nullable Outcome beginVetted(Gathering.Whole whole, Decision.Vetted verdict) {
+        Submission.Definitions request = whole.request();
+        Outcome foregone = foregoneOutcomeOf(request);
+        long[] plan = verdict.plan();
+        if (foregone != null) {
+            return foregone;
+        } else if (verdict.refusal() != null) {
+            return remembered(request, verdict.refusal());
+        } else if (plan != null && MixedList.isPlan(plan)) {
+            instalments.beginMixed(whole.envelope(), plan);
+        } else if (plan != null || Cascade.isLong(request, view.catalog())) {
+            instalments.begin(whole.envelope(), whole.mentions(), view.catalog());
+        } else {
+            return carryOut(request);
+        }
+        return null;
+    }
+
+    private @Nullable Outcome foregoneOutcomeOf(Submission.Definitions request) {
+        Outcome revoked = refusalIfRevoked(request);
+        return revoked != null ? revoked : earlierOutcomeOf(request);
+    }
+
+    /** Before the seventh edition a long request comes in one piece, and every voter checks it at once. Null if its outcome is still to come. */
     private @Nullable Outcome beginInstalments(Envelope envelope) {
         Submission.Definitions request = (Submission.Definitions) envelope.submission();
-        Outcome revoked = refusalIfRevoked(request);
-        Outcome earlier = revoked != null ? revoked : earlierOutcomeOf(request);
+        Outcome earlier = foregoneOutcomeOf(request);
         if (earlier != null) {
             return earlier;
         }
@@ -417,7 +482,7 @@ public final class SequencerState {
         if (refused != null) {
             return remembered(request, refused);
         }
-        instalments.begin(envelope, statements, view.catalog());
+        instalments.begin(envelope, Mentions.of(statements), view.catalog());
         return null;
     }
 
@@ -488,11 +553,14 @@ public final class SequencerState {
         cases.on(Decision.TicksArchived.class, archived -> keeper.archivedThrough(archived.index()));
         cases.on(Decision.Make.class, made -> {
             // The rest of a list of drops would be refused for a name that had expired since it was checked.
-            if (!(made.change() instanceof Change.QueriesExpired && instalments.areDrops())) {
+            if (!(made.change() instanceof Change.QueriesExpired
+                    && (instalments.areDrops() || gathering.whole() != null))) {
                 make(made.change());
             }
         });
 
+        // This is read with the requests.
+        cases.ignore(Decision.Vetted.class);
         // The rules of time and loss read these from the proposal, before its requests are judged.
         cases.ignore(Decision.OutOfStep.class);
         cases.ignore(Decision.Doubt.class);

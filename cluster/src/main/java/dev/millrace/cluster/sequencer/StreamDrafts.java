@@ -15,6 +15,7 @@ import dev.millrace.records.Schema;
 import dev.millrace.records.Watermark;
 import dev.millrace.sql.Statement;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -31,6 +32,7 @@ final class StreamDrafts {
     /** Empty for one that the draft drops. */
     private final Map<String, Optional<Written<StreamInfo>>> touched = new HashMap<>();
 
+    private final IdentityHashMap<Schema, Integer> checksums = new IdentityHashMap<>();
     private final int mostEver;
     private int nextId;
     private final Quota declared;
@@ -101,7 +103,7 @@ final class StreamDrafts {
     /** The stream, which must still have the schema that a statement was planned on. If not, it can be planned again. */
     StreamInfo asPlanned(Name name, int schemaChecksum, int line) {
         StreamInfo stream = live(name, line);
-        if (Definition.checksumOf(stream.schema()) != schemaChecksum) {
+        if (checksums.computeIfAbsent(stream.schema(), Definition::checksumOf) != schemaChecksum) {
             throw Draft.refusal(
                     ErrorCode.UNAVAILABLE, line, name.written() + " changed meanwhile; nothing was applied");
         }

@@ -28,6 +28,9 @@ final class Submissions {
         final Submission submission;
         final Consumer<Outcome> then;
         final long extraMs;
+        /** A piece waits as long as its whole request would, but is sent again as soon as anything of its size. */
+        final long patienceMs;
+
         final long madeAtMs;
         long giveUpAtMs;
         long sentAtMs;
@@ -40,14 +43,20 @@ final class Submissions {
                             .mapToInt(each -> each instanceof Definition.OfInstalment ? STATEMENTS_IN_AN_INSTALMENT : 1)
                             .sum()
                     : 0;
+            int inRequest = submission instanceof Submission.Definitions many
+                            && !many.statements().isEmpty()
+                            && many.statements().get(0) instanceof Definition.OfPiece piece
+                    ? piece.statements()
+                    : statements;
             extraMs = statements / STATEMENTS_PER_EXTRA_MS;
+            patienceMs = Ticks.SUBMIT_WITHIN_MS + (long) TRIES * (inRequest / STATEMENTS_PER_EXTRA_MS);
             madeAtMs = nowMs;
             sentAtMs = nowMs;
             waitFrom(nowMs);
         }
 
         void waitFrom(long nowMs) {
-            giveUpAtMs = nowMs + Ticks.SUBMIT_WITHIN_MS + TRIES * extraMs;
+            giveUpAtMs = nowMs + patienceMs;
         }
     }
 

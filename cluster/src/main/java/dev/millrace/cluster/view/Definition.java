@@ -27,7 +27,8 @@ public sealed interface Definition
                 Definition.OfGuard,
                 Definition.OfAction,
                 Definition.OfSink,
-                Definition.OfSinkOrder {
+                Definition.OfSinkOrder,
+                Definition.OfPiece {
     static int checksumOf(Schema schema) {
         return Codec.of(Schema.class).encode(schema).checksum();
     }
@@ -102,4 +103,11 @@ public sealed interface Definition
     record OfSink(Statement.CreateSink statement) implements Definition {}
 
     record OfSinkOrder(Statement.OrderSink statement) implements Definition {}
+
+    /** Comes first in each piece of a long request, which has so many {@code statements} in all. */
+    record OfPiece(long request, int index, int count, int statements) implements Definition {
+        public boolean isLast() {
+            return index == count - 1;
+        }
+    }
 }

@@ -40,7 +40,7 @@ public enum Relief {
                 || statement instanceof Definition.OfRefusal) {
             frees = false;
         } else {
-            return statement instanceof Definition.OfGuard ? FREES : ADDS;
+            return statement instanceof Definition.OfGuard || statement instanceof Definition.OfPiece ? FREES : ADDS;
         }
         return frees ? FREES : NONE;
     }

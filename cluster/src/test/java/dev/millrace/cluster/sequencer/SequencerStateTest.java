@@ -29,14 +29,20 @@ import dev.millrace.records.wire.Codec;
 import dev.millrace.sql.SqlCompiler;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.QueryPlan;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SequencerStateTest {
     private static final Schema SCHEMA = new Schema(List.of(new Column(Name.unquoted("id"), ColumnType.BIGINT)), false);
@@ -202,6 +208,70 @@ class SequencerStateTest {
         }
         assertThat(((Outcome.Defined) tick.receipts().get(0).outcome()).results())
                 .hasSize(2400);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"creates", "drops", "both"})
+    void aRequestInPiecesIsCheckedOverManyTicksAndGoesOnAlikeFromEachSnapshot(String kind) {
+        int queries = 5000;
+        define(IntStream.range(0, queries)
+                .mapToObj(n -> query("m" + n, "first"))
+                .toArray(Definition[]::new));
+        List<Definition> statements = new ArrayList<>();
+        IntStream.range(0, kind.equals("creates") ? 0 : queries).forEach(n -> statements.add(drop("m" + n)));
+        IntStream.range(0, kind.equals("drops") ? 0 : queries).forEach(n -> statements.add(query("n" + n, "new")));
+        Iterator<Submission.Definitions> pieces = Pieces.of(
+                        (Submission.Definitions) inInstalments(statements), 1, statements.size())
+                .iterator();
+
+        while (pieces.hasNext()) {
+            applyBesideARestoredCopy(proposal(envelope(pieces.next())));
+        }
+        // Any voter may lead by now.
+        SequencerState leader = state.restoredCopy();
+        Optional<Decision> verdict = Optional.empty();
+        int ticksOfCheck = 0;
+        for (; verdict.isEmpty(); ticksOfCheck++) {
+            Proposal next = proposal(envelope(definitions(drop("m0"))));
+            leader.apply(next);
+            assertThat(applyBesideARestoredCopy(next).receipts()).isEmpty();
+            verdict = leader.vet(() -> CatalogRoom.UNLIMITED);
+        }
+        Tick tick;
+        do {
+            tick = applyBesideARestoredCopy(new Proposal(proposal().time(), List.of(), List.of(verdict.orElseThrow())));
+            assertThat(tick.changes()).hasSizeLessThan(600);
+        } while (tick.receipts().isEmpty());
+
+        assertThat(ticksOfCheck).isGreaterThan(3);
+        assertThat(((Outcome.Defined) tick.receipts().get(0).outcome()).results())
+                .hasSameSizeAs(statements);
+    }
+
+    @Test
+    void anAbandonedRequestGivesWayAndItsLaterPiecesAreRefused() {
+        Submission.Definitions request = (Submission.Definitions) inInstalments(
+                IntStream.range(0, 3000).mapToObj(n -> query("n" + n, "new")).collect(Collectors.toList()));
+        List<Submission.Definitions> abandoned = Pieces.of(request, 1, 3000);
+        assertThat(submit(abandoned.get(0))).isEqualTo(new Outcome.Done());
+        long abandonedAt = state.view().time();
+
+        Envelope other = envelope(Pieces.of(request, 2, 3000).get(0));
+        while (state.isNew(other)) {
+            state.apply(proposal(other));
+        }
+
+        assertThat(state.view().time() - abandonedAt).isBetween(2000L, 4000L);
+        abandoned.stream().skip(1).forEach(piece -> assertRefused(submit(piece), ErrorCode.UNAVAILABLE));
+        assertThat(state.hasLongRequest()).isFalse();
+    }
+
+    private Tick applyBesideARestoredCopy(Proposal proposal) {
+        SequencerState restored = state.restoredCopy();
+        Tick tick = state.apply(proposal);
+        assertThat(Codec.of(Tick.class).encode(restored.apply(proposal)))
+                .isEqualTo(Codec.of(Tick.class).encode(tick));
+        return tick;
     }
 
     private Submission inInstalments(List<Definition> statements) {

@@ -1,0 +1,35 @@
+package dev.millrace.cluster.sequencer;
+
+import dev.millrace.cluster.view.Definition;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The keys of what a request names. While it is applied, no other may drop those. */
+final class Mentions {
+    /** With the tables'. */
+    final Set<String> streamKeys = new TreeSet<>();
+
+    final Set<String> queryKeys = new HashSet<>();
+    boolean guardsQueries;
+
+    static Mentions of(List<Definition> statements) {
+        Mentions mentions = new Mentions();
+        statements.forEach(mentions::note);
+        return mentions;
+    }
+
+    /** The statement must only add something. */
+    void note(Definition statement) {
+        streamKeys.add(Instalments.streamKeyOf(statement));
+        if (statement instanceof Definition.OfQuery query) {
+            queryKeys.add(query.name().key());
+        } else if (statement instanceof Definition.OfSink sink) {
+            queryKeys.add(sink.statement().query().key());
+            guardsQueries = true;
+        }
+        guardsQueries |= statement instanceof Definition.OfGuard guarded
+                && guarded.guard().ofQuery();
+    }
+}
