@@ -158,7 +158,7 @@ public final class Node implements Backend {
 
     /** As {@link #watch}, for any stream. It is called and completed on the loop, so it waits in no queue. */
     public void watchStandIn(CompletableFuture<?> standIn) {
-        parts.log.holdUps().watch(null, 0, standIn);
+        parts.log.holdUps().watch(null, null, 0, standIn);
     }
 
     @Override

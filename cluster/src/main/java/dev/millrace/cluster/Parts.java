@@ -141,7 +141,7 @@ final class Parts {
         derivers = new Derivers(environment, ticks, delivery, alarms::lookUp, entrance, tables);
 
         sinks = new SinkHost(environment, ticks, delivery, alarms, receivers);
-        timedProducers = new TimedProducers(environment.clock(), ticks.view());
+        timedProducers = log.holdUps().producers();
         slowness = new SlownessMeter(environment, messenger, ticks, log.history()::syncMs);
         sql = new SqlRequests(environment, ticks, new DefinitionTexts(messenger, ticks, sequencer));
         administration = new Administration(environment.loop(), messenger, ticks, log.history(), sequencer);

@@ -58,7 +58,6 @@ class SimulationTest {
 
     /** This seed draws 40 nodes. */
     @Test
-    @KnownBug(value = "W62", heapMib = 2048)
     void aLargeHealthyClusterHasNoMarkOrNotice() {
         assertThat(Simulation.runHealthy(20, line -> {}).windows()).isPositive();
     }

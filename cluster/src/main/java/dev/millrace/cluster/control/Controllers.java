@@ -33,6 +33,7 @@ public final class Controllers implements Control {
     private final ClusterView view;
     private final Reports reports;
     private final SilenceWatch silenceWatch;
+    private final ProducerTrails trails;
     private final Doubts doubts;
     private final Housekeeping housekeeping;
     private final TickPace pace;
@@ -52,8 +53,9 @@ public final class Controllers implements Control {
         this.messenger = messenger;
         this.view = view;
         reports = new Reports(clock);
-        silenceWatch = new SilenceWatch(view, reports, messenger::isRefusedBy, messenger::silenceMs);
-        doubts = new Doubts(clock, view, messenger::isRefusedBy);
+        trails = new ProducerTrails(clock, view);
+        doubts = new Doubts(clock, view, trails, messenger::isRefusedBy);
+        silenceWatch = new SilenceWatch(view, reports, messenger::isRefusedBy, messenger::silenceMs, doubts::isClear);
         housekeeping = new Housekeeping(view, reports, new CutHolds(clock, messenger));
         pace = new TickPace(view, reports);
         health = new NodeHealth(view, reports);
@@ -93,7 +95,13 @@ public final class Controllers implements Control {
     }
 
     @Override
+    public void overhear(List<Envelope> envelopes) {
+        envelopes.forEach(envelope -> trails.onSubmission(envelope, true));
+    }
+
+    @Override
     public void hear(List<Envelope> envelopes, List<NodeReport> nodeReports, List<Vouch> vouches) {
+        envelopes.forEach(envelope -> trails.onSubmission(envelope, false));
         vouches.forEach(doubts::onVouch);
         envelopes.forEach(pace::onSubmission);
         for (NodeReport report : nodeReports) {

@@ -3,17 +3,24 @@ package dev.millrace.cluster.control;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.sequencer.Decision;
 import dev.millrace.cluster.ticks.Vouch;
+import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Patience;
+import dev.millrace.cluster.view.Stranded.Sender;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /**
  * It takes half a second to tell a stall from a hiccup. Meanwhile windows must stay open, or they could not be marked. So the leader keeps
- * how far each node has vouched for itself, and a tick closes windows only through the earliest.
+ * how far each node is known to have held up no rows, and a tick closes windows only through the earliest.
+ *
+ * <p>A node vouches for that itself. While it does not, its producers do so by getting their requests through elsewhere.
  */
 final class Doubts {
     /** A vouch is due every 50 ms, and has a little way to come. */
@@ -24,38 +31,62 @@ final class Doubts {
 
     /** By now a stall has been called one. */
     private static final long LONGEST_MS = Patience.MOST_MS + 100;
+    /** By now the node's reports have been missed, however many nodes there are. */
+    private static final long KEPT_MS = 1500;
 
-    /**
-     * Both times are on the steady clock.
-     *
-     * @param isPresumed a new leader has yet to hear from the member
-     */
-    private record Word(long heardAtMs, long throughMs, boolean isPresumed) {}
+    /** Its times are on the steady clock. */
+    private static final class Word {
+        final long heardAtMs;
+        final long[] producers;
+        /** A new leader has yet to hear from the member. */
+        final boolean isPresumed;
+
+        long throughMs;
+
+        Word(long heardAtMs, long throughMs, long[] producers, boolean isPresumed) {
+            this.heardAtMs = heardAtMs;
+            this.throughMs = throughMs;
+            this.producers = producers;
+            this.isPresumed = isPresumed;
+        }
+    }
 
     private final Clock clock;
     private final ClusterView view;
+    private final ProducerTrails trails;
     private final Predicate<String> refusesConnections;
 
     /** By member id. */
     private final Map<Integer, Word> words = new TreeMap<>();
+    /** These go in the next tick, so that the next leader knows of them. */
+    private final Map<Integer, List<Sender>> unrecorded = new TreeMap<>();
 
     private boolean isNewLeader;
 
-    Doubts(Clock clock, ClusterView view, Predicate<String> refusesConnections) {
+    Doubts(Clock clock, ClusterView view, ProducerTrails trails, Predicate<String> refusesConnections) {
         this.clock = clock;
         this.view = view;
+        this.trails = trails;
         this.refusesConnections = refusesConnections;
     }
 
     void onLeaderChanged() {
         isNewLeader = true;
         words.clear();
+        unrecorded.clear();
     }
 
     void onVouch(Vouch vouch) {
         long nowMs = clock.steadyMs();
         if (vouch.memberId() < view.members().size()) {
-            words.put(vouch.memberId(), new Word(nowMs, nowMs - vouch.overdueMs(), false));
+            long[] producers = LongStream.concat(
+                            Arrays.stream(vouch.waiting()),
+                            vouch.newcomers().stream().mapToLong(Sender::producer))
+                    .toArray();
+            if (!vouch.newcomers().isEmpty()) {
+                unrecorded.put(vouch.memberId(), vouch.newcomers());
+            }
+            words.put(vouch.memberId(), new Word(nowMs, nowMs - vouch.overdueMs(), producers, false));
         }
     }
 
@@ -63,16 +94,26 @@ final class Doubts {
     void review(long previousTime, long time, Consumer<Decision> decide) {
         long nowMs = clock.steadyMs();
         if (isNewLeader && previousTime > 0) {
-            presume(new Word(nowMs, nowMs - (time - previousTime), true));
+            presume(nowMs, nowMs - (time - previousTime));
         }
         isNewLeader = false;
+        unrecorded.forEach(
+                (id, senders) -> decide.accept(new Decision.Make(new Change.SendersChanged(id, senders, List.of()))));
+        unrecorded.clear();
         words.keySet()
                 .removeIf(id -> view.member(id).isReserve() || view.member(id).standing() == Member.Standing.LOST);
+        words.forEach((id, word) -> {
+            if (nowMs - word.throughMs > LEEWAY_MS) {
+                word.throughMs = Math.max(word.throughMs, producersThroughMs(view.member(id), word, nowMs));
+            }
+        });
         if (words.entrySet().removeIf(each -> hasStalled(view.member(each.getKey()), each.getValue(), nowMs))) {
             decide.accept(new Decision.AllHeldUp(SilenceWatch.STALL, false));
         }
-        // Such a member may only be finding its way to this leader. Its reports, or their absence, have told by now.
-        words.values().removeIf(word -> word.isPresumed && nowMs - word.heardAtMs > LONGEST_MS);
+        // Such a member may be idle, or only finding its way to this leader. Its reports, or their absence, tell from
+        // now on.
+        words.values()
+                .removeIf(word -> nowMs - word.heardAtMs > (word.isPresumed && !isClear(word) ? LONGEST_MS : KEPT_MS));
         long doubtMs = words.values().stream()
                 .mapToLong(word -> Math.min(LONGEST_MS, nowMs - word.throughMs) - LEEWAY_MS)
                 .reduce(0, Math::max);
@@ -81,17 +122,44 @@ final class Doubts {
         }
     }
 
+    /** Whether the member is known to have stalled no rows so far. */
+    boolean isClear(Member member) {
+        Word word = words.get(member.id());
+        return word == null ? !view.mayBeSentRows(member) : isClear(word);
+    }
+
+    private boolean isClear(Word word) {
+        return clock.steadyMs() - word.throughMs <= STALLED_MS;
+    }
+
+    /** Producers with no name cannot be followed, and may have turned to any node. */
+    private long producersThroughMs(Member member, Word word, long nowMs) {
+        long throughMs =
+                trails.wereUnnamedDueAt(word.throughMs) && view.mayBeSentRows(member) ? ProducerTrails.NEVER : nowMs;
+        for (long producer : word.producers) {
+            throughMs = Math.min(throughMs, trails.wholeAtMs(producer));
+        }
+        for (Sender sender : view.sendersOf(member)) {
+            if (!trails.hadStoppedBy(sender.producer(), word.throughMs)) {
+                throughMs = Math.min(throughMs, trails.wholeAtMs(sender.producer()));
+            }
+        }
+        return throughMs;
+    }
+
     /** A process that has ended is not back in time, so there is nothing to wait for. */
     private boolean hasStalled(Member member, Word last, long nowMs) {
-        return (nowMs - last.heardAtMs > STALLED_MS && !last.isPresumed)
-                || (nowMs - last.heardAtMs > LEEWAY_MS && refusesConnections.test(member.address()));
+        long silenceMs = nowMs - Math.max(last.heardAtMs, last.throughMs);
+        return (silenceMs > STALLED_MS && !last.isPresumed)
+                || (silenceMs > LEEWAY_MS && refusesConnections.test(member.address()));
     }
 
     /** The last leader may itself be the node that has stalled. */
-    private void presume(Word presumed) {
+    private void presume(long nowMs, long throughMs) {
+        trails.onNewLeader(throughMs);
         for (Member member : view.members()) {
             if (member.up()) {
-                words.putIfAbsent(member.id(), presumed);
+                words.putIfAbsent(member.id(), new Word(nowMs, throughMs, new long[0], true));
             }
         }
     }

@@ -54,6 +54,7 @@ final class SilenceWatch {
     private final Reports reports;
     private final Predicate<String> refusesConnections;
     private final ToLongFunction<String> frameSilenceMs;
+    private final Predicate<Member> isClear;
     /** By id, when each absent member that has refused connections was last seen to. */
     private final Map<Integer, Long> refusedAt = new HashMap<>();
 
@@ -71,7 +72,9 @@ final class SilenceWatch {
             ClusterView view,
             Reports reports,
             Predicate<String> refusesConnections,
-            ToLongFunction<String> frameSilenceMs) {
+            ToLongFunction<String> frameSilenceMs,
+            Predicate<Member> isClear) {
+        this.isClear = isClear;
         this.frameSilenceMs = frameSilenceMs;
         this.view = view;
         this.reports = reports;
@@ -277,12 +280,13 @@ final class SilenceWatch {
 
     /**
      * A report may be due 250 ms after the last, so it alone would take a much shorter pause for a stall. Any other message shows that the node
-     * ran since. The last leader's silence began before this one was listening.
+     * ran since, and {@link Doubts} may know that no rows wait for it. The last leader's silence began before this one was listening.
      */
     private boolean hasStalled(Member member) {
         long silenceMs = lastWordsOf(member) == null ? reports.silenceMs(member.address()) : reports.ageMs(member);
         return silenceMs > Math.max(Patience.STALL_MS, reportPeriodMs + LATE_REPORT_MS)
-                && frameSilenceMs.applyAsLong(member.address()) > STALLED_TICKS_MS;
+                && frameSilenceMs.applyAsLong(member.address()) > STALLED_TICKS_MS
+                && !isClear.test(member);
     }
 
     private boolean isSilent(Member member) {

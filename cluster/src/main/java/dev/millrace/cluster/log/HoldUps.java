@@ -7,18 +7,22 @@ import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.ticks.Vouch;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Patience;
+import dev.millrace.cluster.view.Stranded.Sender;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.ProducerNumber;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,24 +42,36 @@ public final class HoldUps {
 
     private static final class Unanswered {
         final @Nullable Integer streamId;
+        final @Nullable ProducerNumber number;
         final long sinceMs;
         final long patienceMs;
         final long stallMs;
         final boolean isDerived;
         boolean isOver;
 
-        Unanswered(@Nullable StreamInfo stream, long sinceMs, long patienceMs, long bodyBytes) {
+        Unanswered(
+                @Nullable StreamInfo stream,
+                @Nullable ProducerNumber number,
+                long sinceMs,
+                long patienceMs,
+                long bodyBytes) {
+            this.number = number;
             stallMs = Patience.STALL_MS + bodyBytes / BYTES_IN_A_MS;
             streamId = stream == null ? null : stream.id();
             isDerived = stream != null && stream.schema().isDerived();
             this.sinceMs = sinceMs;
             this.patienceMs = patienceMs;
         }
+
+        long overdueMsAt(long nowMs) {
+            return Patience.STALL_MS - Patience.LEAST_MS + nowMs - sinceMs - stallMs;
+        }
     }
 
     private final Loop loop;
     private final Clock clock;
     private final Ticks ticks;
+    private final TimedProducers producers;
 
     /** Oldest first. One that is answered out of turn leaves once it is first, or at the next check. */
     private final Deque<Unanswered> unanswered = new ArrayDeque<>();
@@ -80,8 +96,13 @@ public final class HoldUps {
         loop = environment.loop();
         clock = environment.clock();
         this.ticks = ticks;
+        producers = new TimedProducers(clock, ticks.view());
         checkedAtMs = promptAtMs = clock.steadyMs();
         loop.every(CHECK_GAP_MS, this::check);
+    }
+
+    public TimedProducers producers() {
+        return producers;
     }
 
     /** Follows a step that a protocol takes with rows in hand. Without a name, they may be for any stream. */
@@ -90,19 +111,21 @@ public final class HoldUps {
         if (stream != null) {
             step.thenRun(() -> namedInBodies.add(stream.id()));
         }
-        watch(streamName, 0, step);
+        watch(streamName, null, 0, step);
     }
 
     /** Follows a client's request to its reply, which must be completed on the loop. */
-    public void watch(@Nullable String streamName, long bodyBytes, CompletableFuture<?> reply) {
+    public void watch(
+            @Nullable String streamName, @Nullable ProducerNumber number, long bodyBytes, CompletableFuture<?> reply) {
         StreamInfo stream = streamName == null ? null : ticks.view().catalog().findStream(streamName);
         if (streamName != null && !mayExist(stream)) {
-            watchLookUp(streamName, bodyBytes, reply);
+            watchLookUp(streamName, number, bodyBytes, reply);
             return;
         }
         long nowMs = clock.steadyMs();
         Unanswered request = new Unanswered(
                 stream,
+                number,
                 isPromptSince(promptAtMs, nowMs) ? nowMs : promptAtMs,
                 streamName == null ? Patience.leastIn(ticks.view().catalog()) : Patience.of(stream),
                 bodyBytes);
@@ -146,17 +169,18 @@ public final class HoldUps {
     }
 
     /** The name may be newer than the view. Only the wait to find out counts, so that a wrong name marks nothing in a healthy cluster. */
-    private void watchLookUp(String streamName, long bodyBytes, CompletableFuture<?> reply) {
+    private void watchLookUp(
+            String streamName, @Nullable ProducerNumber number, long bodyBytes, CompletableFuture<?> reply) {
         if (isLookingUp) {
             return;
         }
         isLookingUp = true;
         CompletableFuture<Boolean> fresh = new CompletableFuture<>();
-        watch(null, 0, fresh);
+        watch(null, null, 0, fresh);
         loop.whenDone(fresh, (done, failure) -> {
             isLookingUp = false;
             if (ticks.view().catalog().findStream(streamName) != null) {
-                watch(streamName, bodyBytes, reply);
+                watch(streamName, number, bodyBytes, reply);
             }
         });
         ticks.afterFreshTick(() -> fresh.complete(true), fresh::completeExceptionally);
@@ -196,18 +220,27 @@ public final class HoldUps {
         vouch(nowMs);
     }
 
-    /** An idle node does too, since its first request may come just as it stalls. */
     private void vouch(long nowMs) {
         Member self = ticks.self();
         if (self == null) {
             return;
         }
-        long overdueMs = unanswered.stream()
+        List<Unanswered> overdue = unanswered.stream()
                 .takeWhile(request -> nowMs - request.sinceMs > Patience.LEAST_MS)
                 .filter(request -> !request.isDerived && !isMarked(request.streamId))
-                .mapToLong(request -> Patience.STALL_MS - Patience.LEAST_MS + nowMs - request.sinceMs - request.stallMs)
-                .reduce(0, Math::max);
-        ticks.vouch(new Vouch(self.id(), overdueMs));
+                .toList();
+        long[] waiting = LongStream.concat(
+                        producers.withUnknownStreams(),
+                        overdue.stream().mapToLong(request -> Sender.producerOf(request.number)))
+                .distinct()
+                .toArray();
+        List<Sender> newcomers = producers.newcomers(self);
+        if (waiting.length > 0 || !newcomers.isEmpty() || ticks.view().mayBeSentRows(self)) {
+            long overdueMs = overdue.stream()
+                    .mapToLong(request -> request.overdueMsAt(nowMs))
+                    .reduce(0, Math::max);
+            ticks.vouch(new Vouch(self.id(), overdueMs, waiting, newcomers));
+        }
     }
 
     /** Nothing need then wait for its requests, so a stream that is being refused holds up no other's results. */

@@ -10,10 +10,12 @@ import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.ProducerNumber;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,8 @@ public final class TimedProducers {
     /** The least recent first. One that is no longer expected stays while there is room, so that a long period can be learnt. */
     private final Object2ObjectLinkedOpenHashMap<Sender, Habit> habits = new Object2ObjectLinkedOpenHashMap<>();
 
+    /** Those that the view may not list yet. */
+    private final Set<Sender> newcomers = new LinkedHashSet<>();
     /** Those whose streams may be newer than the view. */
     private final Map<Unresolved, Long> unresolvedAtMs = new LinkedHashMap<>();
 
@@ -82,6 +86,9 @@ public final class TimedProducers {
                 sender = new Sender(stream.id(), Sender.UNNAMED);
                 habit = habits.get(sender);
             }
+            if (habit == null || !habit.isExpectedAt(nowMs)) {
+                newcomers.add(sender);
+            }
             habits.putAndMoveToLast(
                     sender, habit == null ? new Habit(nowMs, view.time(), nowMs) : habit.andAt(nowMs, view.time()));
         }
@@ -90,9 +97,20 @@ public final class TimedProducers {
 
     private boolean makeRoom(long nowMs) {
         while (habits.size() >= MOST_NAMED && !habits.values().iterator().next().isExpectedAt(nowMs)) {
+            newcomers.remove(habits.firstKey());
             habits.removeFirst();
         }
         return habits.size() < MOST_NAMED;
+    }
+
+    /** For a vouch: the producers that the view does not yet list for this node. */
+    List<Sender> newcomers(Member self) {
+        newcomers.removeIf(view.sendersOf(self)::contains);
+        return List.copyOf(newcomers);
+    }
+
+    LongStream withUnknownStreams() {
+        return unresolvedAtMs.keySet().stream().mapToLong(Unresolved::producer);
     }
 
     /** For a report. The member is this node, once it is admitted. */

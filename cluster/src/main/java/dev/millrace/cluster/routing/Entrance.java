@@ -165,7 +165,7 @@ public final class Entrance {
 
         private void joinLine(Ingest request) {
             if (leg.hops() == 0) {
-                holdUps.watch(request.stream(), request.body().length(), reply);
+                holdUps.watch(request.stream(), request.number(), request.body().length(), reply);
             }
             if (place != null && place.followsUnrouted()) {
                 hold(request, place::afterRouting, () -> route(request));

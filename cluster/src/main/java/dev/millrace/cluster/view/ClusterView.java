@@ -105,6 +105,11 @@ public final class ClusterView {
         return Collections.unmodifiableSet(members.senders.getOrDefault(member.id(), Set.of()));
     }
 
+    /** Whether it expects producers, or any member expects some with no name, which may turn to it unnoticed. */
+    public boolean mayBeSentRows(Member member) {
+        return !members.withUnnamedSenders.isEmpty() || !sendersOf(member).isEmpty();
+    }
+
     public MissedRows missedRows() {
         return times.missedRows;
     }

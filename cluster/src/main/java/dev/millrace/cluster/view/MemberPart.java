@@ -1,12 +1,14 @@
 package dev.millrace.cluster.view;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** The members, which of them vote, how each is doing, and whose rows each expects. */
 final class MemberPart implements ViewPart {
@@ -16,6 +18,7 @@ final class MemberPart implements ViewPart {
     final Map<String, Member> byAddress = new HashMap<>();
     final Map<Integer, Change.DeclaredLost> declarations = new TreeMap<>();
     final Map<Integer, Set<Stranded.Sender>> senders = new TreeMap<>();
+    final Set<Integer> withUnnamedSenders = new TreeSet<>();
     List<String> voters = List.of();
     List<Integer> returning = List.of();
     List<Integer> slow = List.of();
@@ -57,12 +60,22 @@ final class MemberPart implements ViewPart {
         List<Stranded.Sender> unnamed =
                 served.streamIds().stream().map(Stranded.Sender::anyOf).toList();
         senders.put(served.memberId(), new LinkedHashSet<>(unnamed));
+        noteUnnamed(served.memberId(), unnamed);
     }
 
     private void changeSenders(Change.SendersChanged changed) {
         Set<Stranded.Sender> own = senders.computeIfAbsent(changed.memberId(), id -> new LinkedHashSet<>());
         changed.removed().forEach(own::remove);
         own.addAll(changed.added());
+        noteUnnamed(changed.memberId(), own);
+    }
+
+    private void noteUnnamed(int memberId, Collection<Stranded.Sender> own) {
+        if (own.stream().anyMatch(sender -> sender.producer() == Stranded.Sender.UNNAMED)) {
+            withUnnamedSenders.add(memberId);
+        } else {
+            withUnnamedSenders.remove(memberId);
+        }
     }
 
     boolean hasActiveHolder(TickBatch batch) {
@@ -92,6 +105,7 @@ final class MemberPart implements ViewPart {
         byAddress.clear();
         declarations.clear();
         senders.clear();
+        withUnnamedSenders.clear();
         voters = List.of();
         returning = List.of();
         slow = List.of();

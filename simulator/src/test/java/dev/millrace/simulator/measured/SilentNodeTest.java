@@ -1,0 +1,149 @@
+package dev.millrace.simulator.measured;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.simulator.fleet.Host;
+import dev.millrace.simulator.fleet.Shape;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A silent node holds windows open, and has them marked, just when a producer's rows may be waiting for it. */
+final class SilentNodeTest {
+    private static final String RULES = "CREATE STREAM s (kw INT);"
+            + "CREATE QUERY q AS SELECT COUNT(*) FROM TUMBLE(s, accepted_at, INTERVAL '200 ms') GROUP BY window_end";
+    private static final Bytes ROW = Bytes.of("{}".getBytes(StandardCharsets.UTF_8));
+
+    enum Stuck {
+        KNOWS_ONE_NODE,
+        TAKES_NODES_IN_TURN,
+        HAS_JUST_BEGUN,
+        SENDS_SELDOM,
+        TAKES_NEW_IDS
+    }
+
+    private Desk desk;
+    private Host silent;
+    private Host well;
+    private long steadySequence;
+    private long sequence;
+    private long longestHoldMs;
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 40})
+    void anIdleNodeHoldsNothingUp(int nodes) {
+        begin(nodes, false);
+        pauseInMidWindow(360);
+
+        assertThat(longestHoldMs).isZero();
+        assertThat(windowsAfter(0)).isNotEmpty().noneMatch(ResultLine.Window::gap);
+    }
+
+    @Test
+    void aProducerThatHasFinishedIsNotWaitedFor() {
+        begin(3, false);
+        send(silent, "p", 0);
+        desk.world.runFor(5_000);
+        pauseInMidWindow(360);
+
+        assertThat(longestHoldMs).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPauseThatItsProducersGetRoundMarksNothing(boolean ofLeader) {
+        begin(3, ofLeader);
+        desk.world.every(20, () -> {
+            long number = sequence++;
+            send(silent, "p", number);
+            desk.world.after(50, () -> send(well, "p", number));
+        });
+        pauseInMidWindow(360);
+
+        assertThat(longestHoldMs).isLessThan(ofLeader ? 100 : 30);
+        assertThat(windowsAfter(0)).isNotEmpty().noneMatch(ResultLine.Window::gap);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aProducerWhoseRowsWaitHasTheFirstWindowMarked(Stuck producer) {
+        for (boolean ofLeader : List.of(false, true)) {
+            begin(3, ofLeader);
+            switch (producer) {
+                case KNOWS_ONE_NODE -> desk.world.every(10, () -> send(silent, "p", sequence++));
+                case TAKES_NODES_IN_TURN ->
+                    desk.world.every(10, () -> send(sequence % 2 == 0 ? silent : well, "p", sequence++));
+                case HAS_JUST_BEGUN ->
+                    desk.world.after(
+                            untilPauseMs() - 80, () -> desk.world.every(10, () -> send(silent, "p", sequence++)));
+                case SENDS_SELDOM -> desk.world.every(700, () -> send(silent, "p", sequence++));
+                case TAKES_NEW_IDS -> desk.world.every(50, () -> send(silent, "p" + sequence++, 0));
+            }
+            long pausedAt = pauseInMidWindow(2_000);
+
+            assertThat(windowsAfter(pausedAt)).as("leader: " + ofLeader).first().matches(ResultLine.Window::gap);
+        }
+    }
+
+    @Test
+    void aFirstRequestThatMeetsAnIdleNodesStallIsMarkedWithinASecond() {
+        begin(3, false);
+        desk.world.after(untilPauseMs() + 1, () -> send(silent, "p", 0));
+        long pausedAt = pauseInMidWindow(2_000);
+
+        assertThat(windowsAfter(pausedAt + 800)).isNotEmpty().allMatch(ResultLine.Window::gap);
+    }
+
+    private void begin(int nodes, boolean ofLeader) {
+        desk = new Desk(Shape.ofNodes(nodes), RULES);
+        String leader = desk.status().leader();
+        List<Host> hosts = desk.fleet.hosts();
+        silent = hosts.stream()
+                .filter(host -> host.address().equals(leader) == ofLeader)
+                .reduce((first, last) -> last)
+                .orElseThrow();
+        int other = hosts.get(0).equals(silent) ? 1 : 0;
+        well = hosts.get(other);
+        desk.world.every(10, () -> {
+            send(well, "steady", steadySequence++);
+            ClusterView view = desk.view(other);
+            longestHoldMs = Math.max(longestHoldMs, view.time() - view.sealedThrough());
+        });
+    }
+
+    private void send(Host entry, String producer, long number) {
+        desk.fleet.call(
+                "ingest",
+                entry,
+                node -> node.ingest("s", RecordFormat.NDJSON, ROW, new ProducerNumber(producer, number)),
+                ack -> {},
+                error -> {});
+    }
+
+    private long untilPauseMs() {
+        return 2_900 - desk.now() % 1_000;
+    }
+
+    private long pauseInMidWindow(long pauseMs) {
+        desk.world.runFor(untilPauseMs());
+        long pausedAt = desk.now();
+        silent.machine().pause();
+        desk.world.runFor(pauseMs);
+        silent.machine().resume();
+        desk.world.runFor(1_500);
+        return pausedAt;
+    }
+
+    private List<ResultLine.Window> windowsAfter(long time) {
+        return Desk.only(ResultLine.Window.class, desk.follow(new Cursor("q", time)));
+    }
+}
