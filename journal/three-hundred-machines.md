@@ -7,3 +7,35 @@ Does the storm, from 2M to 10M records a second, pass its verdict on 300 two-cor
 One 32-core machine cannot say. It holds 24 one-core nodes, which is too few for reducers (32 folders) or for the tree's second level (256 members), and its links have no delay.
 The simulated storm passes on 300 nodes, but has no compilers, collectors, HTTP or noisy hosts, and a window waits for the slowest of 300 real ones.
 A smaller fleet would not do, since that tail and the second level are what is in doubt.
+
+## The first run, at 6946516c
+
+The machines were shared cloud VMs (AMD EPYC, two cores and 8 GiB), in 30 racks of ten. Their traffic passes through tunnels on the same cores. A round trip took 2 to 3 ms,
+and 20 ms to a peer that had not been spoken to lately. A few hosts lost over a third of their time to other guests. Four drivers of six cores shared the load. Nodes had default
+settings and a log of collections. Each column is one run.
+
+| | New cluster, 60 + 30 s | The same nodes again, 10 + 45 s |
+|---|---|---|
+| Records accepted | All 420M | All 470M |
+| Windows checked; wrong or missing | 2,473,141; 0 | 1,611,896; 0 |
+| The calm's worst 5 s, ms | 5,855 | 3,119 |
+| The storm's worst 5 s, ms | 767 | 963 |
+| Ack p50; p99, ms | 45; 100 | 53; 271 |
+| Windows with `gap` | 1,225,558 | 1,405,955 |
+| Nodes that folded | 221 | 279 |
+
+Both failed. In the second, the leader's rack was frozen 24.9 s into the storm. The seconds from the 24th had p99s of 971, 859, 515, 357 and 210 ms, so that missed too.
+
+The median host was 20% busy in the storm, and in the first run's storm no pause of a host or a collector passed 50 ms. So the delay was ours:
+
+| Seen | Read as |
+|---|---|
+| The tick that ends an epoch came after 20 ms at the median, and 278 at p99, with no election | Windows are held for the last of 300 nodes to vouch. The fleet made 100 to 1,000 TCP retransmissions a second, so some connection is nearly always late |
+| The leader changed six times in the first run, and nearly every node with a shard was named slow within 3 s of the load's start | Nodes were compared with the median node, which in a large cluster is idle. A duty that slows its holder was passed round, to cold nodes |
+| Compilers took 27 cores in the calm, and every node came to fold | A node builds its index at its first record. It is then slow, and spills to the next |
+| The slowest ack of a second had a median of 180 ms | It is added to every result of that second |
+
+### Like with like
+
+A node with shards is now slow only if it is also much slower than most that have shards. A slow leader hands over only if no other voter has just recovered, since that shows that the
+lead itself is the burden. `PaceTest` has a case for each, and both fail without the change.

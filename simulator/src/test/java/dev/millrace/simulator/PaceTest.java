@@ -8,6 +8,7 @@ import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.simulator.fleet.Fleet;
@@ -15,11 +16,13 @@ import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Operator;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.world.World;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,6 +101,40 @@ final class PaceTest {
         assertThat(view().isDegraded(Objects.requireNonNull(view().member(leader.address()))))
                 .isTrue();
         assertThat(longestWaitIn(1000)).isLessThan(20);
+    }
+
+    @Test
+    void aLeadThatSlowsWhoeverHasItIsHandedOverOnce() {
+        begin(24);
+        List<String> leaders = new ArrayList<>(List.of(leader().address()));
+        world.network().setSlowLinks((from, to) -> from.equals(leaders.get(leaders.size() - 1)), 35);
+        for (int round = 0; round < 40; round++) {
+            world.runFor(100);
+            CompletableFuture<ClusterStatus> status = nodeOf(healthy()).status();
+            world.runUntil(status::isDone, 5000);
+            if (!status.isCompletedExceptionally()
+                    && !leaders.contains(status.join().leader())) {
+                leaders.add(status.join().leader());
+            }
+        }
+        assertThat(leaders).hasSize(2);
+    }
+
+    @Test
+    void nodesWithShardsAreComparedWithEachOther() {
+        start(60);
+        List<Member> owners =
+                view().members().stream().filter(view().topology()::isOwner).toList();
+        Set<String> busy = owners.stream().map(Member::address).collect(Collectors.toCollection(HashSet::new));
+        world.network().setSlowLinks((from, to) -> busy.contains(from), 35);
+        world.runFor(4000);
+        assertThat(view().slow())
+                .doesNotContainAnyElementsOf(owners.stream().map(Member::id).toList());
+
+        Member last = owners.get(owners.size() - 1);
+        busy.retainAll(Set.of(last.address()));
+        world.runFor(4000);
+        assertThat(view().slow()).contains(last.id());
     }
 
     @ParameterizedTest

@@ -5,6 +5,7 @@ import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.Topology;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -78,10 +79,15 @@ final class NodeHealth {
         return standing != null && view.time() < standing.restsUntil;
     }
 
-    /** The sound voters, if they are most and this leader is slow. Two slow ones would pass the lead back and forth for ever. */
+    /**
+     * The sound voters, if they are most and this leader is slow. Two slow ones would pass the lead back and forth for ever.
+     * There are none while a voter that was slow a moment ago is quick again, since it is then the lead that makes a node slow.
+     */
     List<String> betterLeadersThan(String leader) {
         Member self = view.member(leader);
-        if (self == null || !view.slow().contains(self.id())) {
+        if (self == null
+                || !view.slow().contains(self.id())
+                || view.voters().stream().anyMatch(this::hasJustRecovered)) {
             return List.of();
         }
         List<String> sound = view.voters().stream()
@@ -91,6 +97,13 @@ final class NodeHealth {
                 })
                 .toList();
         return 2 * sound.size() > view.voters().size() ? sound : List.of();
+    }
+
+    private boolean hasJustRecovered(String address) {
+        Member member = view.member(address);
+        return member != null
+                && view.slow().contains(member.id())
+                && !slowerThanMost().contains(member.id());
     }
 
     /** A new leader has no suspicions, and starts the probation again for those that the last one named. */
@@ -171,11 +184,18 @@ final class NodeHealth {
         standing.slowUntil = Math.max(standing.restsUntil, view.time() + PROBATION_MS);
     }
 
+    /** In a large cluster most nodes are idle, so one that has shards must also be slower than most that have them. */
     private Set<Integer> slowerThanMost() {
         ToLongFunction<NodeReport> slownessMs = report -> report.health().slownessMs();
-        long limitMs = 3 * reports.median(view, slownessMs) + SLOWER_BY_MS;
+        Topology topology = view.topology();
+        long usualMs = reports.median(view, slownessMs);
+        long usualForOwnersMs = Math.max(
+                usualMs,
+                reports.median(
+                        topology.active().stream().filter(topology::isOwner).toList(), slownessMs));
         Set<Integer> slow = new HashSet<>();
-        for (Member member : view.topology().active()) {
+        for (Member member : topology.active()) {
+            long limitMs = 3 * (topology.isOwner(member) ? usualForOwnersMs : usualMs) + SLOWER_BY_MS;
             NodeReport report = reports.of(member);
             if (member.up() && report != null && slownessMs.applyAsLong(report) > limitMs) {
                 slow.add(member.id());

@@ -100,7 +100,11 @@ public final class Reports implements Evidence {
 
     /** Of the active members that are up and have reported, the lower of the middle two if there are two. 0 if there are none. */
     long median(ClusterView view, ToLongFunction<NodeReport> figure) {
-        long[] sorted = view.topology().active().stream()
+        return median(view.topology().active(), figure);
+    }
+
+    long median(List<Member> members, ToLongFunction<NodeReport> figure) {
+        long[] sorted = members.stream()
                 .filter(Member::up)
                 .map(this::of)
                 .filter(Objects::nonNull)
