@@ -14,14 +14,23 @@ const COLUMNS = [{ title: "Alarm" }, { title: "Key" }, { title: "Raised", number
 
 const lists = new Map();
 
+/** For each list, what dismisses the warnings that it last drew. */
+const dismissals = new Map();
+
 /** Lists these entries of `alarms.raised`, and then the note. A brief list leaves out what the alarms report. An alarm's own page shows its notices elsewhere. */
 export function drawAlarms(parent, alarms, wanted, { brief, note, isOwn }) {
   if (!lists.has(parent)) {
     lists.set(parent, new SteadyList(parent));
+    parent.addEventListener("click", ({ target }) => target.matches(".dismiss") && dismissals.get(parent)());
   }
+  const notices = isOwn ? [] : alarms.notices.recent;
+  const lost = alarms.raised.lost;
+  dismissals.set(parent, () => {
+    alarms.notices.dismiss(notices);
+    alarms.raised.dismiss([...lost, ...notices.map(({ name }) => name)]);
+  });
   const entries = brief ? wanted : lists.get(parent).arrange(wanted, (id) => alarms.raised.entry(id));
   const stopped = [...alarms.raised.stopped].slice(0, MOST_STOPPED);
-  const lost = [...alarms.raised.lost].slice(0, MOST_STOPPED);
   const columns = brief
     ? COLUMNS
     : [...COLUMNS, { title: "Since", number: true }, { title: "Report" }, { title: "Handling" }];
@@ -34,10 +43,16 @@ export function drawAlarms(parent, alarms, wanted, { brief, note, isOwn }) {
       {},
       alarms.doubt && html("p", { class: "notice" }, `STALE: ${alarms.doubt}`),
       stopped.map(([name, why]) => html("p", { class: "notice" }, `${name} has stopped: ${why}`)),
-      lost.map((name) =>
-        html("p", { class: "notice" }, `${name} may have missed a change: records were lost or made late.`),
-      ),
-      !isOwn && shortfalls(alarms.notices.recent),
+      lost
+        .slice(0, MOST_STOPPED)
+        .map((name) =>
+          html("p", { class: "notice" }, `${name} may have missed a change: records were lost or made late.`),
+        ),
+      lost.length > MOST_STOPPED &&
+        html("p", { class: "notice" }, `So may ${counted(lost.length - MOST_STOPPED, "other alarm")}.`),
+      shortfalls(notices),
+      lost.length + notices.length > 0 &&
+        html("button", { class: "dismiss", "data-key": "dismiss" }, "Dismiss these warnings"),
     ),
     html(
       "div",

@@ -17,14 +17,19 @@ export class AlarmsPage {
 
   constructor(alarms) {
     this.#alarms = alarms;
-    byId("alarm-search").addEventListener("input", () => {
-      this.#keys.rewind();
-      this.draw();
-    });
+    for (const id of ["alarm-search", "alarm-filter"]) {
+      byId(id).addEventListener("input", () => {
+        this.#keys.rewind();
+        this.draw();
+      });
+    }
   }
 
   draw() {
-    const words = byId("alarm-search").value.toLowerCase().split(/\s+/).filter(Boolean);
+    const typed = byId("alarm-search")
+      .value.toLowerCase()
+      .replaceAll(/\s+=\s+/g, "=");
+    const words = [...typed.split(/\s+/), byId("alarm-filter").value].filter(Boolean);
     this.#alarms.seek(words);
     const { raised } = this.#alarms;
     const counts = [...raised.counts].sort(([, one], [, other]) => other - one);

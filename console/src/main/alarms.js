@@ -1,6 +1,6 @@
 // Follows every alarm. It reads what is raised once and then only the changes, since a reading can hold up a shard.
 
-import { ask } from "./api.js";
+import { ask, token } from "./api.js";
 import { describe } from "./definition.js";
 import { Feed } from "./feed.js";
 import { Notices } from "./notices.js";
@@ -15,11 +15,10 @@ const SEARCH_MS = 2000;
 const SHELVES_MS = 5000;
 const FEW_ALARMS = 100;
 
-/** As long as what an alarm has raised keeps its mark, after it may have missed readings. */
-const NOTICE_MS = 15 * 60_000;
+const SAVED_NOTICES = "millrace-notices";
 
 export class Alarms {
-  notices = new Notices(NOTICE_MS);
+  notices = new Notices(JSON.parse(sessionStorage.getItem(SAVED_NOTICES)));
   raised = this.#newReading();
   #cluster;
   #feed = null;
@@ -36,6 +35,13 @@ export class Alarms {
 
   constructor(cluster) {
     this.#cluster = cluster;
+    const signedInWith = token.get();
+    addEventListener("pagehide", () => {
+      sessionStorage.removeItem(SAVED_NOTICES);
+      if (token.get() === signedInWith && this.notices.hasHeardAny) {
+        sessionStorage.setItem(SAVED_NOTICES, JSON.stringify(this.notices));
+      }
+    });
   }
 
   get count() {

@@ -24,7 +24,7 @@ export const explain = (error) => (error instanceof Refusal ? error.message : `$
 export const token = {
   get: () => sessionStorage.getItem(TOKEN),
   set: (secret) => sessionStorage.setItem(TOKEN, secret),
-  forget: () => sessionStorage.removeItem(TOKEN),
+  forget: () => sessionStorage.clear(),
 };
 
 export async function overview(timeoutMs) {
@@ -51,6 +51,11 @@ export async function sql(statements) {
 export async function ask(statement, signal) {
   const [{ columns, rows }] = await post(statement, {}, signal);
   return rows.map((row) => Object.fromEntries(columns.map((column, index) => [column, row[index]])));
+}
+
+/** The cursor at which a query's kept results begin. */
+export async function keptAfter(name, signal) {
+  return (await (await call(`v1/queries/${encodeURIComponent(name)}/kept`, { signal })).json()).after;
 }
 
 export async function subscribe(cursors, signal) {

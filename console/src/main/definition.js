@@ -3,7 +3,7 @@
 import { ask } from "./api.js";
 import { likeLiteral, quoteName } from "./sql-text.js";
 
-/** Gives `{quoted, listedName, columns, text, explanation, kind, slideMs, resultsAfter, stopReason}`. */
+/** Gives `{quoted, listedName, columns, keys, text, explanation, kind, slideMs, resultsAfter, stopReason}`. */
 export async function define(name, signal) {
   const { quoted, columns } = await describe(name, signal);
   const [script, explanation, listed] = await Promise.all(
@@ -13,10 +13,12 @@ export async function define(name, signal) {
   );
   signal.throwIfAborted();
   const query = listed.find((each) => each.name === name) ?? listed[0];
+  const places = explanation.find(({ item }) => item === "key_columns")?.value.split(",") ?? [];
   return {
     quoted,
     listedName: query?.name,
     columns,
+    keys: places.map((place) => columns[place - 1]),
     text: script.map(({ sql }) => sql).join("\n"),
     explanation,
     kind: query?.kind,

@@ -12,14 +12,16 @@ import { QueryPanel } from "./query-panel.js";
 import { currentRoute, showPage } from "./routes.js";
 import { Search } from "./search.js";
 import { askForToken, drawSession, setUpSignIn } from "./sign-in.js";
+import { Sinks } from "./sinks.js";
 
 const DRAW_MS = 500;
 
 const cluster = new Cluster();
 const alarms = new Alarms(cluster);
-const overview = new OverviewPage(cluster, alarms);
+const sinks = new Sinks();
+const overview = new OverviewPage(cluster, alarms, sinks);
 const search = new Search();
-const panel = new QueryPanel(cluster, alarms);
+const panel = new QueryPanel(cluster, alarms, sinks);
 const alarmsPage = new AlarmsPage(alarms);
 const actions = new AlarmActions(alarms);
 const signedIn = new AbortController();

@@ -1,8 +1,8 @@
 // The notices that say a query's results may be short, and the place from which to resume them.
 
 import { counted, instant } from "./format.js";
-import { stopwatch } from "./time.js";
 
+const MOST_SAVED = 2000;
 const REASONS = {
   late: (count) => `${counted(count, "row")} came late`,
   delayed: () => "the cluster delayed rows",
@@ -10,18 +10,32 @@ const REASONS = {
 };
 
 export class Notices {
-  /** By name and cause: `{name, cause, from, to, count}`, which spans all of that kind. The newest comes last. */
-  #heard = new Map();
+  /** By name and cause: `{id, name, cause, from, to, count}`, which spans all of that kind. The newest comes last. */
+  #heard;
   /** By name: `{noticesAfter, life}`, either of which may be missing. */
-  #places = new Map();
+  #places;
   /** No later notice of late rows, for any name that is followed, is from before this. */
   #progress = 0;
   #followed = [];
-  #keepMs;
+  /** The names that have had a notice, dismissed or not. */
+  #told;
 
-  /** A notice is forgotten once none of its kind has come for so long. */
-  constructor(keepMs = Infinity) {
-    this.#keepMs = keepMs;
+  /** Goes on from what `toJSON` gave, if anything. */
+  constructor(saved) {
+    this.#heard = new Map(saved?.heard);
+    this.#places = new Map(saved?.places);
+    this.#told = new Set(this.#places.keys());
+  }
+
+  get hasHeardAny() {
+    return this.#told.size > 0;
+  }
+
+  /** The newest notices, and their names' places, so that none of them is counted again. */
+  toJSON() {
+    const heard = [...this.#heard].slice(-MOST_SAVED);
+    this.#followed.forEach((name) => this.#pass(name, this.#progress));
+    return { heard, places: [...this.#told].slice(-MOST_SAVED).map((name) => [name, this.#placeOf(name)]) };
   }
 
   /** Gives a new connection's cursors their places. It goes on with the same lives, unless it reads what is raised. */
@@ -56,22 +70,28 @@ export class Notices {
 
   /** Newest first. */
   get recent() {
-    return [...this.#heard.values()].filter(({ age }) => age() < this.#keepMs).reverse();
+    return [...this.#heard.values()].reverse();
+  }
+
+  /** Forgets these, which are from `recent`. One that has grown since is kept, since nobody has seen that. */
+  dismiss(notices) {
+    notices.filter((notice) => this.#heard.get(notice.id) === notice).forEach(({ id }) => this.#heard.delete(id));
   }
 
   #hear(name, { short: { cause, from, to, count = 0 }, at }) {
     const id = `${cause} ${name}`;
-    const known = this.#heard.get(id);
-    const earlier = known?.age() < this.#keepMs ? known : { from, to, count: 0 };
+    const earlier = this.#heard.get(id) ?? { from, to, count: 0 };
     this.#heard.delete(id);
     this.#heard.set(id, {
+      id,
       name,
       cause,
       from: Math.min(earlier.from, from),
       to: Math.max(earlier.to, to),
       count: earlier.count + count,
-      age: stopwatch(),
     });
+    this.#told.delete(name);
+    this.#told.add(name);
     this.#pass(name, at);
   }
 

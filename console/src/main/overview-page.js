@@ -19,11 +19,13 @@ const NO_RANKING = "No query has given a result in the last few seconds.";
 export class OverviewPage {
   #cluster;
   #alarms;
+  #sinks;
   #heatMap = new HeatMap(() => this.draw());
 
-  constructor(cluster, alarms) {
+  constructor(cluster, alarms, sinks) {
     this.#cluster = cluster;
     this.#alarms = alarms;
+    this.#sinks = sinks;
   }
 
   draw() {
@@ -46,6 +48,7 @@ export class OverviewPage {
     const { raised, count } = this.#alarms;
     const note = count > LISTED && `${LISTED} of ${counted(count, "raised key")}.`;
     drawAlarms(byId("newest-alarms"), this.#alarms, raised.byTurns().slice(0, LISTED), { brief: true, note });
+    this.#sinks.draw(byId("sinks"));
     drawRanking(byId("hottest"), overview.hottest, ["Work/s", "Rows/s"], ({ cost, rows }) => [
       compact(cost),
       compact(rows),

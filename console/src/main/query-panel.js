@@ -3,14 +3,16 @@
 import { explain, sql } from "./api.js";
 import { define } from "./definition.js";
 import { byId, empty, html, render, table } from "./dom.js";
-import { duration, instant } from "./format.js";
+import { instant } from "./format.js";
 import { LiveResults } from "./live-results.js";
 import { spanAndReason } from "./notices.js";
 import { Pager } from "./pager.js";
 import { RaisedCard } from "./raised-card.js";
-import { offerColumns } from "./result-controls.js";
+import { ResultControls } from "./result-controls.js";
+import { extentOf, stateOf } from "./result-state.js";
 import { resultChart, resultTable } from "./result-views.js";
 import { sleep } from "./time.js";
+import { text } from "./values.js";
 
 const RETRY_MS = 2000;
 const ROWS_IN_PAGE = 200;
@@ -19,12 +21,16 @@ const WAITING = "This definition is waiting to replace another, and has no resul
 export class QueryPanel {
   #cluster;
   #raised;
+  #sinks;
+  #controls = new ResultControls(() => this.draw());
   #rows = new Pager(byId("result-pages"), ROWS_IN_PAGE, () => this.draw());
   /** The name as SQL must spell it, once that is known. */
   #quoted = null;
   #request = new AbortController();
   #name = null;
-  #columns = [];
+  #definition = null;
+  /** All that the live results were opened with. */
+  #opening = null;
   #live = null;
   /** A copy of the results, while the user holds them still to read. */
   #held = null;
@@ -34,12 +40,13 @@ export class QueryPanel {
   /** The overview's `query_version` when the definition was last asked for. */
   #version = null;
 
-  constructor(cluster, alarms) {
+  constructor(cluster, alarms, sinks) {
+    this.#sinks = sinks;
     this.#cluster = cluster;
     this.#raised = new RaisedCard(alarms);
     byId("query-drop").addEventListener("click", () => byId("drop-dialog").showModal());
     byId("drop-confirm").addEventListener("click", () => this.#drop());
-    byId("result-controls").addEventListener("change", () => this.draw());
+    addEventListener("hashchange", () => this.#controls.followAddress());
     byId("result-hold").addEventListener("click", () => {
       this.#held = this.#held || !this.#live ? null : { ...this.#live, windows: [...this.#live.windows] };
       this.draw();
@@ -54,6 +61,7 @@ export class QueryPanel {
     this.#request.abort();
     this.#live?.close();
     [this.#name, this.#live, this.#held, this.#failure, this.#idleness] = [name, null, null, null, null];
+    [this.#definition, this.#opening] = [null, null];
     byId("drop-dialog").close();
     byId("query").hidden = name === null;
     byId("no-query").hidden = name !== null;
@@ -73,8 +81,9 @@ export class QueryPanel {
     if (this.#name !== null && this.#request.signal.aborted && this.#version !== this.#newestVersion()) {
       this.#load();
     }
+    this.#follow();
     const results = this.#held ?? this.#live;
-    const [look, state] = this.#state();
+    const [look, state] = stateOf(this.#live, this.#held, this.#failure ?? this.#idleness);
     byId("result-state").className = look;
     render(byId("result-state"), state);
     render(
@@ -83,11 +92,32 @@ export class QueryPanel {
         html("p", { class: "warn" }, `SHORT: results may be incomplete ${spanAndReason(notice)}.`),
       ),
     );
+    render(byId("result-extent"), results && !this.#live.isCatchingUp && extentOf(results));
     byId("result-hold").ariaPressed = String(this.#held !== null);
     byId("results").classList.toggle("outdated", look === "notice");
     byId("result-pages").hidden = byId("result-view").value !== "table" || !(results?.windows.length > 0);
     render(byId("results"), results && this.#view(results));
     this.#raised.draw();
+    this.#sinks.draw(byId("own-sinks"), this.#definition?.listedName ?? null);
+  }
+
+  /** Reads the results afresh whenever the definition, the range or the chosen keys have changed. */
+  #follow() {
+    const { slideMs, resultsAfter = null } = this.#definition ?? {};
+    const { key, only, rangeMs } = this.#controls.choices;
+    const opening = JSON.stringify([resultsAfter, rangeMs, only, only.length > 0 && key]);
+    if (opening !== this.#opening) {
+      const type = this.#typeOf(key);
+      const wants = (row) => only.length === 0 || only.includes(text(row[key], type));
+      const source = { name: this.#name, slideMs, resultsAfter, rangeMs };
+      this.#live?.close();
+      this.#live = resultsAfter === null ? null : new LiveResults(this.#cluster, source, wants);
+      [this.#opening, this.#held] = [opening, null];
+    }
+  }
+
+  #typeOf(column) {
+    return this.#definition?.columns.find(({ name }) => name === column)?.type;
   }
 
   async #drop() {
@@ -127,51 +157,25 @@ export class QueryPanel {
     }
   }
 
-  #show({ quoted, listedName, columns, text, explanation, kind, slideMs, resultsAfter, stopReason }) {
-    if (!this.#live || JSON.stringify(columns) !== JSON.stringify(this.#columns)) {
-      offerColumns(columns, kind === "window");
+  #show(definition) {
+    const { quoted, listedName, columns, keys, explanation, kind, resultsAfter, stopReason } = definition;
+    if (
+      this.#definition?.resultsAfter !== resultsAfter ||
+      JSON.stringify(columns) !== JSON.stringify(this.#definition.columns)
+    ) {
+      this.#withdrawDrop();
+      this.#controls.offer(columns, keys, kind === "window");
     }
-    this.#columns = columns;
+    this.#definition = definition;
     this.#quoted = quoted;
     byId("query-drop").hidden = false;
     this.#raised.show(kind === "alarm" ? listedName : null);
     this.#failure = null;
     this.#idleness = stopReason ? `The query has stopped: ${stopReason}` : resultsAfter === null ? WAITING : null;
-    if ((this.#live?.resultsAfter ?? null) !== resultsAfter) {
-      this.#withdrawDrop();
-      this.#live?.close();
-      this.#live = resultsAfter === null ? null : new LiveResults(this.#cluster, this.#name, slideMs, resultsAfter);
-      this.#held = null;
-    }
-    render(byId("definition"), text);
+    render(byId("definition"), definition.text);
     const rows = explanation.map(({ item, value, detail }) => [item, value, detail]);
     render(byId("explanation"), table([{ title: "Item" }, { title: "Value" }, { title: "Detail" }], rows));
     this.draw();
-  }
-
-  #state() {
-    const stop = this.#live?.ending ?? this.#failure ?? this.#idleness;
-    if (stop) {
-      return ["notice", stop];
-    }
-    if (this.#held) {
-      return ["warn", `HELD at ${instant(this.#held.through)}. Newer results are not shown.`];
-    }
-    if (this.#live?.doubt) {
-      return ["notice", `STALE: ${this.#live.doubt}`];
-    }
-    if (this.#live?.lost) {
-      const { from, to } = this.#live.lost;
-      return [
-        "warn",
-        `Live. Records were LOST or are in doubt, so results from ${instant(from)} to ${instant(to)} may be missing.`,
-      ];
-    }
-    if (!this.#live || this.#live.isCatchingUp) {
-      return ["muted", "Loading recent results"];
-    }
-    const { delayMs } = this.#live;
-    return ["good", delayMs === null ? "Live" : `Live. The newest window came ${duration(delayMs)} after its end.`];
   }
 
   #view(results) {
@@ -179,12 +183,14 @@ export class QueryPanel {
       const lacking = this.#raised.isShown ? "changes" : "rows";
       return results.through !== null && empty(`No ${lacking} lately, up to ${instant(results.through)}.`);
     }
-    if (byId("result-view").value === "table") {
-      return resultTable(results, this.#columns, this.#rows);
+    const { view, value, key } = this.#controls.choices;
+    if (view === "table") {
+      return resultTable(results, this.#definition.columns, this.#rows);
     }
     return resultChart(results, {
-      value: byId("result-value").value,
-      key: byId("result-key").selectedIndex === 0 ? null : byId("result-key").value,
+      value,
+      key,
+      keyType: this.#typeOf(key),
       width: byId("results").clientWidth,
       height: byId("results").clientHeight,
     });

@@ -7,6 +7,18 @@ export const MOST_KEPT = 10_000;
 const PART_OF_TIME = /\d[-:]|[-:]\d|^utc$/;
 const HANDLING = ["_acknowledged_at", "_shelved_until"];
 
+/** Words that choose keys by how they have been handled. Each has a space, so none can be typed. */
+const FILTERS = new Map([
+  ["not handled", (entry) => !isShelved(entry) && !entry.row._acknowledged_at],
+  ["is acknowledged", (entry) => Boolean(entry.row._acknowledged_at)],
+  ["is shelved", isShelved],
+  ["not shelved", (entry) => !isShelved(entry)],
+]);
+
+function isShelved(entry) {
+  return entry.shelvedUntil > Date.now();
+}
+
 /** An alarm's row has its keys, then `alarm`, `at` and `since`, and then what it reports. */
 export function partsOf(row) {
   const columns = namesOf(row).map((name) => [name, row[name]]);
@@ -25,8 +37,6 @@ export class Raised {
   counts = new Map();
   /** The message of each alarm that has stopped, by name. */
   stopped = new Map();
-  /** The alarms whose reading has the mark, and no row to show it on. */
-  lost = new Set();
   /** The rows that have all these words in their alarm's name or their key are the last to be let go. */
   words = [];
   /** Whether a key has been raised since the reading. A change does not say whether its key is shelved. */
@@ -34,12 +44,24 @@ export class Raised {
   #entries = new Map();
   /** Until when each key is shelved, which outlasts its raise. */
   #shelves;
+  /** The alarms that have had a reading with the mark, each with whether that has been dismissed. */
+  #marked;
   #typesOf;
 
   /** A reading tells only of the shelves of raised keys, so it goes on with those that an earlier one knew. */
   constructor(typesOf, earlier) {
     this.#typesOf = typesOf;
+    this.#marked = earlier?.#marked ?? new Map();
     this.#shelves = new Map([...(earlier?.#shelves ?? [])].filter(([, until]) => until > Date.now()));
+  }
+
+  /** The alarms that may have missed a change, by this reading or an earlier one. */
+  get lost() {
+    return [...this.#marked].filter(([, isDismissed]) => !isDismissed).map(([name]) => name);
+  }
+
+  dismiss(names) {
+    names.forEach((name) => this.#marked.set(name, true));
   }
 
   entry(id) {
@@ -55,8 +77,10 @@ export class Raised {
   take(line) {
     if (line.raised ?? line.rows) {
       (line.raised ?? line.rows).forEach((row) => this.#change(line.query, row, line.gap, line.raised !== undefined));
-      if (line.gap && line.raised?.length === 0) {
-        this.lost.add(line.query);
+      if (line.raised && line.gap) {
+        this.#marked.set(line.query, this.#marked.get(line.query) ?? false);
+      } else if (line.raised && this.#marked.get(line.query)) {
+        this.#marked.delete(line.query);
       }
     } else if (line.error) {
       this.#forget(line.query);
@@ -112,20 +136,23 @@ export class Raised {
     }
   }
 
-  /** A time is also found as it is shown. Only a word that could be part of one needs the columns' types. */
-  #matches({ alarm, row, sought }, words) {
+  /** `column=value` must be the whole value. A time is also found as it is shown. Only a word that could be part of one needs the columns' types. */
+  #matches(entry, words) {
+    const { alarm, row, sought } = entry;
     const shown = () =>
       partsOf(row).keys.map(([name, value]) => text(value, this.#typesOf(alarm).get(name)).toLowerCase());
-    return words.every(
-      (word) => sought.includes(word) || (PART_OF_TIME.test(word) && shown().some((each) => each.includes(word))),
-    );
+    const equations = () => partsOf(row).keys.map(([name, value]) => `${name}=${text(value)}`.toLowerCase());
+    const has = (word) =>
+      sought.includes(word) ||
+      (word.includes("=") && equations().includes(word)) ||
+      (PART_OF_TIME.test(word) && shown().some((each) => each.includes(word)));
+    return words.every((word) => FILTERS.get(word)?.(entry) ?? has(word));
   }
 
   #forget(alarm) {
     this.count -= this.counts.get(alarm) ?? 0;
     this.counts.delete(alarm);
     this.stopped.delete(alarm);
-    this.lost.delete(alarm);
     this.#keep([...this.#entries.values()].filter((entry) => entry.alarm !== alarm));
   }
 
@@ -135,7 +162,6 @@ export class Raised {
 
   /** Those that are shelved go last. */
   #newestFirst() {
-    const isShelved = (entry) => entry.shelvedUntil > Date.now();
     return [...this.#entries.values()].sort(
       (one, other) => isShelved(one) - isShelved(other) || other.row.at - one.row.at,
     );

@@ -4,9 +4,9 @@ import { chart } from "./chart.js";
 import { empty, html, table } from "./dom.js";
 import { instant, tick, whole } from "./format.js";
 import { namesOf } from "./json.js";
+import { MOST_SERIES } from "./result-controls.js";
 import { cell, identity, isNumeric, text } from "./values.js";
 
-const MOST_SERIES = 6;
 const LEGEND_HEIGHT = 42;
 const MEANINGS = { partial: "the window began before the query did", gap: "its values may be too low or too high" };
 
@@ -31,11 +31,12 @@ export function resultTable({ windows, newest }, described, pager) {
   return table([{ title: "Window end" }, { title: "Note" }, ...heads], rows);
 }
 
-/** Draws one column, with a line for each of the first few values of the key column, if there is one. */
-export function resultChart({ windows, through, spanMs, slideMs }, { value, key, width, height }) {
-  const from = through - spanMs;
+/** Draws one column, with a line for each of the first few values of the key column, if there is one. A quiet query's chart ends at its last window. */
+export function resultChart({ windows, newest, through, spanMs, slideMs }, { value, key, keyType, width, height }) {
+  const to = newest.window_end < through - spanMs ? newest.window_end : through;
+  const from = to - spanMs;
   const shown = windows.filter((window) => window.window_end >= from);
-  const { series, hasMore } = seriesOf(shown, value, key);
+  const { series, hasMore } = seriesOf(shown, value, key, keyType);
   const marks = [...new Set(shown.flatMap(marksOf))];
   if (series.length === 0) {
     return empty(`No recent window has a value for ${value}.`);
@@ -45,7 +46,7 @@ export function resultChart({ windows, through, spanMs, slideMs }, { value, key,
       width,
       height: height - LEGEND_HEIGHT,
       from,
-      to: through,
+      to,
       series,
       joinWithinMs: key !== null || shown.every((window) => window.rowCount === 1) ? slideMs : 0,
       bands: bandsOf(shown, slideMs),
@@ -64,7 +65,7 @@ export function resultChart({ windows, through, spanMs, slideMs }, { value, key,
 }
 
 /** The keys are taken from the newest windows, since those are what is happening now. */
-function seriesOf(windows, value, key) {
+function seriesOf(windows, value, key, keyType) {
   const byKey = new Map();
   let hasMore = false;
   for (const window of windows.toReversed()) {
@@ -72,7 +73,7 @@ function seriesOf(windows, value, key) {
     for (const row of window.rows.filter((each) => (each[value] ?? null) !== null)) {
       const id = key === null ? "" : identity(row[key]);
       if (!byKey.has(id) && byKey.size < MOST_SERIES) {
-        const title = key === null ? value : `${key} ${text(row[key]).slice(0, 40)}`;
+        const title = key === null ? value : `${key} ${text(row[key], keyType).slice(0, 40)}`;
         byKey.set(id, { title, points: [] });
       }
       byKey.get(id)?.points.push({ time: window.window_end, value: Number(row[value]), isDoubtful });

@@ -1,12 +1,23 @@
-// The part of the address after `#`: a page, and on the page of queries perhaps a query.
+// The part of the address after `#`: a page, and on the page of queries perhaps a query and how it is shown.
 
 import { html } from "./dom.js";
 
 const PAGES = ["overview", "alarms", "queries", "sql"];
 
 export function currentRoute() {
-  const [page, parameters] = location.hash.slice(2).split("?");
-  return { page: PAGES.includes(page) ? page : PAGES[0], query: new URLSearchParams(parameters).get("name") };
+  const [page, rest] = location.hash.slice(2).split("?");
+  const parameters = new URLSearchParams(rest);
+  return { page: PAGES.includes(page) ? page : PAGES[0], query: parameters.get("name"), parameters };
+}
+
+/** Gives each named parameter its list of values, with no new step in the browser's history. */
+export function setParameters(changed) {
+  const { page, parameters } = currentRoute();
+  for (const [name, values] of Object.entries(changed)) {
+    parameters.delete(name);
+    values.forEach((value) => parameters.append(name, value));
+  }
+  history.replaceState(null, "", `#/${page}?${parameters}`);
 }
 
 export function queryLink(name, ...more) {

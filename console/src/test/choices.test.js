@@ -1,0 +1,140 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { after, before, test } from "node:test";
+import { launch, open, sees } from "./browser.js";
+import { TestCluster } from "./cluster.js";
+
+const START = Date.UTC(2020, 0, 1);
+const MINUTE = 60_000;
+
+const cluster = new TestCluster();
+let browser;
+const visit = (context, route) => open(browser, context, `${cluster.nodes[0].url}/#/${route}`);
+
+before(async () => {
+  cluster.start(16, "--nodes", "1");
+  browser = await launch();
+});
+
+after(async () => {
+  await browser?.close();
+  cluster.stop();
+});
+
+/** Waits until the elements that match have just these texts. */
+const lists = (page, selector, texts) =>
+  page.waitForFunction(
+    ([all, wanted]) =>
+      [...document.querySelectorAll(all)]
+        .map((each) => each.textContent)
+        .sort()
+        .join() === wanted,
+    [selector, texts.join()],
+  );
+
+const measured = (name) => `CREATE STREAM ${name} (ts TIMESTAMP, id INT, kw DOUBLE, WATERMARK FOR ts AS ts)`;
+const seconds = (name) => `TUMBLE(${name}, ts, INTERVAL '1' SECOND)`;
+
+test("a chart begins by the query's key, and never by a count", async (context) => {
+  await cluster.sql(`${measured("a")};
+    CREATE QUERY total AS SELECT COUNT(*) AS n, AVG(kw) AS kw FROM ${seconds("a")} GROUP BY window_end;
+    CREATE QUERY keyed AS SELECT COUNT(*) AS n, window_end, id FROM ${seconds("a")} GROUP BY window_end, id`);
+  await cluster.ingest("a", { ts: START, id: 7, kw: 1 }, { ts: START + 5000 });
+  await lists(await visit(context, "queries?name=total"), "#results .key", ["kw"]);
+  const page = await visit(context, "queries?name=keyed");
+  await lists(page, "#results .key", ["id 7"]);
+  assert.equal(await page.inputValue("#result-value"), "n");
+});
+
+test("any keys and an earlier time can be chosen, and a reload keeps them", async (context) => {
+  await cluster.sql(`${measured("b")};
+    CREATE QUERY loads AS SELECT id, SUM(kw) AS kw FROM ${seconds("b")} GROUP BY window_end, id`);
+  const meters = (ts, kw) => Array.from({ length: 900 }, (_, id) => ({ ts, id, kw }));
+  await cluster.ingest("b", ...meters(START, 11.5), ...meters(START + 30 * MINUTE, 22.5), {
+    ts: START + 30.5 * MINUTE,
+  });
+  const page = await visit(context, "queries?name=loads");
+  await sees(page, "#results .key", "id");
+  for (const id of ["731", "5", "899"]) {
+    await page.fill("#result-only", id);
+    await page.keyboard.press("Enter");
+  }
+  await page.click('#result-chosen [data-key="5"]');
+  await lists(page, "#results .key", ["id 731", "id 899"]);
+  await page.selectOption("#result-view", "table");
+  await lists(page, "#results td:last-child", ["22.5", "22.5"]);
+  await page.selectOption("#result-range", "an hour");
+  await lists(page, "#results td:last-child", ["11.5", "11.5", "22.5", "22.5"]);
+  await page.reload();
+  await lists(page, "#results td:last-child", ["11.5", "11.5", "22.5", "22.5"]);
+});
+
+test("a quiet query shows its last results, and says that they are old", async (context) => {
+  await cluster.sql(`${measured("c")};
+    CREATE QUERY rare AS SELECT id, MAX(kw) AS kw FROM ${seconds("c")} WHERE kw > 9 GROUP BY window_end, id`);
+  await cluster.ingest("c", { ts: START, id: 3, kw: 10 }, { ts: START + 30 * MINUTE });
+  const page = await visit(context, "queries?name=rare");
+  await sees(page, "#result-extent", "These are its last results");
+  await lists(page, "#results .key", ["id 3"]);
+});
+
+test("raised keys are found by a column's whole value, and by how they were handled", async (context) => {
+  await cluster.sql("CREATE STREAM d (meter_id INT); CREATE ALARM off ON d PER meter_id RAISE WHEN meter_id > 0");
+  await cluster.ingest("d", { meter_id: 731 }, { meter_id: 7310 }, { meter_id: 1731 });
+  const page = await visit(context, "alarms");
+  const listsMeters = (...ids) => lists(page, "#all-alarms td:nth-child(2) .exact", ids);
+  await listsMeters(1731, 731, 7310);
+  await page.fill("#alarm-search", "meter_id=731");
+  await listsMeters(731);
+  await page.fill("#alarm-search", "off Meter_Id = 7310");
+  await listsMeters(7310);
+  await page.fill("#alarm-search", "");
+  await cluster.sql("ACKNOWLEDGE ALARM off WHERE meter_id = 731; SHELVE ALARM off WHERE meter_id = 1731 FOR 1 HOUR");
+  for (const [filter, ...ids] of [
+    ["is shelved", 1731],
+    ["is acknowledged", 731],
+    ["not handled", 7310],
+    ["not shelved", 731, 7310],
+  ]) {
+    await page.selectOption("#alarm-filter", filter);
+    await listsMeters(...ids);
+  }
+});
+
+test("a warning of a missed change outlasts a reload and an hour, until it is dismissed", async (context) => {
+  await cluster.sql(`${measured("e")}; CREATE ALARM high ON e PER id RAISE WHEN kw > 9`);
+  await cluster.ingest("e", { ts: START, id: 1, kw: 1 }, { ts: START + MINUTE, id: 1, kw: 10 });
+  const sendLate = (count) => cluster.ingest("e", ...Array(count).fill({ ts: START + 1000, id: 1, kw: 1 }));
+  const page = await visit(context, "alarms");
+  await sees(page, "#all-alarms td", "high");
+  await sendLate(2);
+  await sees(page, "#all-alarms", ": 2 rows came late");
+  await page.clock.install();
+  await page.reload();
+  await sees(page, "#all-alarms td", "high");
+  await page.clock.fastForward(60 * MINUTE);
+  await sendLate(1);
+  await sees(page, "#all-alarms", ": 3 rows came late");
+  await page.click("#all-alarms .dismiss");
+  await page.locator("#all-alarms p", { hasText: "came late" }).waitFor({ state: "detached" });
+  await page.reload();
+  await sees(page, "#all-alarms td", "high");
+  await sendLate(4);
+  await sees(page, "#all-alarms", ": 4 rows came late");
+});
+
+test("a sink shows on the overview and on its query's page, with why it fails", async (context) => {
+  const receiver = createServer((_, reply) => reply.writeHead(503).end()).listen(0, "127.0.0.1");
+  context.after(() => receiver.close().closeAllConnections());
+  await once(receiver, "listening");
+  await cluster.sql(`CREATE STREAM f (id INT); CREATE QUERY Each_One AS SELECT id FROM f;
+    CREATE SINK feed FROM each_one WITH (connector = 'http', format = 'json', url = 'http://127.0.0.1:${receiver.address().port}/')`);
+  const page = await visit(context, "overview");
+  await sees(page, "#sinks tr", /feed.*running/);
+  await cluster.ingest("f", { id: 1 });
+  await page.click("#sinks a");
+  await sees(page, "#own-sinks tr", /feed.*failing.*503/);
+  await cluster.sql("DROP SINK feed");
+  await page.locator("#own-sinks").waitFor({ state: "hidden" });
+});
