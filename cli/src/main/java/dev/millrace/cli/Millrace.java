@@ -2,6 +2,7 @@ package dev.millrace.cli;
 
 import dev.millrace.cli.client.AcceptLossCommand;
 import dev.millrace.cli.client.AlarmsCommand;
+import dev.millrace.cli.client.ApplyCommand;
 import dev.millrace.cli.client.AuditCommand;
 import dev.millrace.cli.client.BackupCommand;
 import dev.millrace.cli.client.ExportCommand;
@@ -61,6 +62,7 @@ public final class Millrace {
             NodeCommand.class,
             InitCommand.class,
             SqlCommand.class,
+            ApplyCommand.class,
             IngestCommand.class,
             RunCommand.class,
             TailCommand.class,

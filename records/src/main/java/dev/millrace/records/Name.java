@@ -1,7 +1,9 @@
 package dev.millrace.records;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,22 @@ import org.jspecify.annotations.Nullable;
  * @param quoted whether its case matters
  */
 public record Name(String written, boolean quoted) {
+    public static final String USER_RULE = "1 to 64 letters, digits and _ . @ -, and starts with none of . @ -";
+
+    private static final Pattern OF_USER = Pattern.compile("\\w[\\w.@-]{0,63}");
+    private static final int MOST_LISTED = 20;
+
+    /** Whether it keeps the {@link #USER_RULE}, as the names of users, teams and tokens must. */
+    public static boolean isOfUser(String text) {
+        return OF_USER.matcher(text).matches();
+    }
+
+    /** The first few, for a message. */
+    public static String someOf(List<String> names) {
+        return String.join(", ", names.subList(0, Math.min(names.size(), MOST_LISTED)))
+                + (names.size() > MOST_LISTED ? " and " + (names.size() - MOST_LISTED) + " more" : "");
+    }
+
     public static Name unquoted(String written) {
         return new Name(written, false);
     }

@@ -28,7 +28,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -108,14 +107,17 @@ class AccessTest {
     }
 
     @Test
-    void anothersReaderCannotKeepAnOwnerFromDroppingAQuery() {
+    void aCascadeNeedsTheRightToDropEachReader() {
         Session ana = user("ana", Role.DEFINE);
         Session bob = user("bob", Role.DEFINE);
         scene.await(ana.sql("CREATE QUERY a AS SELECT id FROM s", null));
         scene.await(bob.sql("CREATE QUERY b AS SELECT id FROM (SELECT id FROM a)", null));
         assertRefused(ana.sql("DROP QUERY b CASCADE", null), ErrorCode.FORBIDDEN);
         assertRefused(bob.sql("DROP QUERY a CASCADE", null), ErrorCode.FORBIDDEN);
-        assertThat(scene.await(ana.sql("DROP QUERY a CASCADE", null)).get(0).droppedQueries())
+        assertRefused(ana.sql("DROP QUERY a CASCADE", null), ErrorCode.FORBIDDEN);
+        assertThat(scene.await(admit(0, FIRST).sql("DROP QUERY a CASCADE", null))
+                        .get(0)
+                        .droppedQueries())
                 .containsExactly("b");
     }
 
@@ -535,14 +537,15 @@ class AccessTest {
     }
 
     @Test
-    void aQueryThatTakesTheNameOfAnothersReaderIsItsAuthors() {
+    void aCascadeCannotTakeTheNameOfAnothersReader() {
         Session max = user("max", Role.DEFINE);
         Session ana = user("ana", Role.DEFINE);
         scene.await(max.sql("CREATE QUERY mine AS SELECT id FROM s", null));
         scene.await(ana.sql("CREATE QUERY theirs AS SELECT id FROM mine", null));
-        scene.await(max.sql("DROP QUERY mine CASCADE; CREATE QUERY theirs AS SELECT v FROM s", null));
-        assertRefused(ana.sql("DROP QUERY theirs", null), ErrorCode.FORBIDDEN);
-        scene.await(max.sql("DROP QUERY theirs", null));
+        assertRefused(
+                max.sql("DROP QUERY mine CASCADE; CREATE QUERY theirs AS SELECT v FROM s", null), ErrorCode.FORBIDDEN);
+        assertRefused(max.sql("DROP QUERY theirs", null), ErrorCode.FORBIDDEN);
+        scene.await(ana.sql("DROP QUERY theirs", null));
     }
 
     @Test
@@ -582,11 +585,7 @@ class AccessTest {
     }
 
     private Gate gate(int node) {
-        AtomicReference<Gate> gate = new AtomicReference<>();
-        scene.machine(node)
-                .execute(() -> gate.set(((Node) scene.node(node)).newTokenGate(Token.first(Token.hashOf(FIRST)))));
-        scene.world.runFor(200);
-        return gate.get();
+        return scene.gate(node, FIRST);
     }
 
     private void restart(int... nodes) {

@@ -2,12 +2,15 @@ package dev.millrace.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.Node;
+import dev.millrace.cluster.access.Gate;
 import dev.millrace.cluster.access.NodeApi;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.view.StatementResult;
+import dev.millrace.cluster.view.Token;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.encoding.RowsWriter;
@@ -25,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -112,6 +116,14 @@ final class Scene {
     <T> T await(CompletableFuture<T> reply) {
         assertThat(world.runUntil(reply::isDone, LIMIT_MS)).isTrue();
         return reply.join();
+    }
+
+    /** One that takes this secret for an administrator's. */
+    Gate gate(int node, String firstSecret) {
+        AtomicReference<Gate> gate = new AtomicReference<>();
+        machine(node).execute(() -> gate.set(((Node) node(node)).newTokenGate(Token.first(Token.hashOf(firstSecret)))));
+        world.runFor(200);
+        return gate.get();
     }
 
     void awaitReady() {

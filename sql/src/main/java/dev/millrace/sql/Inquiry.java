@@ -21,8 +21,9 @@ public sealed interface Inquiry
 
         /** Likewise: as a subject it is a query. */
         ALARM,
-        /** Only for listing. */
-        SINK
+        /** These are only for listing. */
+        SINK,
+        OWNER
     }
 
     /** Something in the catalog. With no kind, a stream goes before a query of the same name. */

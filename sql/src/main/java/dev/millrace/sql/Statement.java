@@ -34,7 +34,9 @@ public sealed interface Statement
                 Statement.Guarded,
                 Statement.HandleAlarm,
                 Statement.CreateSink,
-                Statement.OrderSink {
+                Statement.OrderSink,
+                Statement.Ownership,
+                Statement.Apply {
 
     int line();
 
@@ -125,6 +127,19 @@ public sealed interface Statement
     /** It keeps no text, since that has the secret. */
     record CreateSink(Name name, int line, Name query, SinkTarget target, boolean replaces, boolean ifAbsent)
             implements Statement {}
+
+    /** Begins the statements that a {@link dev.millrace.sql.syntax.RuleSet} has come down to. */
+    record Apply(int line) implements Statement {}
+
+    /** Stored by position, so new ones go last. */
+    sealed interface Ownership extends Statement permits ChangeOwner, ChangeTeam, LimitQueries {}
+
+    record ChangeOwner(Name name, int line, String owner) implements Ownership {}
+
+    record ChangeTeam(String team, int line, String user, boolean joins) implements Ownership {}
+
+    /** A null takes the limit away. */
+    record LimitQueries(String owner, int line, @Nullable Integer most) implements Ownership {}
 
     /** ALTER SINK or DROP SINK. */
     record OrderSink(Name name, int line, Verb verb, boolean ifPresent) implements Statement {

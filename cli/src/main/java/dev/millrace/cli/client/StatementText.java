@@ -58,11 +58,16 @@ final class StatementText {
             return (result.ofTable() ? "table changes at " : "query starts at ")
                     + Terminal.time(result.startsAt().getAsLong());
         } else if (result.endsAt().isPresent()) {
-            return "query ends at " + Terminal.time(result.endsAt().getAsLong());
+            return "query ends at " + Terminal.time(result.endsAt().getAsLong())
+                    + with(result.droppedQueries().orElse(List.of()));
         }
         String kind = result.ofTable() ? "table" : "stream";
         return result.droppedQueries()
-                .map(names -> kind + " is dropped" + (names.isEmpty() ? "" : ", with " + String.join(", ", names)))
+                .map(names -> kind + " is dropped" + with(names))
                 .orElse("done");
+    }
+
+    private static String with(List<String> dropped) {
+        return dropped.isEmpty() ? "" : ", with " + String.join(", ", dropped);
     }
 }

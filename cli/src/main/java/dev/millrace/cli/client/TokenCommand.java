@@ -6,6 +6,7 @@ import dev.millrace.client.MillraceClient;
 import dev.millrace.client.transport.Json;
 import dev.millrace.cluster.view.Role;
 import dev.millrace.cluster.view.Token;
+import dev.millrace.records.Name;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.server.security.Secrets;
 import java.net.URLEncoder;
@@ -50,6 +51,11 @@ public final class TokenCommand {
         @Option(names = "--user", description = "Who owns its queries and producer ids. Default: its name.")
         private @Nullable String user;
 
+        @Option(
+                names = "--team",
+                description = "Put its user in this team, which then owns the queries that the user creates.")
+        private @Nullable String team;
+
         @Mixin
         private Reporter reporter = new Reporter();
 
@@ -62,6 +68,10 @@ public final class TokenCommand {
                     Objects.requireNonNullElse(user, name),
                     roles.stream().map(Role::named).toList(),
                     Token.hashOf(secret));
+            if (team != null) {
+                client.sql(
+                        "ALTER TEAM " + new Name(team, true).sql() + " ADD USER " + new Name(token.user(), true).sql());
+            }
             // Every part has just been checked, and holds nothing that JSON would escape.
             client.post(
                     "/v1/tokens",

@@ -18,16 +18,20 @@ public final class SqlText {
     public static String read(@Nullable Path file) throws IOException {
         try (InputStream in = RecordFile.open(file)) {
             byte[] bytes = in.readNBytes(Limits.SQL_REQUEST_BYTES + 1);
-            if (bytes.length > Limits.SQL_REQUEST_BYTES) {
-                throw new CommandFailure(
-                        "the statements are over the limit of " + (Limits.SQL_REQUEST_BYTES >> 20) + " MiB");
-            }
+            checkLength(bytes.length);
             return StandardCharsets.UTF_8
                     .newDecoder()
                     .decode(ByteBuffer.wrap(bytes))
                     .toString();
         } catch (CharacterCodingException e) {
-            throw new CommandFailure("the statements are not valid UTF-8");
+            throw new CommandFailure((file == null ? "" : file + ": ") + "the statements are not valid UTF-8");
+        }
+    }
+
+    static void checkLength(long length) {
+        if (length > Limits.SQL_REQUEST_BYTES) {
+            throw new CommandFailure(
+                    "the statements are over the limit of " + (Limits.SQL_REQUEST_BYTES >> 20) + " MiB");
         }
     }
 }

@@ -120,7 +120,7 @@ final class Script {
             queries.remove(drop.name().key());
         } else if (statement instanceof Statement.WriteRows write) {
             writes.add(write);
-        } else {
+        } else if (!(statement instanceof Statement.Ownership)) {
             throw new CommandFailure("line " + statement.line() + ": this statement needs a cluster");
         }
     }

@@ -34,8 +34,7 @@ final class CatalogSweep {
     }
 
     void review(Consumer<Decision> decide) {
-        long[] expired =
-                view.catalog().dueToExpireBy(view.cut().time(), view.twinRetentions()::keepsFromExpiry, MOST_AT_ONCE);
+        long[] expired = view.catalog().dueToExpireBy(view.cut().time(), this::isNeeded, MOST_AT_ONCE);
         if (expired.length == 0 && searchedAt != view.cut().time()) {
             expired = purged();
             searchedAt = expired.length == 0 ? view.cut().time() : 0;
@@ -55,6 +54,14 @@ final class CatalogSweep {
                 decide.accept(new Decision.Make(new Change.StreamsForgotten(due)));
             }
         }
+    }
+
+    /** Readers may have yet to take the last windows of a query that has been replaced. */
+    private boolean isNeeded(QueryInfo dropped) {
+        return view.twinRetentions().keepsFromExpiry(dropped)
+                || (dropped.ending() == QueryInfo.Ending.REPLACED
+                        && dropped.clock().endAt(dropped.endsAt(), view)
+                                > view.derived().readThrough(dropped));
     }
 
     private boolean hasManyDropped() {

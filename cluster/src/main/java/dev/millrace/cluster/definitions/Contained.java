@@ -1,7 +1,10 @@
 package dev.millrace.cluster.definitions;
 
+import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -10,6 +13,21 @@ public final class Contained {
     private static final Logger LOG = LoggerFactory.getLogger(Contained.class);
 
     private Contained() {}
+
+    /** Runs the step on the queue, and then one of the others on the loop. */
+    static <T> void run(WorkQueue work, Supplier<T> step, Consumer<T> then, Consumer<MillraceException> otherwise) {
+        work.<Runnable>submit(
+                () -> {
+                    try {
+                        T value = step.get();
+                        return () -> then.accept(value);
+                    } catch (RuntimeException | StackOverflowError thrown) {
+                        MillraceException failure = failureOf(thrown);
+                        return () -> otherwise.accept(failure);
+                    }
+                },
+                Runnable::run);
+    }
 
     /** What to tell the client of anything that such a step threw. A bug is logged. */
     public static MillraceException failureOf(Throwable thrown) {

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.definitions;
 
+import dev.millrace.cluster.view.ApplyPlan;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;
 import dev.millrace.engine.Engine;
@@ -14,7 +15,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a request's statements into what the sequencer applies. */
 final class Definitions {
@@ -23,6 +26,13 @@ final class Definitions {
 
     /** The derived streams that have been defined, with their subqueries, since anything could have dropped them. */
     private final Set<Name> derived = new HashSet<>();
+
+    private final @Nullable ApplyPlan applied;
+
+    /** @param applied null unless the statements are those of an APPLY */
+    Definitions(@Nullable ApplyPlan applied) {
+        this.applied = applied;
+    }
 
     /** Gives what the statement has added. */
     List<Definition> take(Statement statement) {
@@ -68,6 +78,10 @@ final class Definitions {
             return new Definition.OfSink(sink);
         } else if (statement instanceof Statement.OrderSink order) {
             return new Definition.OfSinkOrder(order);
+        } else if (statement instanceof Statement.Ownership ownership) {
+            return new Definition.OfOwnership(ownership);
+        } else if (statement instanceof Statement.Apply) {
+            return new Definition.OfPlan(Objects.requireNonNull(applied));
         } else if (statement instanceof Statement.PurgeQuery purge) {
             return new Definition.OfPurge(purge);
         } else if (statement instanceof Statement.DropWithReaders drop) {

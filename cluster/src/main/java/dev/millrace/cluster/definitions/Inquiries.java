@@ -114,17 +114,7 @@ final class Inquiries {
         }
 
         private <T> void offLoop(Supplier<T> step, Consumer<T> then) {
-            work.<Runnable>submit(
-                    () -> {
-                        try {
-                            T value = step.get();
-                            return () -> then.accept(value);
-                        } catch (RuntimeException | StackOverflowError thrown) {
-                            MillraceException failure = Contained.failureOf(thrown);
-                            return () -> fail(failure);
-                        }
-                    },
-                    Runnable::run);
+            Contained.run(work, step, then, this::fail);
         }
     }
 }

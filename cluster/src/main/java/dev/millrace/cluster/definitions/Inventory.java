@@ -3,11 +3,13 @@ package dev.millrace.cluster.definitions;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.DerivedStream;
+import dev.millrace.cluster.view.Owners;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.sql.Inquiry;
@@ -43,7 +45,8 @@ record Inventory(
         Map<Long, QueryInfo> beforeMoves,
         Set<Long> forkedIds,
         Set<Name> shadowed,
-        List<ListedSink> sinks) {
+        List<ListedSink> sinks,
+        Owners owners) {
     static Inventory of(ClusterView view) {
         Catalog catalog = view.catalog();
         NavigableMap<Integer, StreamInfo> streams = new TreeMap<>();
@@ -87,7 +90,8 @@ record Inventory(
                 beforeMoves,
                 forkedIds,
                 shadowed,
-                ListedSink.allIn(view));
+                ListedSink.allIn(view),
+                view.owners().copy());
     }
 
     /** A query gets a new id when it moves, which must not change its place in a listing. */
@@ -115,6 +119,13 @@ record Inventory(
                         .flatMap(results -> results.plan().inputs().stream())
                         .map(input -> input.query().written())
                         .collect(Collectors.joining(", "));
+    }
+
+    /** How many layers of queries lie under it. What a stopped reader read is forgotten, so that counts as the deepest. */
+    int depthOf(QueryInfo query) {
+        int streamId = query.registration().streamId();
+        DerivedStream results = derived.get(streamId);
+        return results != null ? results.depth() : streams.containsKey(streamId) ? 0 : Limits.LAYERS + 1;
     }
 
     /** Null if the subject can only be a query. */

@@ -10,12 +10,14 @@ import dev.millrace.sql.Cohorts;
 import dev.millrace.sql.plan.Derivation;
 import dev.millrace.sql.plan.OwnTime;
 import dev.millrace.sql.plan.ResultSchema;
+import dev.millrace.sql.plan.StoredPlan;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,7 @@ final class Known implements Cohorts {
     private final Map<Integer, OwnTime> ownTimes = new HashMap<>();
 
     private final Set<Long> stopped = new HashSet<>();
+    private final Map<String, QueryInfo> understudies = new HashMap<>();
     private final String occasion;
     private boolean readCohorts;
     private boolean readStreams;
@@ -43,6 +46,9 @@ final class Known implements Cohorts {
         this.occasion = occasion;
         catalog.stops().forEach(stop -> stopped.add(stop.queryId()));
         view.derived().all().forEach(stream -> derivations.put(stream.streamId(), stream.plan()));
+        if (!derivations.isEmpty()) {
+            catalog.understudies().forEach(heir -> understudies.put(heir.name().key(), heir));
+        }
         queryVersion = catalog.queryVersion();
         for (StreamInfo stream : catalog.liveStreams()) {
             schemasById.put(stream.id(), stream.schema());
@@ -66,8 +72,38 @@ final class Known implements Cohorts {
         QueryInfo newest = newestOf(name);
         return newest == null || (newest.isDropped() && newest.ending() == QueryInfo.Ending.DROPPED)
                 ? null
-                : ResultSchema.of(newest.registration().storedPlan(), newest.columnNames())
-                        .with(ownTimeOf(newest));
+                : ResultSchema.of(planOf(newest), newest.columnNames()).with(ownTimeOf(newest));
+    }
+
+    /** A reader has stored which of its inputs' columns may have absences. A replacement under it may have brought more. */
+    private StoredPlan planOf(QueryInfo query) {
+        StoredPlan stored = query.registration().storedPlan();
+        int streamId = query.registration().streamId();
+        return restsOnReplacement(streamId, new HashSet<>())
+                ? new StoredPlan(
+                        stored.plan(),
+                        stored.flavours(),
+                        IntStream.range(
+                                        0,
+                                        Objects.requireNonNull(schemasById.get(streamId))
+                                                .columns()
+                                                .size())
+                                .boxed()
+                                .toList())
+                : stored;
+    }
+
+    private boolean restsOnReplacement(int streamId, Set<Integer> searched) {
+        return searched.add(streamId)
+                && Stream.ofNullable(derivations.get(streamId))
+                        .flatMap(derivation -> derivation.inputs().stream())
+                        .flatMap(input -> Stream.ofNullable(newestOf(input.query())))
+                        .map(input -> understudies.getOrDefault(input.name().key(), input))
+                        .anyMatch(input -> (input.registration().takesOver()
+                                        && !ResultSchema.of(input.registration().storedPlan(), input.columnNames())
+                                                .absentColumns()
+                                                .isEmpty())
+                                || restsOnReplacement(input.registration().streamId(), searched));
     }
 
     private OwnTime ownTimeOf(QueryInfo query) {

@@ -6,6 +6,7 @@ import static dev.millrace.records.ColumnType.TIMESTAMP;
 import static dev.millrace.records.ColumnType.VARCHAR;
 
 import dev.millrace.cluster.view.Listing;
+import dev.millrace.cluster.view.Owners;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.engine.QueryStop;
@@ -23,6 +24,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 
 /** The answers to SHOW and DESCRIBE. */
@@ -34,6 +38,7 @@ final class Listings {
             case STREAM -> streams(chosen(withKey(false, inventory), StreamInfo::name, show), inventory);
             case TABLE -> tables(chosen(withKey(true, inventory), StreamInfo::name, show));
             case QUERY -> queries(chosen(inventory.queries(), QueryInfo::name, show), inventory);
+            case OWNER -> owners(show, inventory.owners());
             case SINK -> ListedSink.listingOf(chosen(inventory.sinks(), ListedSink::name, show));
             case ALARM -> queries(chosen(alarms(inventory), QueryInfo::name, show), inventory);
         };
@@ -79,6 +84,24 @@ final class Listings {
                 .toList();
     }
 
+    private static Listing owners(Inquiry.Show show, Owners owners) {
+        Map<String, String> members = new TreeMap<>();
+        owners.teamsByUser().forEach((user, team) -> members.merge(team, user, (some, more) -> some + ", " + more));
+        Set<String> names = new TreeSet<>(members.keySet());
+        names.addAll(owners.counts().keySet());
+        names.addAll(owners.limits().keySet());
+        Listing.Builder listing =
+                new Listing.Builder().columns(VARCHAR, "name", "users").columns(BIGINT, "queries", "max_queries");
+        for (String name : chosen(names, Name::unquoted, show)) {
+            listing.add(
+                    name,
+                    members.get(name),
+                    owners.counts().getOrDefault(name, 0),
+                    owners.limits().get(name));
+        }
+        return listing.build();
+    }
+
     private static Listing tables(List<StreamInfo> tables) {
         Listing.Builder listing = new Listing.Builder()
                 .columns(VARCHAR, "name", "key")
@@ -120,7 +143,7 @@ final class Listings {
                 .columns(TIMESTAMP, "starts_at")
                 .columns(BOOLEAN, "heavy", "replacing")
                 .columns(TIMESTAMP, "results_after", "stopped_at")
-                .columns(VARCHAR, "stop_reason");
+                .columns(VARCHAR, "stop_reason", "owner");
         for (QueryInfo query : queries) {
             QueryPlan.Windowed windowed = query.registration().plan() instanceof QueryPlan.Windowed plan ? plan : null;
             QueryStop stop = inventory.stops().get(query.name().key());
@@ -138,7 +161,8 @@ final class Listings {
                     query.isUnderstudy(),
                     inventory.resultsAfter(query),
                     stop == null ? null : stop.at(),
-                    stop == null ? null : stop.message());
+                    stop == null ? null : stop.message(),
+                    inventory.owners().of(query.name().key()));
         }
         return listing.build();
     }

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.definitions;
 
-import dev.millrace.cluster.view.DerivedStream;
 import dev.millrace.cluster.view.Listing;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StreamInfo;
@@ -8,6 +7,7 @@ import dev.millrace.engine.table.Joins;
 import dev.millrace.records.Column;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Limits;
+import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.records.Watermark;
 import dev.millrace.sql.Inquiry;
@@ -39,6 +39,7 @@ final class Script {
     private record Version(int streamId, int number) {}
 
     private final Inventory inventory;
+    private final Set<String> teams;
     private final List<Line> lines = new ArrayList<>();
     private final Map<String, QueryInfo> queriesByKey = new HashMap<>();
     private final Map<Version, List<QueryInfo>> writtenFor = new HashMap<>();
@@ -53,6 +54,7 @@ final class Script {
 
     private Script(Inventory inventory) {
         this.inventory = inventory;
+        teams = Set.copyOf(inventory.owners().teamsByUser().values());
     }
 
     static Script ofAll(Inventory inventory) {
@@ -87,10 +89,12 @@ final class Script {
                     .forEach(version -> script.writtenFor
                             .computeIfAbsent(version, unused -> new ArrayList<>())
                             .add(query));
-            turns.add(new Turn(script.depthOf(query), query.registration().schemaVersion(), () -> script.add(query)));
+            turns.add(
+                    new Turn(inventory.depthOf(query), query.registration().schemaVersion(), () -> script.add(query)));
         }
         turns.sort(Comparator.comparingInt(Turn::depth).thenComparingInt(Turn::schemaVersion));
         turns.forEach(turn -> turn.add.run());
+        inventory.queries().forEach(script::addOwner);
         inventory.sinks().forEach(script::add);
         return script;
     }
@@ -128,6 +132,16 @@ final class Script {
 
     private void create(QueryInfo query) {
         lines.add(new Line(new Inquiry.Subject(Inquiry.Kind.QUERY, query.name()), null));
+    }
+
+    /** A query that its creator still has goes to whoever runs the script. */
+    private void addOwner(QueryInfo query) {
+        String owner = inventory.owners().of(query.name().key());
+        if (owner != null && (inventory.owners().wasGiven(query.name().key()) || teams.contains(owner))) {
+            String text = (query.registration().isAlarm() ? "ALTER ALARM " : "ALTER QUERY ")
+                    + query.name().sql() + " OWNER TO " + new Name(owner, true).sql();
+            lines.add(new Line(new Inquiry.Subject(Inquiry.Kind.QUERY, query.name()), text));
+        }
     }
 
     /** One whose query is gone could not be created again. */
@@ -209,13 +223,6 @@ final class Script {
                     .forEach(parts::add);
         }
         return parts;
-    }
-
-    /** How many layers of queries lie under it. What a stopped reader read is forgotten, so that counts as the deepest. */
-    private int depthOf(QueryInfo query) {
-        int streamId = query.registration().streamId();
-        DerivedStream results = inventory.derived().get(streamId);
-        return results != null ? results.depth() : inventory.streams().containsKey(streamId) ? 0 : Limits.LAYERS + 1;
     }
 
     private Stream<QueryInfo> inputsOf(QueryInfo query) {

@@ -9,6 +9,7 @@ import dev.millrace.cluster.sequencer.DefinitionTexts;
 import dev.millrace.cluster.sequencer.Instalments;
 import dev.millrace.cluster.sequencer.Pieces;
 import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.ApplyPlan;
 import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.Outcome;
@@ -27,6 +28,7 @@ import dev.millrace.sql.Inquiry;
 import dev.millrace.sql.SqlCompiler;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.Notices;
+import dev.millrace.sql.syntax.RuleSet;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -43,15 +45,19 @@ public final class SqlRequests {
     private static final long MOST_WAITING_CHARS = 2L * Limits.SQL_REQUEST_BYTES;
     private static final long RETRY_AFTER_MS = 500;
 
+    /** @param asked what the client sent. For an APPLY, {@code text} is what that came down to */
     private record Request(
             Caller caller,
+            String asked,
             String text,
+            @Nullable ApplyPlan plan,
             @Nullable ProducerNumber number,
             CompletableFuture<List<StatementResult>> reply) {}
 
     private final Ticks ticks;
     private final MemoryAccount.Share tables;
     private final Inquiries inquiries;
+    private final Applications applications;
     private final CatalogMeter meter;
     private final WorkQueue shortRequests;
     private final WorkQueue longRequests;
@@ -73,6 +79,7 @@ public final class SqlRequests {
         ticks.addListener(meter);
         shortRequests = environment.newCpuQueue();
         longRequests = environment.newCpuQueue();
+        applications = new Applications(environment, ticks, texts, longRequests);
     }
 
     public void run(
@@ -83,8 +90,17 @@ public final class SqlRequests {
         if (waitingChars + text.length() > MOST_WAITING_CHARS) {
             reply.completeExceptionally(
                     new MillraceException(ErrorCode.OVERLOADED, "too much SQL is waiting", RETRY_AFTER_MS));
+        } else if (RuleSet.isIn(text)) {
+            waitingChars += text.length();
+            applications.run(
+                    caller,
+                    text,
+                    (statements, plan, outcome) ->
+                            compile(new Request(caller, text, statements, plan, number, outcome), true),
+                    () -> waitingChars -= text.length(),
+                    reply);
         } else {
-            compile(new Request(caller, text, number, reply), false);
+            compile(new Request(caller, text, text, null, number, reply), false);
         }
     }
 
@@ -124,7 +140,7 @@ public final class SqlRequests {
     /** Safe on any thread. Gives what is left to do on the loop. */
     private Runnable compileNow(Request request, long id, Known known, boolean viewIsFresh) {
         List<Statement> statements;
-        Definitions defined = new Definitions();
+        Definitions defined = new Definitions(request.plan());
         try {
             statements = SqlCompiler.compile(
                     request.text(), known::stream, known::results, known, whileThereIsRoom(request, defined));
@@ -250,7 +266,7 @@ public final class SqlRequests {
     }
 
     private static Submission.Definitions asSubmission(Request request, List<Definition> definitions) {
-        Bytes text = Bytes.of(request.text().getBytes(StandardCharsets.UTF_8));
+        Bytes text = Bytes.of(request.asked().getBytes(StandardCharsets.UTF_8));
         long digest = ~((long) text.checksum() << Integer.SIZE | text.length());
         return new Submission.Definitions(request.caller(), definitions, request.number(), digest);
     }

@@ -199,7 +199,7 @@ final class InputReader implements Subscriber {
         }
     }
 
-    /** Lines of the name's other lives may come first, and are passed over. */
+    /** Lines of the name's earlier lives may come first, and are passed over. */
     private void take(ResultLine line) {
         if (line instanceof ResultLine.Window window && isOurs(window.query())) {
             begin(window);
@@ -303,7 +303,7 @@ final class InputReader implements Subscriber {
     }
 
     private boolean isOurs(QueryInfo query) {
-        return query.startsAt() == life;
+        return query.startsAt() >= life;
     }
 
     private MemoryAccount.Share windowsShare() {

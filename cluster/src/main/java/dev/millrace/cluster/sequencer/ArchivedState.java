@@ -53,6 +53,7 @@ public final class ArchivedState {
                 old.series(),
                 old.filedAudit(),
                 old.view().time(),
-                null));
+                null,
+                old.settledAt()));
     }
 }

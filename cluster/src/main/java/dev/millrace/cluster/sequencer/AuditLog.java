@@ -244,6 +244,16 @@ public final class AuditLog {
             return new Deed(paused.paused() ? "pause_sink" : "resume_sink", paused.sink());
         } else if (change instanceof Change.SinkDropped dropped) {
             return new Deed("drop_sink", dropped.sink());
+        } else if (change instanceof Change.OwnerChanged gift
+                && gift.owner() != null
+                && gift.owner().wasGiven()) {
+            return new Deed(
+                    "change_owner",
+                    gift.queryKeys().get(0) + " to " + gift.owner().name());
+        } else if (change instanceof Change.TeamChanged team) {
+            return new Deed("change_team", team.user() + (team.joins() ? " joins " : " leaves ") + team.team());
+        } else if (change instanceof Change.QueriesLimited limit) {
+            return new Deed("limit_queries", limit.owner() + " to " + Objects.toString(limit.most(), "any number"));
         } else if (change instanceof Change.TokenChanged changed) {
             return new Deed(
                     changed.token().isLive() ? "create_token" : "revoke_token",

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.sequencer;
 
+import dev.millrace.cluster.view.ApplyPlan;
 import dev.millrace.cluster.view.Arrears;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.Change;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks one request's statements against the catalog and each other, without changing anything. */
 final class Draft {
@@ -47,10 +49,14 @@ final class Draft {
     private final TableDrafts tables;
     private final DerivedDrafts derived;
     private final SinkDrafts sinks;
+    private final OwnerDrafts owners;
+    private final Registry registry;
     private final boolean dropsOrphans;
     private final LateStarts lateStarts;
     /** How many more definitions belong to a statement that its guard has stopped. */
     private int skipping;
+
+    private @Nullable ApplyPlan plan;
 
     Draft(ClusterView view, Registry registry, long time) {
         catalog = view.catalog();
@@ -60,6 +66,8 @@ final class Draft {
         derived = new DerivedDrafts(view, streams, steps::add);
         queries = new QueryDrafts(view, registry, streams, derived, time, steps::add);
         sinks = new SinkDrafts(view, queries, steps::add);
+        owners = new OwnerDrafts(view, queries, steps::add);
+        this.registry = registry;
         lateStarts = new LateStarts(view);
         tables = new TableDrafts(view, streams, steps::add);
     }
@@ -102,6 +110,12 @@ final class Draft {
             results.add(sinks.create(sink.statement()));
         } else if (definition instanceof Definition.OfSinkOrder order) {
             results.add(sinks.order(order.statement()));
+        } else if (definition instanceof Definition.OfOwnership ownership) {
+            results.add(owners.add(ownership.statement()));
+        } else if (definition instanceof Definition.OfPlan planned) {
+            plan = planned.plan();
+            registry.requireStillSo(plan);
+            results.add(plan.report());
         } else if (definition instanceof Definition.OfRefusal refusal) {
             throw refusal.refused().toException();
         } else {
@@ -112,6 +126,18 @@ final class Draft {
 
     List<Step> steps() {
         return steps;
+    }
+
+    /** The last check of a whole request. A dry run that passes it is refused all the same. */
+    void conclude(Rights rights) {
+        rights.admitWhole();
+        if (plan != null && plan.isDryRun()) {
+            throw ApplyPlan.DRY_RUN_PASSED.toException();
+        }
+    }
+
+    boolean isOfApply() {
+        return plan != null;
     }
 
     List<StatementResult> results() {

@@ -282,8 +282,11 @@ public final class Instalments {
             return stream.statement().name().key();
         } else if (statement instanceof Definition.OfGuard guarded) {
             return guarded.guard().ofQuery() ? "" : guarded.guard().name().key();
-        } else if (statement instanceof Definition.OfSink || statement instanceof Definition.OfSinkOrder) {
-            // Other requests about sinks wait meanwhile, so these cannot come to be refused.
+        } else if (statement instanceof Definition.OfSink
+                || statement instanceof Definition.OfSinkOrder
+                || statement instanceof Definition.OfOwnership
+                || statement instanceof Definition.OfPlan) {
+            // Other requests of these kinds wait meanwhile, so these cannot come to be refused.
             return "";
         } else if (statement instanceof Definition.OfAlteration alteration) {
             return alteration.statement().name().key();

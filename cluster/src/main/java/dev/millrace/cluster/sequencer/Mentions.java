@@ -1,6 +1,7 @@
 package dev.millrace.cluster.sequencer;
 
 import dev.millrace.cluster.view.Definition;
+import dev.millrace.sql.Statement;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,6 +26,10 @@ final class Mentions {
         streamKeys.add(Instalments.streamKeyOf(statement));
         if (statement instanceof Definition.OfQuery query) {
             queryKeys.add(query.name().key());
+        } else if (statement instanceof Definition.OfOwnership ownership
+                && ownership.statement() instanceof Statement.ChangeOwner gift) {
+            queryKeys.add(gift.name().key());
+            guardsQueries = true;
         } else if (statement instanceof Definition.OfSink sink) {
             queryKeys.add(sink.statement().query().key());
             guardsQueries = true;

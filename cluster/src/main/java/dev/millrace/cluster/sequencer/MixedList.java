@@ -9,6 +9,7 @@ import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.TableInfo;
 import dev.millrace.records.Name;
+import dev.millrace.sql.Statement;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,6 +101,8 @@ final class MixedList {
         return leavesOthersAlone(definition)
                 || definition instanceof Definition.OfRows
                 || definition instanceof Definition.OfAlteration
+                || definition instanceof Definition.OfPlan
+                || definition instanceof Definition.OfOwnership
                 || definition instanceof Definition.OfAction
                 || definition instanceof Definition.OfSink
                 || definition instanceof Definition.OfSinkOrder;
@@ -132,7 +136,7 @@ final class MixedList {
     }
 
     /**
-     * If these can be applied in this order, so can the plan. Only a DROP STREAM could be refused for want of a lone drop. The chores fill
+     * If these can be applied in this order, so can the plan. Only a DROP STREAM, or an owner's limit, could need a lone drop. The chores fill
      * the list.
      */
     List<Definition> doubtful(Chores chores) {
@@ -140,7 +144,7 @@ final class MixedList {
         Consumer<Integer> add = place -> found.addAll(statementAt(place, definitions));
         chores.each(first, add);
         chores.each(namesakes, places -> places.forEach(add));
-        if (!last.isEmpty()) {
+        if (!last.isEmpty() || !view.owners().limits().isEmpty()) {
             chores.each(loneDrops, places -> places.forEach(add));
             chores.each(last, add);
         }
@@ -309,7 +313,7 @@ final class MixedList {
     private @Nullable Name plainNameOf(Definition main) {
         boolean isPlain = main instanceof Definition.OfQuery query
                 ? (spreadsReplacements || !query.replaces()) && !query.stream().isInternal()
-                : isDrop(main) || main instanceof Definition.OfPurge;
+                : isDrop(main) || main instanceof Definition.OfPurge || giftIn(main) != null;
         return isPlain ? namesIn(main).get(0) : null;
     }
 
@@ -328,6 +332,14 @@ final class MixedList {
         }
         return isDrop(definition) || definition instanceof Definition.OfPurge
                 ? List.of(DropList.nameIn(definition))
-                : List.of();
+                : Stream.ofNullable(giftIn(definition)).toList();
+    }
+
+    /** The query whose owner it changes, if any. */
+    private static @Nullable Name giftIn(Definition definition) {
+        return definition instanceof Definition.OfOwnership ownership
+                        && ownership.statement() instanceof Statement.ChangeOwner gift
+                ? gift.name()
+                : null;
     }
 }

@@ -13,19 +13,14 @@ import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.WindowClock;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.RegisteredQuery;
-import dev.millrace.engine.sharing.Exprs;
-import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
-import dev.millrace.records.Schema;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.Derivation;
-import dev.millrace.sql.plan.Expr;
-import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.ResultSchema;
 import dev.millrace.sql.plan.StoredPlan;
 import java.util.ArrayList;
@@ -74,6 +69,7 @@ final class QueryDrafts {
     private final Map<String, Integer> touchOrder = new HashMap<>();
     private final Map<Integer, Set<String>> touchedByStream = new HashMap<>();
     private final Set<String> purged = new HashSet<>();
+    private @Nullable Set<String> underCounters;
     private long nextId;
     private int liveCount;
     private int suspects;
@@ -106,7 +102,7 @@ final class QueryDrafts {
             throw Draft.refusal(ErrorCode.NAME_IN_USE, create.line(), what + " already exists with another definition");
         }
         if (existing != null && existing.isLive() && create.replaces() && isStopped(existing.life())) {
-            checkUnread(create);
+            checkUnread(create, "drop those first, and create them again");
             // It has no windows to hand over, so there is nothing to wait for.
             drop(create.name(), create.line());
             existing = find(create.name());
@@ -245,7 +241,8 @@ final class QueryDrafts {
             throw Draft.refusal(
                     ErrorCode.BAD_SQL, line, what + " has stopped; start it again first, with CREATE OR REPLACE");
         }
-        if (standing.newestDefinition().definition().id() != query.id()) {
+        QueryInfo newest = standing.newestDefinition().definition();
+        if (newest.id() != query.id() && !(view.follows(Edition.SEVENTH) && suitsReaders(query, newest))) {
             throw Draft.refusal(
                     ErrorCode.NAME_IN_USE,
                     line,
@@ -275,12 +272,27 @@ final class QueryDrafts {
         return gone;
     }
 
-    private void checkUnread(Definition.OfQuery replace) {
+    private void checkUnread(Definition.OfQuery replace, String remedy) {
         Draft.checkUnread(
-                replace.name(),
-                dropReadersOf(List.of(replace.name()), replace.line()),
-                replace.line(),
-                "drop those first, and create them again");
+                replace.name(), dropReadersOf(List.of(replace.name()), replace.line()), replace.line(), remedy);
+    }
+
+    private boolean isUnderCounter(Name query) {
+        underCounters = Objects.requireNonNullElseGet(underCounters, () -> Replacement.underCounters(view));
+        return underCounters.contains(query.key());
+    }
+
+    /** A reader is planned on the running definition, unless its own request has replaced that. */
+    private boolean suitsReaders(QueryInfo running, QueryInfo heir) {
+        int streamId = heir.registration().streamId();
+        return streamId < catalog.nextStreamId()
+                && Replacement.obstacleToReaders(
+                                running,
+                                heir.registration().storedPlan(),
+                                heir.columnNames(),
+                                catalog.stream(streamId),
+                                () -> heir.startsAt() < time)
+                        == null;
     }
 
     /** The new definition starts as an understudy, in place of any other. See {@link Succession} for the rest. */
@@ -289,25 +301,32 @@ final class QueryDrafts {
         if (isSame(existing.newestDefinition(), create, stream) && !isStopped(existing.newestDefinition())) {
             return existing.newestDefinition().definition();
         }
-        RegisteredQuery registered = existing.life().definition().registration();
-        if (registered.keepsLatestRows()
-                || registered.withPlan(create.encodedPlan()).keepsLatestRows()) {
-            throw Draft.refusal(
-                    ErrorCode.BAD_SQL,
-                    create.line(),
-                    "a query with DISTINCT ON cannot replace or be replaced; to start afresh, use DROP and CREATE");
+        Replacement replacement = new Replacement(existing.life().definition(), create, stream);
+        String unkept = replacement.obstacleToState(view.follows(Edition.THIRD));
+        if (unkept != null) {
+            throw Draft.refusal(ErrorCode.BAD_SQL, create.line(), unkept);
+        } else if (replacement.isOfAlarm()) {
+            return replaceRule(existing.life().definition(), create);
         }
-        if (registered.isAlarm() || registered.withPlan(create.encodedPlan()).isAlarm()) {
-            return replaceRule(existing.life().definition(), create, stream);
+        String changed =
+                view.follows(Edition.SEVENTH) && !derived.reading(create.name()).isEmpty()
+                        ? replacement.obstacleToReaders(() -> isUnderCounter(create.name()))
+                        : "anything";
+        if (changed != null) {
+            checkUnread(
+                    create, "a replacement cannot change " + changed + ", so drop those first, and create them again");
         }
-        checkUnread(create);
         end(existing.understudy());
         if (isSame(existing.life(), create, stream)) {
             touch(create.name().key(), new Standing(existing.life(), null));
             return existing.life().definition();
         }
         QueryInfo heir = define(create, stream, existing).asReplacement();
-        String obstacle = Succession.of(existing.life().definition(), heir).obstacle();
+        String obstacle = Succession.obstacle(
+                existing.life().definition(),
+                heir.clock(),
+                WindowGrid.of(heir.registration().plan()),
+                time);
         if (obstacle != null) {
             throw Draft.refusal(ErrorCode.BAD_SQL, create.line(), obstacle + "; use DROP and CREATE");
         }
@@ -317,47 +336,12 @@ final class QueryDrafts {
     }
 
     /** No understudy could rebuild an alarm's keys, so it keeps its registration. */
-    private QueryInfo replaceRule(QueryInfo alarm, Definition.OfQuery create, StreamInfo stream) {
-        RegisteredQuery registered = alarm.registration();
-        if (view.follows(Edition.THIRD)
-                && registered.streamId() == stream.id()
-                && namesOtherColumns(registered, stream.schema())) {
-            throw Draft.refusal(
-                    ErrorCode.BAD_SQL,
-                    create.line(),
-                    "an alarm that reads accepted_at cannot be replaced once its stream has gained a column; use DROP and CREATE");
-        }
-        if (!(registered.wholePlan() instanceof QueryPlan.Alarm before
-                && registered.withPlan(create.encodedPlan()).wholePlan() instanceof QueryPlan.Alarm after
-                && before.hasSameRowsAs(after)
-                && registered.storedPlan().hasFlavoursOf(StoredPlan.decode(create.encodedPlan()))
-                && registered.streamId() == stream.id()
-                && alarm.columnNames().equals(create.columnNames())
-                && alarm.retentionMs() == create.retentionMs())) {
-            throw Draft.refusal(
-                    ErrorCode.BAD_SQL,
-                    create.line(),
-                    "an alarm can be replaced only by one that differs in its conditions and hold times, and reads and gives the"
-                            + " same columns"
-                            + (stream.schema().isDerived()
-                                    ? ", and one on rows of results only if 0.4.0 or later created it"
-                                    : "")
-                            + "; to start afresh, use DROP and CREATE");
-        }
+    private QueryInfo replaceRule(QueryInfo alarm, Definition.OfQuery create) {
         touch(create.name().key(), new Standing(new Written<>(alarm, create.text()), null));
-        byte[] barePlan = StoredPlan.bare(after).encode();
+        byte[] barePlan =
+                StoredPlan.bare(StoredPlan.decode(create.encodedPlan()).plan()).encode();
         steps.accept(new Step(new Change.RuleReplaced(alarm.id(), time, barePlan), create.text()));
         return alarm;
-    }
-
-    /** A column that has been added since has the number that {@code accepted_at} has in the alarm's plan. */
-    private static boolean namesOtherColumns(RegisteredQuery alarm, Schema now) {
-        int width = now.widthAt(alarm.schemaVersion());
-        QueryPlan source = alarm.plan();
-        return alarm.schemaVersion() != now.version()
-                && Stream.concat(Stream.of(source.filter()), FoldShape.of(source).expressions().stream())
-                        .anyMatch(expr -> Exprs.hasLeaf(
-                                expr, leaf -> leaf instanceof Expr.Input input && input.index() >= width));
     }
 
     private boolean isStopped(Written<QueryInfo> query) {

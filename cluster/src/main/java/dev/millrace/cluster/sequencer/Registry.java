@@ -1,5 +1,6 @@
 package dev.millrace.cluster.sequencer;
 
+import dev.millrace.cluster.view.ApplyPlan;
 import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Charges;
@@ -7,6 +8,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.HeavyLane;
 import dev.millrace.cluster.view.Outcome;
+import dev.millrace.cluster.view.Owners;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Spells;
@@ -30,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -40,12 +43,15 @@ import org.jspecify.annotations.Nullable;
 final class Registry {
     record QueryText(long queryId, String text) {}
 
+    /** Only releases before 0.4.0 saved these here. */
+    record Ownership(String queryKey, String user) {}
+
     record Saved(
             long nextQueryId,
             List<Watermarks.Saved> watermarks,
             List<String> streamTexts,
             List<QueryText> queryTexts,
-            List<Owners.Ownership> owners) {}
+            List<Ownership> owners) {}
 
     private final ClusterView view;
 
@@ -55,7 +61,6 @@ final class Registry {
     private final Map<Long, QueryText> queryTexts = new LinkedHashMap<>();
     private final Map<Integer, Map<Lane, Integer>> liveQueriesByLane = new HashMap<>();
     private final HeavyQueries heavy = new HeavyQueries();
-    private final Owners owners = new Owners();
 
     /** By understudy's id, worked out when first needed. Never iterated. */
     private final Map<Long, Succession> successions = new HashMap<>();
@@ -63,6 +68,9 @@ final class Registry {
     private final Watermarks watermarks;
     private long nextQueryId;
     private long textBytes;
+
+    /** When an APPLY or an instalment last changed anything. A plan from before then may rest on half of a request. */
+    private long settledAt;
 
     Registry(ClusterView view) {
         this.view = view;
@@ -78,65 +86,101 @@ final class Registry {
         return mask;
     }
 
-    /** Applies all the statements or none. {@code make} applies a change to the view and puts it in the tick. */
-    Outcome define(Caller caller, List<Definition> statements, long time, long roomBytes, Consumer<Change> make) {
+    /**
+     * Applies all the statements or none. {@code make} applies a change to the view and puts it in the tick.
+     *
+     * @param isInstalment if so, the whole request has been checked against the limits, which a part may pass for a moment
+     */
+    Outcome define(
+            Caller caller,
+            List<Definition> statements,
+            long time,
+            long roomBytes,
+            boolean isInstalment,
+            Consumer<Change> make) {
         Draft draft = new Draft(view, this, time);
+        Rights rights;
         try {
-            statements.forEach(draft::add);
-            CatalogRoom.require(draft.steps(), view.catalog(), this, roomBytes);
-            owners.admit(caller, draft.steps().stream().map(Draft.Step::change).toList(), view);
+            rights = judge(caller, statements, draft, roomBytes, isInstalment);
         } catch (MillraceException refusal) {
             return new Outcome.Refused(refusal.code(), refusal.getMessage());
         }
         draft.steps().forEach(step -> enact(step.change(), step.text(), make));
-        return new Outcome.Defined(draft.results());
-    }
-
-    /** Null if {@link #define} would apply them, for any caller who may define. They must only add things. */
-    Outcome.@Nullable Refused check(List<Definition> statements, long time, long roomBytes) {
-        try {
-            Draft draft = new Draft(view, this, time);
-            statements.forEach(draft::add);
-            CatalogRoom.require(draft.steps(), view.catalog(), this, roomBytes);
-            return null;
-        } catch (MillraceException refusal) {
-            return new Outcome.Refused(refusal.code(), refusal.getMessage());
+        // Earlier ticks named no owners, and must be made again as they were.
+        rights.consequences().forEach(view.follows(Edition.SEVENTH) ? make : view::apply);
+        if ((isInstalment || draft.isOfApply()) && !draft.steps().isEmpty()) {
+            settledAt = time;
         }
+        return new Outcome.Defined(draft.results());
     }
 
     /** Null if {@link #define} would apply a {@link DropList} for its caller. */
     Outcome.@Nullable Refused checkDrops(Submission.Definitions request, long time) {
         Chores chores = new Chores();
-        List<Definition> doubtful =
-                DropList.doubtful(request, view, name -> owners.allow(request.caller(), name), chores);
+        List<Definition> doubtful = DropList.doubtful(request, view, name -> mayChange(request.caller(), name), chores);
         chores.doAll();
-        return checkFor(request.caller(), doubtful, time, CatalogRoom.UNLIMITED);
+        return check(request.caller(), doubtful, time, CatalogRoom.UNLIMITED);
     }
 
     /** The {@link MixedList#plan}, or null if the request must be applied, or refused, in one tick. */
     long @Nullable [] planOf(Submission.Definitions request, long time, long roomBytes) {
-        MixedList list = MixedList.of(request, view, name -> owners.allow(request.caller(), name));
+        MixedList list = MixedList.of(request, view, name -> mayChange(request.caller(), name));
         if (list == null) {
             return null;
         }
         Chores chores = new Chores();
         List<Definition> doubtful = list.doubtful(chores);
         chores.doAll();
-        return checkFor(request.caller(), doubtful, time, roomBytes) == null ? list.plan() : null;
+        return check(request.caller(), doubtful, time, roomBytes) == null ? list.plan() : null;
     }
 
-    private Outcome.@Nullable Refused checkFor(Caller caller, List<Definition> statements, long time, long roomBytes) {
+    /** Null if {@link #define} would apply them. */
+    Outcome.@Nullable Refused check(Caller caller, List<Definition> statements, long time, long roomBytes) {
         try {
-            Draft draft = new Draft(view, this, time);
-            statements.forEach(draft::add);
-            CatalogRoom.require(draft.steps(), view.catalog(), this, roomBytes);
-            Owners trial = new Owners();
-            trial.restore(owners.snapshot());
-            trial.admit(caller, draft.steps().stream().map(Draft.Step::change).toList(), view);
+            judge(caller, statements, new Draft(view, this, time), roomBytes, false);
             return null;
         } catch (MillraceException refusal) {
             return new Outcome.Refused(refusal.code(), refusal.getMessage());
         }
+    }
+
+    private Rights judge(
+            Caller caller, List<Definition> statements, Draft draft, long roomBytes, boolean isInstalment) {
+        statements.forEach(draft::add);
+        CatalogRoom.require(draft.steps(), view.catalog(), this, isInstalment ? CatalogRoom.UNLIMITED : roomBytes);
+        Rights rights = new Rights(caller, view);
+        rights.admit(draft.steps().stream().map(Draft.Step::change).toList());
+        if (!isInstalment) {
+            draft.conclude(rights);
+        }
+        return rights;
+    }
+
+    boolean mayChange(Caller caller, Name query) {
+        return view.owners().actsFor(caller, view.owners().of(query.key()));
+    }
+
+    /** Any other change since the plan was made is to something that it leaves alone, and so may as well have followed it. */
+    void requireStillSo(ApplyPlan plan) {
+        if (settledAt > plan.readAt()
+                || plan.items().stream()
+                        .anyMatch(item -> item.found() != null && !item.found().equals(found(item.name())))) {
+            throw ApplyPlan.OUTDATED.toException();
+        }
+    }
+
+    private ApplyPlan.Found found(Name name) {
+        return newestDefinition(name)
+                .map(query -> ApplyPlan.Found.of(query, queryText(query.id()), view.owners()))
+                .orElse(ApplyPlan.Found.NOTHING);
+    }
+
+    long settledAt() {
+        return settledAt;
+    }
+
+    void restoreSettledAt(long time) {
+        settledAt = time;
     }
 
     /** Moves a query from its fork back to a founding shard. */
@@ -208,10 +252,6 @@ final class Registry {
         }
     }
 
-    Owners owners() {
-        return owners;
-    }
-
     Watermarks watermarks() {
         return watermarks;
     }
@@ -247,13 +287,17 @@ final class Registry {
             StreamInfo stream = view.catalog().stream(subject.name());
             return stream == null ? "" : streamText(stream.id());
         }
-        return Stream.concat(
-                        view.catalog().lives(subject.name()).stream(),
-                        Stream.ofNullable(view.catalog().understudy(subject.name())))
-                .filter(view.catalog()::isNewestDefinition)
-                .findAny()
+        return newestDefinition(subject.name())
                 .map(query -> queryText(query.id()))
                 .orElse("");
+    }
+
+    private Optional<QueryInfo> newestDefinition(Name name) {
+        return Stream.concat(
+                        view.catalog().lives(name).stream(),
+                        Stream.ofNullable(view.catalog().understudy(name)))
+                .filter(view.catalog()::isNewestDefinition)
+                .findAny();
     }
 
     Saved snapshot() {
@@ -264,7 +308,7 @@ final class Registry {
                         .map(stream -> streamText(stream.id()))
                         .toList(),
                 List.copyOf(queryTexts.values()),
-                owners.snapshot());
+                List.of());
     }
 
     /** Call after the view has been restored. */
@@ -278,7 +322,9 @@ final class Registry {
         Iterator<String> texts = saved.streamTexts().iterator();
         view.catalog().streams().forEach(stream -> putStreamText(stream.id(), texts.next()));
         saved.queryTexts().forEach(this::addQuery);
-        owners.restore(saved.owners());
+        saved.owners()
+                .forEach(old -> view.apply(
+                        new Change.OwnerChanged(new Owners.Owner(old.user(), false), List.of(old.queryKey()))));
         nextQueryId = saved.nextQueryId();
         watermarks.restore(saved.watermarks());
     }

@@ -59,7 +59,8 @@ public final class SequencerState {
             @Appended SeriesRule.@Nullable Saved series,
             @Appended List<FiledPages.Place> filedAudit,
             @Appended long committedTime,
-            @Appended Gathering.@Nullable Saved gathering) {
+            @Appended Gathering.@Nullable Saved gathering,
+            @Appended long settledAt) {
         static final Codec<Saved> CODEC = Codec.of(Saved.class);
     }
 
@@ -257,7 +258,8 @@ public final class SequencerState {
                 conditions.series().snapshot(),
                 audit.filed().snapshot(),
                 lossRule.committedTime(),
-                gathering.snapshot());
+                gathering.snapshot(),
+                registry.settledAt());
     }
 
     void restore(Saved saved) {
@@ -266,6 +268,7 @@ public final class SequencerState {
         producers.restore(saved.producers(), saved.replies());
         conditions.restore(saved.conditions());
         registry.restore(saved.registry());
+        registry.restoreSettledAt(saved.settledAt());
         registry.watermarks().restoreLearnt(saved.learnt());
         derived.restore();
         keeper.restore(saved.ticks());
@@ -333,7 +336,7 @@ public final class SequencerState {
         instalments.goOn(
                 view.time(),
                 view.catalog(),
-                (request, statements) -> define(request, statements, CatalogRoom.UNLIMITED),
+                (request, statements) -> define(request, statements, true),
                 (envelope, outcome) -> receipts.add(
                         receipt(envelope, remembered((Submission.Definitions) envelope.submission(), outcome))));
     }
@@ -354,7 +357,7 @@ public final class SequencerState {
             Outcome earlier = earlierOutcomeOf(definitions);
             return earlier != null
                     ? earlier
-                    : remembered(definitions, define(definitions, definitions.statements(), roomBytes));
+                    : remembered(definitions, define(definitions, definitions.statements(), false));
         } else if (submission instanceof Submission.SetStanding set) {
             return audited(set.caller(), () -> membership.setStanding(set));
         } else if (submission instanceof Submission.Drain drain) {
@@ -430,10 +433,10 @@ public final class SequencerState {
         return outcome;
     }
 
-    private Outcome define(Submission.Definitions request, List<Definition> statements, long limitBytes) {
+    private Outcome define(Submission.Definitions request, List<Definition> statements, boolean isInstalment) {
         return audited(
                 request.caller(),
-                () -> registry.define(request.caller(), statements, view.time(), limitBytes, this::make));
+                () -> registry.define(request.caller(), statements, view.time(), roomBytes, isInstalment, this::make));
     }
 
     /** Null if the outcome is still to come. */
@@ -478,7 +481,7 @@ public final class SequencerState {
         List<Definition> statements = Instalments.areIn(request) ? Instalments.allOf(request) : List.of();
         Outcome.Refused refused = DropList.isLong(request)
                 ? registry.checkDrops(request, view.time())
-                : registry.check(statements, view.time(), roomBytes);
+                : registry.check(request.caller(), statements, view.time(), roomBytes);
         if (refused != null) {
             return remembered(request, refused);
         }
@@ -589,8 +592,12 @@ public final class SequencerState {
         view.apply(change);
         changes.add(change);
         conditions.series().onChange(change, view);
-        if (change instanceof Change.NewRules) {
+        if (change instanceof Change.NewRules rules) {
             derived.restore();
+            if (rules.edition() == Edition.SEVENTH) {
+                // Until now only the voters have known the owners.
+                view.owners().toChanges().forEach(this::make);
+            }
         } else if (change instanceof Change.StreamsForgotten forgotten) {
             Arrays.stream(forgotten.streamIds())
                     .filter(id -> view.catalog().stream(id).schema().watermark() == null)

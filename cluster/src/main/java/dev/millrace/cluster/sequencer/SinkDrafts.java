@@ -87,13 +87,9 @@ final class SinkDrafts {
         return names.isEmpty() ? null : "these sinks now wait for a new query of the same name: " + names;
     }
 
-    /** A new address or secret takes over the old one's position. What a listing shows of a sink repeats it. */
+    /** A new address or secret takes over the old one's position. */
     private Sink replace(Sink existing, Statement.CreateSink create) {
-        boolean sendsTheSame = existing.query().key().equals(create.query().key())
-                && existing.target().format() == create.target().format();
-        if (sendsTheSame
-                && List.of(existing.target(), existing.target().withoutSecrets())
-                        .contains(create.target())) {
+        if (existing.isRepeatedBy(create)) {
             return existing;
         } else if (!create.replaces()) {
             throw Draft.refusal(
@@ -101,7 +97,7 @@ final class SinkDrafts {
                     create.line(),
                     "sink " + create.name().written() + " already exists with another definition");
         }
-        return sendsTheSame ? existing.withTarget(create.target()) : begin(create);
+        return existing.sendsTheSameAs(create) ? existing.withTarget(create.target()) : begin(create);
     }
 
     private Sink begin(Statement.CreateSink create) {

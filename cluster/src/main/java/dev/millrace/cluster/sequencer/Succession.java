@@ -89,13 +89,13 @@ record Succession(WindowGrid leaving, WindowGrid coming, QueryInfo query, QueryI
     }
 
     /** Why it would not be due in any reasonable time, if so. */
-    @Nullable
-    String obstacle() {
-        if (!query.clock().unheld().equals(understudy.clock().unheld())) {
+    static @Nullable String obstacle(QueryInfo query, WindowClock clock, WindowGrid coming, long now) {
+        WindowGrid leaving = gridOf(query);
+        if (!query.clock().unheld().equals(clock.unheld())) {
             return "the old and new windows are on different clocks";
         }
         long common = Cadence.commonGrain(leaving.slideMs(), coming.slideMs());
-        long now = understudy.startsAt();
+
         // Summer time may take the ends of one grid off the other's for half of the year.
         boolean meet = LongStream.of(now, now + 182 * DAY_MS)
                 .allMatch(time -> (leaving.firstEndAfter(time) - coming.firstEndAfter(time)) % common == 0);

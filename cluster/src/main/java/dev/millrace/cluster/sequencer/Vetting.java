@@ -79,6 +79,6 @@ final class Vetting {
     }
 
     private boolean isAllowed(Name query) {
-        return registry.owners().allow(request.caller(), query);
+        return registry.mayChange(request.caller(), query);
     }
 }

@@ -89,7 +89,10 @@ public sealed interface Change
                 Change.SinkDropped,
                 Change.SinkPaused,
                 Change.SinkMoved,
-                Change.SinkFailed {
+                Change.SinkFailed,
+                Change.OwnerChanged,
+                Change.TeamChanged,
+                Change.QueriesLimited {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -136,6 +139,13 @@ public sealed interface Change
 
     /** This tick came over a second after the one before. Only holds and their marks come before it. */
     record TimeSkipped(Gap gap) implements Change {}
+
+    /** The owner is null for names whose queries have been dropped. */
+    record OwnerChanged(Owners.@Nullable Owner owner, List<String> queryKeys) implements Change {}
+
+    record TeamChanged(String team, String user, boolean joins) implements Change {}
+
+    record QueriesLimited(String owner, @Nullable Integer most) implements Change {}
 
     /** Adds the token, or replaces the one with its name. */
     record TokenChanged(Token token) implements Change {}

@@ -47,13 +47,14 @@ public final class ClusterView {
     private final Shortfalls shortfalls = new Shortfalls(this);
     private final ReducerPlans reducers = new ReducerPlans(this);
     private final Sinks sinks = new Sinks(this);
+    private final Owners owners = new Owners();
 
     /**
      * Changes are applied, and snapshots are written, in this order. So a part may read those before it, and a snapshot's accepted
      * loss does not touch the tables that were dropped since.
      */
     private final List<ViewPart> parts =
-            List.of(log, pace, losses, members, definitions, shards, times, shortfalls, reducers, sinks);
+            List.of(log, pace, losses, members, definitions, shards, times, shortfalls, reducers, sinks, owners);
 
     private final Cases<Change> changes = Cases.of(Change.class, cases -> {
         LAYOUT.forEach(kind -> cases.on(kind, change -> onLayoutChanged()));
@@ -116,6 +117,10 @@ public final class ClusterView {
 
     public Sinks sinks() {
         return sinks;
+    }
+
+    public Owners owners() {
+        return owners;
     }
 
     public Tokens tokens() {

@@ -28,7 +28,9 @@ public sealed interface Definition
                 Definition.OfAction,
                 Definition.OfSink,
                 Definition.OfSinkOrder,
-                Definition.OfPiece {
+                Definition.OfPiece,
+                Definition.OfOwnership,
+                Definition.OfPlan {
     static int checksumOf(Schema schema) {
         return Codec.of(Schema.class).encode(schema).checksum();
     }
@@ -68,6 +70,11 @@ public sealed interface Definition
                     replaces);
         }
     }
+
+    record OfOwnership(Statement.Ownership statement) implements Definition {}
+
+    /** It is the first of its request. */
+    record OfPlan(ApplyPlan plan) implements Definition {}
 
     record OfDrop(Statement.DropQuery statement) implements Definition {}
 

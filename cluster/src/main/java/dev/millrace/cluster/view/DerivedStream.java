@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where a derived stream's rows come from, and how far they have come.
  *
- * @param lives the {@link QueryInfo#startsAt} of each input, which tells it from other queries under its name
+ * @param lives the {@link QueryInfo#startsAt} of each input, which tells it from earlier queries under its name. A later one has replaced it, since a DROP takes the stream too
  * @param completeFrom a window that starts before this holds a partial window of an input, or lacks one
  * @param depth how many layers of queries lie under its readers
  */
@@ -39,7 +39,7 @@ public record DerivedStream(int streamId, Derivation plan, long[] lives, long co
     /** All of the input's that the catalog has, oldest first. */
     List<QueryInfo> registrations(int input, Catalog catalog) {
         return catalog.lives(plan.inputs().get(input).query()).stream()
-                .filter(life -> life.startsAt() == lives[input])
+                .filter(life -> life.startsAt() >= lives[input])
                 .toList();
     }
 }

@@ -43,7 +43,9 @@ public final class DerivedStreams {
                 ? List.of()
                 : IntStream.range(0, stream.lives().length)
                         .boxed()
-                        .flatMap(input -> stream.registrations(input, catalog).stream())
+                        .flatMap(input -> stream.registrations(input, catalog).stream()
+                                .filter(life -> life.startsAt() == stream.lives()[input]
+                                        || life.startsAt() < catalog.worksUntil(query)))
                         .toList();
     }
 
@@ -71,7 +73,7 @@ public final class DerivedStreams {
             DerivedStream.State state = state(stream.streamId());
             for (int input = 0; input < stream.lives().length; input++) {
                 if (state.failure() == null
-                        && stream.lives()[input] == query.startsAt()
+                        && stream.lives()[input] <= query.startsAt()
                         && stream.plan()
                                 .inputs()
                                 .get(input)

@@ -37,6 +37,7 @@ public enum Relief {
                             view.purges().through(life.id()) < Math.min(life.endsAt(), view.time() - PURGED_LATELY_MS));
         } else if (statement instanceof Definition.OfAction
                 || statement instanceof Definition.OfSinkOrder
+                || statement instanceof Definition.OfPlan
                 || statement instanceof Definition.OfRefusal) {
             frees = false;
         } else {

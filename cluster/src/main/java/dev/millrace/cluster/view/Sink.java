@@ -1,7 +1,9 @@
 package dev.millrace.cluster.view;
 
 import dev.millrace.records.Name;
+import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.SinkTarget;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +58,18 @@ public record Sink(
 
     public boolean givesAlerts() {
         return target.format() == SinkTarget.Format.ALERTMANAGER;
+    }
+
+    /** Whether it sends the same lines, wherever to. */
+    public boolean sendsTheSameAs(Statement.CreateSink create) {
+        return query.key().equals(create.query().key())
+                && target.format() == create.target().format();
+    }
+
+    /** What a listing shows of a sink repeats it too. */
+    public boolean isRepeatedBy(Statement.CreateSink create) {
+        return sendsTheSameAs(create)
+                && List.of(target, target.withoutSecrets()).contains(create.target());
     }
 
     public Sink withPaused(boolean isPaused) {

@@ -25,9 +25,12 @@ public final class Spread {
         }
     }
 
+    /** Readers of one stream have the same inputs, unless one had ended before an input was replaced. */
+    private record Reading(int streamId, long until) {}
+
     private final ClusterView view;
     private final Function<QueryInfo, @Nullable Gap> lacking;
-    private final Map<Integer, Optional<Hit>> byStream = new HashMap<>();
+    private final Map<Reading, Optional<Hit>> byReading = new HashMap<>();
 
     /** @param lacking the stamps of the rows that a query itself lacks, if any */
     public Spread(ClusterView view, Function<QueryInfo, @Nullable Gap> lacking) {
@@ -49,14 +52,15 @@ public final class Spread {
 
     /** What the query lacks through its inputs. */
     public @Nullable Hit under(QueryInfo query) {
-        int streamId = query.registration().streamId();
-        Optional<Hit> known = byStream.get(streamId);
+        Reading reading =
+                new Reading(query.registration().streamId(), view.catalog().worksUntil(query));
+        Optional<Hit> known = byReading.get(reading);
         if (known == null) {
             known = view.derived().inputsOf(query, view.catalog()).stream()
                     .map(this::inResultsOf)
                     .filter(Objects::nonNull)
                     .reduce(Hit::joinedWith);
-            byStream.put(streamId, known);
+            byReading.put(reading, known);
         }
         return known.orElse(null);
     }

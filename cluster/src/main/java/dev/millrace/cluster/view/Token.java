@@ -2,6 +2,7 @@ package dev.millrace.cluster.view;
 
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.Name;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -25,14 +26,11 @@ public record Token(
         boolean isFirst,
         long createdAt,
         @Nullable Long revokedAt) {
-    private static final Pattern NAME = Pattern.compile("\\w[\\w.@-]{0,63}");
     private static final Pattern HASH = Pattern.compile("[0-9a-f]{64}");
 
     /** A token to ask the sequencer for. Throws {@link MillraceException} if any part is malformed. */
     public static Token wanted(String name, String user, List<Role> roles, String hash) {
-        require(
-                NAME.matcher(name).matches() && NAME.matcher(user).matches(),
-                "the name of a token or user is 1 to 64 letters, digits and _ . @ -, and starts with none of . @ -");
+        require(Name.isOfUser(name) && Name.isOfUser(user), "the name of a token or user is " + Name.USER_RULE);
         require(!roles.isEmpty(), "a token needs at least one role");
         require(HASH.matcher(hash).matches(), "a token's SHA-256 is 64 lower-case hex digits");
         return new Token(name, user, List.copyOf(EnumSet.copyOf(roles)), hash, false, 0, null);

@@ -150,7 +150,7 @@ final class Commands {
         int inserted = Outline.insertedRows(text);
         String tag = switch (outline.keyword(0)) {
             case "INSERT", "UPSERT" -> "INSERT 0 " + inserted;
-            case "UPDATE", "DELETE" -> outline.keyword(0);
+            case "UPDATE", "DELETE", "APPLY" -> outline.keyword(0);
             default ->
                 outline.keyword(0) + " " + outline.keyword(outline.keyword(1).equals("OR") ? 3 : 1);
         };

@@ -7,6 +7,7 @@ import dev.millrace.server.postgres.read.Context;
 import dev.millrace.server.postgres.read.Interruption;
 import dev.millrace.server.postgres.read.MemoryBudget;
 import dev.millrace.server.postgres.wire.SqlState;
+import dev.millrace.sql.syntax.RuleSet;
 import dev.millrace.sql.syntax.SqlErrors;
 import java.util.ArrayList;
 import java.util.List;
@@ -166,7 +167,11 @@ final class Transaction {
     }
 
     private void tell(StatementResult result) {
-        if (result.notice() != null) {
+        if (result.listing() != null) {
+            // Only an APPLY has one here.
+            result.listing().rows().forEach(row -> context.notices().accept(RuleSet.lineOf(row)));
+            context.notices().accept(String.valueOf(result.notice()));
+        } else if (result.notice() != null) {
             context.notices().accept(result.name() + ": " + result.notice());
         }
         if (result.droppedQueries() != null && !result.droppedQueries().isEmpty()) {

@@ -2,6 +2,7 @@ package dev.millrace.simulator.check;
 
 import dev.millrace.simulator.history.Layer;
 import dev.millrace.simulator.history.Logged;
+import dev.millrace.simulator.history.Revisions;
 import dev.millrace.simulator.history.StreamSpec;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ final class SerialLayers {
     }
 
     private final Reference reference;
+    private final Revisions revisions;
     private final long startsAt;
 
     /** The ends of the input's windows that hold a step which is not plainly use. */
@@ -44,13 +46,22 @@ final class SerialLayers {
     /** Those that hold a rise which took long. Every tree has a filter at its foot, so the key may have been left out meanwhile. */
     final NavigableSet<Long> longSteps = new TreeSet<>();
 
-    SerialLayers(Reference reference, long startsAt) {
+    SerialLayers(Reference reference, Revisions revisions, long startsAt) {
+        this.revisions = revisions;
         this.reference = reference;
         this.startsAt = startsAt;
     }
 
     /** The rows of each window that has any, by its end. */
     NavigableMap<Long, List<Tally>> run(Layer layer) {
+        NavigableMap<Long, List<Tally>> out = runUnrevised(layer);
+        out.replaceAll((end, rows) -> rows.stream()
+                .map(row -> new Tally(row.k, row.n, row.ids + revisions.at(layer.name(), end)))
+                .toList());
+        return out;
+    }
+
+    private NavigableMap<Long, List<Tally>> runUnrevised(Layer layer) {
         List<NavigableMap<Long, List<Tally>>> inputs =
                 layer.inputs().stream().map(this::run).toList();
         NavigableMap<Long, List<Tally>> out = new TreeMap<>();

@@ -31,7 +31,7 @@ final class Stacked implements Promise {
     public void check(History history, Reference reference) {
         for (History.Layered query : history.layered) {
             require(query.heard().refusals.isEmpty(), () -> "results were withheld: " + query.heard().refusals);
-            check(query, history, new SerialLayers(reference, query.treeStartsAt()));
+            check(query, history, new SerialLayers(reference, history.revisions, query.treeStartsAt()));
         }
     }
 

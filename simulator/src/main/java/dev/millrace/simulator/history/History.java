@@ -79,6 +79,7 @@ public final class History {
     public long sinksAwaitedThrough;
 
     public final List<Layered> layered = new ArrayList<>();
+    public final Revisions revisions = new Revisions();
     public final Set<String> purgedInputs = new HashSet<>();
     public final Set<String> droppedReaders = new HashSet<>();
     public final List<ResultLine.Raised> raisedOverResults = new ArrayList<>();

@@ -65,6 +65,18 @@ public record Layer(
         return "CREATE OR REPLACE QUERY " + name + " AS /* again */ " + select();
     }
 
+    /** Whether it can be replaced. After an ALTER STREAM the text of a subquery would mean another input. */
+    public boolean hasNoSubqueries() {
+        return kind != Kind.UNION && inputs.stream().allMatch(input -> input.name != null);
+    }
+
+    /** A replacement that adds the number of its revision to each row's ids. */
+    public String revise(int revision) {
+        return "CREATE OR REPLACE QUERY " + name + " AS "
+                + select().replace("SELECT *", "SELECT k, n, ids AS ids")
+                        .replace(" AS ids", " + " + revision + " AS ids");
+    }
+
     public List<Layer> named() {
         return Stream.concat(
                         inputs.stream().flatMap(input -> input.named().stream()),

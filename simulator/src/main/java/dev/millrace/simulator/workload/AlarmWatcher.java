@@ -84,6 +84,7 @@ final class AlarmWatcher {
         for (Change change : tick.changes()) {
             history.shardEvents.take(change);
             history.alarmOrders.take(change);
+            history.revisions.take(change);
             if (change instanceof Change.ShardSplit split) {
                 history.forks.add(split.child());
                 fleet.note(split.child().shard() + " is split off "

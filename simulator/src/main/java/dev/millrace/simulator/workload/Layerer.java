@@ -6,8 +6,10 @@ import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.history.Layer;
 import dev.millrace.simulator.history.StreamSpec;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
@@ -25,6 +27,7 @@ final class Layerer {
     private final Set<String> read = new HashSet<>();
 
     private final Set<String> spoilt = new HashSet<>();
+    private final Map<String, Integer> revisions = new HashMap<>();
     private int added;
     private int layers;
 
@@ -81,7 +84,10 @@ final class Layerer {
         if (Layer.Kind.READABLE.contains(top.layer().kind()) && !hasSubqueries && dice.chance(0.8)) {
             spoilt.add(name);
             definer.define(name, top.layer().replace(), reply -> {});
-        } else if (top.startsAt() == top.treeStartsAt() && !lowest.equals(top.layer()) && dice.chance(0.5)) {
+        } else if (top.startsAt() == top.treeStartsAt()
+                && !lowest.equals(top.layer())
+                && top.layer().named().stream().map(Layerer::nameOf).noneMatch(revisions::containsKey)
+                && dice.chance(0.5)) {
             spoilt.add(name);
             history.purgedInputs.add(nameOf(lowest));
             definer.define(name, "PURGE QUERY " + nameOf(lowest), reply -> {});
@@ -90,6 +96,25 @@ final class Layerer {
             history.droppedReaders.add(name);
             definer.define(name, "DROP QUERY " + name, reply -> {});
         }
+    }
+
+    /** Replaces a query that others read with one that gives other values, by itself or in an APPLY that also changes its owner. */
+    void reviseOne() {
+        List<Layer> inputs = history.layered.stream()
+                .map(History.Layered::layer)
+                .filter(top -> top.named().stream().map(Layerer::nameOf).noneMatch(history.purgedInputs::contains))
+                .flatMap(top -> top.named().stream().filter(input -> !input.equals(top)))
+                .filter(input -> input.hasNoSubqueries() && !definer.isBusyWith(nameOf(input)))
+                .toList();
+        if (inputs.isEmpty() || !history.stops.isEmpty()) {
+            return;
+        }
+        Layer input = dice.oneOf(inputs);
+        String name = nameOf(input);
+        history.revisions.expect(name);
+        int revision = revisions.merge(name, 1, Integer::sum);
+        String head = dice.chance(0.5) ? "APPLY; ALTER QUERY " + name + " OWNER TO team" + revision % 3 + "; " : "";
+        definer.define(name, head + input.revise(revision), reply -> {});
     }
 
     List<String> behind(long time) {

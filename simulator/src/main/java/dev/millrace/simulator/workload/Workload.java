@@ -20,6 +20,9 @@ public final class Workload {
     /** Only seeds from this on draw sinks and alarms ON RAISED, so that the earlier ones stay the runs that they were chosen for. */
     public static final long FIRST_WIDER_SEED = 1_000_000;
 
+    /** Only seeds from this on replace queries that others read. */
+    public static final long FIRST_REVISING_SEED = 5_000_000;
+
     private final Fleet fleet;
     private final World world;
     private final Dice dice;
@@ -198,6 +201,10 @@ public final class Workload {
             repeat(dice.anyScale(1000, 8000), () -> changingQueries, counter::addOne);
             sinks.troubleReceiversWhile(() -> changingQueries);
             repeat(dice.anyScale(300, 4000), () -> changingQueries, () -> sinks.changeOne(lastingNames));
+        }
+        if (world.seed() >= FIRST_REVISING_SEED) {
+            repeat(dice.anyScale(500, 4000), () -> changingQueries, layerer::addOne);
+            repeat(dice.anyScale(300, 4000), () -> changingQueries, layerer::reviseOne);
         }
     }
 

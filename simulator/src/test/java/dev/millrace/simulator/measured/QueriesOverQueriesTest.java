@@ -107,7 +107,8 @@ final class QueriesOverQueriesTest {
         Desk desk = new Desk(TWO_LAYERS + "; CREATE ALARM high ON (SELECT * FROM tens) RAISE WHEN kw > 5");
         assertThatThrownBy(() -> desk.sql("DROP QUERY seconds"))
                 .hasMessageContaining("seconds is read by query tens and 1 more");
-        assertThatThrownBy(() -> desk.sql("CREATE OR REPLACE QUERY seconds AS " + SECONDS + " HAVING kw > 0"))
+        assertThatThrownBy(
+                        () -> desk.sql("CREATE OR REPLACE QUERY seconds AS " + SECONDS.replace(" AS kw", " AS other")))
                 .hasMessageContaining("is read by query tens");
         assertThatThrownBy(() -> desk.sql("DROP STREAM s")).hasMessageContaining("is read by query seconds and 2 more");
         assertThat(desk.sql("DROP QUERY seconds CASCADE").get(0).droppedQueries())
@@ -163,7 +164,7 @@ final class QueriesOverQueriesTest {
                         tens -> assertThat(tens).startsWith("its input seconds has stopped: one step of it takes"),
                         high -> assertThat(high)
                                 .startsWith("its subquery has stopped: its input tens has stopped: its input seconds"));
-        assertThat(rows(desk, "SHOW QUERIES")).hasSize(3).allMatch(row -> row.get(row.size() - 1) != null);
+        assertThat(rows(desk, "SHOW QUERIES")).hasSize(3).allMatch(row -> row.get(11) != null);
 
         assertThatThrownBy(() -> desk.sql("CREATE OR REPLACE QUERY tens AS " + TENS.formatted("seconds")))
                 .hasMessageContaining("seconds has stopped");

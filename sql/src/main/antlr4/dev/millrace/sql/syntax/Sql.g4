@@ -19,9 +19,19 @@ statement
     | CREATE (OR REPLACE)? SINK ifAbsent? sink=name FROM query=name settings EOF # createSink
     | verb=DROP SINK ifPresent? name EOF                                  # orderSink
     | ALTER SINK name verb=(PAUSE | RESUME) EOF                           # orderSink
+    | ownership EOF                                                       # alterOwnership
+    | APPLY name* EOF                                                     # apply
     | write settings* EOF                                                 # writeRows
     | inquiry EOF                                                         # ask
     ;
+
+ownership
+    : ALTER (QUERY | ALARM) query=name OWNER TO owner=name                # changeOwner
+    | ALTER (TEAM | ROLE) team=name (ADD | DROP) USER user=name           # changeTeam
+    | ALTER (TEAM | ROLE | USER) owner=name SET ('(' quota ')' | quota)   # limitOwner
+    ;
+
+quota : name '=' (INTEGER | NULL) ;
 
 // A SELECT that is answered once, from a query's results or a table. It is no statement of a request.
 wholeRead : read EOF ;
@@ -188,6 +198,7 @@ branch : WHEN when=condition THEN then=condition ;
 name
     : IDENTIFIER | QUOTED_NAME
     | ACKNOWLEDGE | SHELVE | PAUSE | RESUME | SINK
+    | APPLY | OWNER | ROLE | TEAM | TO | USER
     | ALARM | CLEAR | EXPECTING | FOR | ON | PER | RAISE | REPORT | SILENT | TIMED
     | BY | CAST | CREATE | DESCRIPTOR | DROP | END | ESCAPE | INTERVAL | QUERY | STREAM | TABLE | TIMESTAMP | UNIT
     | CROSS | DELETE | ENFORCED | FULL | INNER | INSERT | INTO | JOIN | KEY | LEFT | NATURAL | ON | OUTER | PRIMARY | RIGHT
@@ -300,6 +311,14 @@ TIMED : 'TIMED' ;
 PAUSE : 'PAUSE' ;
 RESUME : 'RESUME' ;
 SINK : 'SINK' ;
+
+// Words of rules as code, which work as names too.
+APPLY : 'APPLY' ;
+OWNER : 'OWNER' ;
+ROLE : 'ROLE' ;
+TEAM : 'TEAM' ;
+TO : 'TO' ;
+USER : 'USER' ;
 
 // The words of tables and joins, which work as names too.
 CROSS : 'CROSS' ;

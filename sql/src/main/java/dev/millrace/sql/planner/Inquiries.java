@@ -37,9 +37,11 @@ final class Inquiries {
             case "QUERIES" -> Inquiry.Kind.QUERY;
             case "ALARMS" -> Inquiry.Kind.ALARM;
             case "SINKS" -> Inquiry.Kind.SINK;
+            case "OWNERS", "TEAMS" -> Inquiry.Kind.OWNER;
             default ->
                 throw SqlErrors.bad(
-                        plural, "SHOW takes STREAMS, TABLES, QUERIES, ALARMS, SINKS, CREATE name or CREATE ALL");
+                        plural,
+                        "SHOW takes STREAMS, TABLES, QUERIES, ALARMS, SINKS, OWNERS, CREATE name or CREATE ALL");
         };
     }
 

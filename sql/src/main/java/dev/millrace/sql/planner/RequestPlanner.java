@@ -58,6 +58,7 @@ public final class RequestPlanner {
     private int inquiries;
     private int alarmActions;
     private int sinksChanged;
+    private int ownersChanged;
     private int statements;
 
     public RequestPlanner(
@@ -143,6 +144,14 @@ public final class RequestPlanner {
             return statement instanceof SqlParser.CreateSinkContext create
                     ? SinkPlanner.plan(create)
                     : SinkPlanner.plan((SqlParser.OrderSinkContext) statement);
+        } else if (statement instanceof SqlParser.AlterOwnershipContext alter) {
+            checkCount(++ownersChanged, Limits.QUERIES, "changes to owners and teams", alter.start);
+            return OwnerPlanner.plan(alter.ownership());
+        } else if (statement instanceof SqlParser.ApplyContext) {
+            if (statements > 1 || statement.start.getStopIndex() >= Limits.STATEMENT_BYTES) {
+                throw SqlErrors.bad(statement.start, "APPLY must be the first statement of its request");
+            }
+            return new Statement.Apply(statement.start.getLine());
         } else if (statement instanceof HandleAlarmContext handle) {
             checkCount(++alarmActions, Limits.ALARM_ACTIONS, "actions on alarms", handle.start);
             return ActionPlanner.plan(handle, text, this::resultsOf, budget);

@@ -77,6 +77,16 @@ public record Outline(String text, List<String> words, int parameters, Set<Strin
         }
     }
 
+    /** Throws if the script leaves a quote or a comment open. */
+    public static void checkClosed(String script) {
+        SqlLexer lexer = new SqlLexer(new RequestText(script));
+        for (Token token = lexer.nextToken(); token.getType() != Token.EOF; token = lexer.nextToken()) {
+            if (token.getType() == SqlLexer.UNCLOSED) {
+                throw SyntaxErrors.badToken(token);
+            }
+        }
+    }
+
     public static boolean beginsWithSelect(String script) {
         return new SqlLexer(new RequestText(script)).nextToken().getType() == SqlLexer.SELECT;
     }

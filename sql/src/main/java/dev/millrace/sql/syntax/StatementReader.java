@@ -45,6 +45,12 @@ public final class StatementReader {
         return parser.parse(tokens);
     }
 
+    /** The next statement's tokens, until the next call. It is empty once there are no more. */
+    List<Token> skim() {
+        readTokens();
+        return tokens;
+    }
+
     /** The next statement, which must be there and begin with SELECT. */
     public SqlParser.ReadContext nextRead() {
         readTokens();

@@ -12,7 +12,10 @@ public final class Tokens {
     private Tokens() {}
 
     public static Name name(SqlParser.NameContext context) {
-        Token token = context.start;
+        return name(context.start);
+    }
+
+    static Name name(Token token) {
         boolean quoted = token.getType() == SqlLexer.QUOTED_NAME;
         String written = quoted ? unquote(token) : token.getText();
         if (written.isEmpty()) {

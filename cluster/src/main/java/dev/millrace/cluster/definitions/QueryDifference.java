@@ -1,0 +1,295 @@
+package dev.millrace.cluster.definitions;
+
+import dev.millrace.cluster.sequencer.Replacement;
+import dev.millrace.cluster.view.ApplyPlan;
+import dev.millrace.cluster.view.Caller;
+import dev.millrace.cluster.view.Definition;
+import dev.millrace.cluster.view.Owners;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Limits;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.Name;
+import dev.millrace.sql.Inquiry;
+import dev.millrace.sql.SqlCompiler;
+import dev.millrace.sql.Statement;
+import dev.millrace.sql.syntax.Rule;
+import dev.millrace.sql.syntax.RuleSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The part of a {@link Difference} that is about queries and alarms. One whose text has changed is replaced if it can be. Otherwise it
+ * <em>starts afresh</em>: it is dropped and created, and so is all that reads it. Everything here goes by the keys of names.
+ */
+final class QueryDifference {
+    private final Deployed deployed;
+    private final Owners owners;
+    private final StreamDifference streams;
+    private final Map<String, Rule> rules = new LinkedHashMap<>();
+
+    /** The ALTER ... OWNER TO statements that change something, and their owners. */
+    private final Map<String, Map.Entry<Rule, String>> gifts = new LinkedHashMap<>();
+
+    /** The newest definition of each live name, subqueries too. */
+    private final Map<String, QueryInfo> live = new LinkedHashMap<>();
+
+    private final Readers readers;
+    private final Set<String> pruned = new LinkedHashSet<>();
+
+    /** The live queries that the rules name or prune. */
+    private final List<QueryInfo> concerned;
+
+    private final Map<String, String> texts = new HashMap<>();
+
+    /** The rules that must be sent, each with those that it reads. */
+    private final Map<String, List<String>> pending = new LinkedHashMap<>();
+
+    /** With the reason for each. */
+    private final Map<String, String> afresh = new LinkedHashMap<>();
+
+    QueryDifference(RuleSet all, Deployed deployed, StreamDifference streams, Caller caller) {
+        this.deployed = deployed;
+        this.streams = streams;
+        owners = deployed.inventory.owners();
+        readers = new Readers(deployed.inventory);
+        all.of(Rule.Kind.QUERY).forEach(rule -> rules.put(rule.name().key(), rule));
+        Iterator<Statement> meanings =
+                Edits.meaningOf(all.of(Rule.Kind.OWNER), name -> null).iterator();
+        Set<String> named = new HashSet<>(rules.keySet());
+        for (Rule rule : all.of(Rule.Kind.OWNER)) {
+            String owner = ((Statement.ChangeOwner) meanings.next()).owner();
+            named.add(rule.name().key());
+            if (!owner.equals(owners.of(rule.name().key()))) {
+                gifts.put(rule.name().key(), Map.entry(rule, owner));
+            }
+        }
+        for (QueryInfo query : deployed.inventory.queries()) {
+            String key = query.name().key();
+            live.put(key, query);
+            if (all.prunes()
+                    && !query.name().isInternal()
+                    && !named.contains(key)
+                    && Objects.equals(owners.of(key), owners.ofNewQueries(caller))) {
+                pruned.add(key);
+            }
+        }
+        named.addAll(pruned);
+        concerned = live.values().stream()
+                .filter(query -> named.contains(query.name().key()))
+                .toList();
+    }
+
+    List<Inquiry.Subject> subjects() {
+        return concerned.stream()
+                .map(query -> new Inquiry.Subject(Inquiry.Kind.QUERY, query.name()))
+                .toList();
+    }
+
+    /** @param read the texts of the {@link #subjects} */
+    void addTo(Edits edits, List<String> read) {
+        Iterator<String> each = read.iterator();
+        concerned.forEach(query -> texts.put(query.name().key(), each.next()));
+        rules.values().stream().filter(rule -> !isRunning(rule)).forEach(this::send);
+        pruned.forEach(key -> restartReadersOf(key, "would be dropped"));
+        for (List<String> stuck = irreplaceable(); !stuck.isEmpty(); stuck = irreplaceable()) {
+            stuck.forEach(key -> afresh.put(key, "starts afresh, since it cannot go on from the old definition"));
+            stuck.forEach(key -> restartReadersOf(key, "must start afresh"));
+        }
+        addDrops(edits);
+        for (Rule rule : inOrder()) {
+            rule.addTo(edits.statements, isReplacement(rule.name().key()));
+            report(rule, edits);
+        }
+        gifts.forEach((key, gift) -> {
+            edits.add(gift.getKey());
+            if (!pending.containsKey(key)) {
+                report(gift.getKey(), edits);
+            }
+        });
+        for (String key : pruned) {
+            QueryInfo query = Objects.requireNonNull(live.get(key));
+            edits.items.add(new ApplyPlan.Item(
+                    ApplyPlan.Action.DROPPED,
+                    query.registration().isAlarm() ? "alarm" : "query",
+                    query.name(),
+                    null,
+                    found(key)));
+        }
+        edits.unchanged += (int) rules.keySet().stream()
+                .filter(key -> !pending.containsKey(key) && !gifts.containsKey(key))
+                .count();
+    }
+
+    private boolean isRunning(Rule rule) {
+        String key = rule.name().key();
+        QueryInfo query = live.get(key);
+        return query != null
+                && !deployed.inventory.stops().containsKey(key)
+                && rule.repeats(Objects.requireNonNull(texts.get(key)), query.columnNames());
+    }
+
+    private boolean isReplacement(String key) {
+        return live.containsKey(key) && !afresh.containsKey(key);
+    }
+
+    private void send(Rule rule) {
+        pending
+                .computeIfAbsent(
+                        rule.name().key(),
+                        unused -> rule.reads(
+                                key -> (rules.containsKey(key) || pruned.contains(key)) && !streams.has(key)))
+                .stream()
+                .filter(pruned::contains)
+                .findFirst()
+                .ifPresent(input -> {
+                    throw rule.refusal(
+                            ErrorCode.NAME_IN_USE,
+                            rule.name().written() + " reads " + input
+                                    + ", which is not among the rules and would be dropped");
+                });
+    }
+
+    private void restartReadersOf(String input, String fate) {
+        List<QueryInfo> staying = readers.of(input).stream()
+                .filter(reader -> !pruned.contains(reader.name().key()))
+                .toList();
+        List<String> others = staying.stream()
+                .map(QueryInfo::name)
+                .filter(name -> !rules.containsKey(name.key()))
+                .map(Name::written)
+                .toList();
+        if (!others.isEmpty()) {
+            String cause = input + " " + fate + ", but is read by " + Name.someOf(others)
+                    + "; add those to the rules, or drop them first";
+            Rule rule = rules.get(input);
+            throw rule == null
+                    ? new MillraceException(ErrorCode.NAME_IN_USE, cause)
+                    : rule.refusal(ErrorCode.NAME_IN_USE, cause);
+        }
+        for (QueryInfo reader : staying) {
+            String key = reader.name().key();
+            if (afresh.putIfAbsent(key, "starts afresh, since it read " + input) == null) {
+                send(Objects.requireNonNull(rules.get(key)));
+                restartReadersOf(key, "must start afresh");
+            }
+        }
+    }
+
+    /** Compiles the replacements, and what they need, to find those that the sequencer would refuse. */
+    private List<String> irreplaceable() {
+        if (pending.keySet().stream().noneMatch(this::isReplacement)) {
+            return List.of();
+        }
+        Set<String> inputs = pending.values().stream().flatMap(List::stream).collect(Collectors.toSet());
+        Edits trial = new Edits();
+        streams.addTo(trial);
+        for (Rule rule : inOrder()) {
+            String key = rule.name().key();
+            if (isReplacement(key) || inputs.contains(key)) {
+                rule.addTo(trial.statements, isReplacement(key));
+            }
+        }
+        List<String> stuck = new ArrayList<>();
+        Known known = deployed.known;
+        trial.compiled(text -> SqlCompiler.compile(text, known::stream, known::results, known, statement -> {
+            if (statement instanceof Statement.RepeatQuery faulty) {
+                throw new MillraceException(ErrorCode.BAD_SQL, faulty.fault());
+            } else if (statement instanceof Statement.CreateQuery create
+                    && create.replaces()
+                    && !canReplace(create, inputs)) {
+                stuck.add(create.name().key());
+            }
+        }));
+        return stuck;
+    }
+
+    private boolean canReplace(Statement.CreateQuery create, Set<String> inputsOfPending) {
+        String key = create.name().key();
+        QueryInfo running = deployed.running(Objects.requireNonNull(live.get(key)));
+        if (deployed.hasStopped(running)) {
+            return false;
+        }
+        boolean isRead = inputsOfPending.contains(key)
+                || readers.of(key).stream()
+                        .map(reader -> reader.name().key())
+                        .anyMatch(reader -> !pruned.contains(reader) && !pending.containsKey(reader));
+        StreamInfo stream = deployed.stream(create.stream().key());
+        List<Definition> definitions = new Definitions(null).take(create);
+        return new Replacement(
+                        running,
+                        (Definition.OfQuery) definitions.get(definitions.size() - 1),
+                        new StreamInfo(stream == null ? -1 : stream.id(), create.stream(), create.schema(), 0, 0))
+                .isPossible(isRead, deployed.underCounters.contains(key), deployed.time);
+    }
+
+    /** Readers go before what they read. */
+    private void addDrops(Edits edits) {
+        Stream.concat(pruned.stream(), afresh.keySet().stream())
+                .map(key -> Objects.requireNonNull(live.get(key)))
+                .sorted(Comparator.comparingInt(query -> -deployed.inventory.depthOf(query)))
+                .forEach(query -> edits.add(
+                        "DROP QUERY " + query.name().sql(),
+                        rules.get(query.name().key())));
+    }
+
+    /** The pending rules, each after those that it reads. */
+    private Collection<Rule> inOrder() {
+        Map<String, Rule> ordered = new LinkedHashMap<>();
+        pending.keySet().forEach(key -> place(key, new ArrayList<>(), ordered));
+        return ordered.values();
+    }
+
+    private void place(String key, List<String> above, Map<String, Rule> ordered) {
+        List<String> inputs = pending.get(key);
+        if (inputs == null || ordered.containsKey(key)) {
+            return;
+        }
+        Rule rule = Objects.requireNonNull(rules.get(key));
+        if (above.contains(key)) {
+            throw rule.refusal(
+                    ErrorCode.BAD_SQL,
+                    "these read each other in a circle: "
+                            + String.join(", ", above.subList(above.indexOf(key), above.size())));
+        } else if (above.size() > Limits.LAYERS) {
+            throw rule.refusal(ErrorCode.LIMIT_EXCEEDED, "past the limit of " + Limits.LAYERS + " layers of queries");
+        }
+        above.add(key);
+        inputs.forEach(input -> place(input, above, ordered));
+        above.remove(key);
+        ordered.put(key, rule);
+    }
+
+    private void report(Rule rule, Edits edits) {
+        String key = rule.name().key();
+        String note = Stream.of(
+                        afresh.containsKey(key) && deployed.inventory.stops().containsKey(key)
+                                ? "starts afresh, since it had stopped"
+                                : afresh.get(key),
+                        gifts.containsKey(key) ? "belongs to " + gifts.get(key).getValue() : null)
+                .filter(Objects::nonNull)
+                .collect(Collectors.joining("; "));
+        ApplyPlan.Action action = live.containsKey(key) ? ApplyPlan.Action.CHANGED : ApplyPlan.Action.CREATED;
+        edits.items.add(new ApplyPlan.Item(action, rule.noun(), rule.name(), note.isEmpty() ? null : note, found(key)));
+    }
+
+    private ApplyPlan.Found found(String key) {
+        QueryInfo query = live.get(key);
+        return query == null
+                ? ApplyPlan.Found.NOTHING
+                : ApplyPlan.Found.of(query, Objects.requireNonNull(texts.get(key)), owners);
+    }
+}

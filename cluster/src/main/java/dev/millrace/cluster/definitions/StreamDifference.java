@@ -1,0 +1,122 @@
+package dev.millrace.cluster.definitions;
+
+import dev.millrace.cluster.view.ApplyPlan;
+import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.records.Column;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Schema;
+import dev.millrace.sql.Statement;
+import dev.millrace.sql.syntax.Rule;
+import dev.millrace.sql.syntax.RuleSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a {@link Difference} that is about streams and tables. They hold records, so none is ever dropped to change it. */
+final class StreamDifference {
+    /** A stream as all its rules leave it. */
+    private record Wanted(List<Rule> rules, StreamInfo stream) {}
+
+    private final Deployed deployed;
+    private final Map<String, Wanted> wanted = new LinkedHashMap<>();
+
+    StreamDifference(RuleSet all, Deployed deployed) {
+        this.deployed = deployed;
+        List<Rule> rules = all.of(Rule.Kind.STREAM, Rule.Kind.STREAM_CHANGE);
+        Set<String> declared =
+                all.of(Rule.Kind.STREAM).stream().map(rule -> rule.name().key()).collect(Collectors.toSet());
+        Iterator<Statement> meanings = Edits.meaningOf(
+                        rules, name -> declared.contains(name.key()) ? null : deployed.known.stream(name))
+                .iterator();
+        for (Rule rule : rules) {
+            String key = rule.name().key();
+            Wanted before = wanted.get(key);
+            List<Rule> own = before == null ? new ArrayList<>() : before.rules;
+            own.add(rule);
+            wanted.put(
+                    key,
+                    new Wanted(own, after(meanings.next(), before == null ? deployed.stream(key) : before.stream)));
+        }
+    }
+
+    /** Whether a name in FROM means a stream or a table once the rules are applied. */
+    boolean has(String key) {
+        return wanted.containsKey(key) || deployed.stream(key) != null;
+    }
+
+    void addTo(Edits edits) {
+        wanted.forEach((key, each) -> {
+            StreamInfo live = deployed.stream(key);
+            Rule first = each.rules.get(0);
+            if (live == null) {
+                each.rules.forEach(edits::add);
+                edits.report(ApplyPlan.Action.CREATED, first, null);
+                return;
+            }
+            List<String> changes = changesOf(live, each.stream, first);
+            changes.forEach(change -> edits.add("ALTER STREAM " + live.name().sql() + " " + change, first));
+            if (changes.isEmpty()) {
+                edits.unchanged++;
+            } else {
+                edits.report(ApplyPlan.Action.CHANGED, first, String.join(", ", changes));
+            }
+        });
+    }
+
+    private static StreamInfo after(Statement statement, @Nullable StreamInfo before) {
+        if (statement instanceof Statement.CreateStream create) {
+            return new StreamInfo(0, create.name(), create.schema(), 0, create.retentionMs(), create.priority());
+        }
+        return Objects.requireNonNull(before).withSchema(((Statement.AlterStream) statement).after());
+    }
+
+    /** Columns that were added later, perhaps by another team, need not be among the rules. */
+    private static List<String> changesOf(StreamInfo live, StreamInfo wanted, Rule rule) {
+        String fixed = fixedDifference(live, wanted);
+        if (fixed != null) {
+            throw rule.refusal(
+                    ErrorCode.NAME_IN_USE,
+                    live.name().written() + " already exists, and its " + fixed
+                            + " cannot be changed; to start afresh without its "
+                            + (live.schema().isTable() ? "rows, send DROP TABLE" : "records, send DROP STREAM")
+                            + " first");
+        }
+        List<String> present = shapesOf(live.schema());
+        return wanted.schema().columns().stream()
+                .filter(column -> !present.contains(shapeOf(column)))
+                .map(column -> "ADD COLUMN " + column.name().sql() + " " + column.type())
+                .toList();
+    }
+
+    private static @Nullable String fixedDifference(StreamInfo live, StreamInfo wanted) {
+        Schema before = live.schema().asOf(0);
+        Schema after = wanted.schema();
+        if (!before.key().equals(after.key())) {
+            return "primary key";
+        } else if (Collections.indexOfSubList(shapesOf(after), shapesOf(before)) != 0) {
+            return "columns";
+        } else if (!Objects.equals(before.watermark(), after.watermark())) {
+            return "watermark";
+        } else if (before.ignoresUnknownFields() != after.ignoresUnknownFields()) {
+            return "unknown_fields";
+        } else if (live.retentionMs() != wanted.retentionMs()) {
+            return "retention";
+        }
+        return live.priority() == wanted.priority() ? null : "priority";
+    }
+
+    private static List<String> shapesOf(Schema schema) {
+        return schema.columns().stream().map(StreamDifference::shapeOf).toList();
+    }
+
+    private static String shapeOf(Column column) {
+        return column.type() + " " + column.name().key();
+    }
+}

@@ -1,0 +1,125 @@
+package dev.millrace.sql.syntax;
+
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.Name;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.tree.ParseTree;
+
+/**
+ * One statement of a {@link RuleSet}, as the lexer sees it. Any OR REPLACE or IF NOT EXISTS has been taken out.
+ *
+ * @param head its first two words
+ * @param body the rest, from the name on
+ * @param origin where the body begins
+ */
+public record Rule(Kind kind, String head, Name name, String body, Splice.Origin origin) {
+    public enum Kind {
+        /** Or a table. */
+        STREAM,
+        STREAM_CHANGE,
+
+        /** Or an alarm. */
+        QUERY,
+        OWNER,
+        SINK,
+        SINK_ORDER,
+        TEAM
+    }
+
+    /** Such as "alarm". */
+    public String noun() {
+        return head.substring(head.indexOf(' ') + 1).toLowerCase(Locale.ROOT);
+    }
+
+    public void addTo(Splice request, boolean orReplace) {
+        request.add(orReplace ? head.replace(" ", " OR REPLACE ") : head, new Splice.Origin("", origin.line(), 0));
+        request.add(body + ";", origin);
+    }
+
+    public MillraceException refusal(ErrorCode code, String cause) {
+        return new MillraceException(code, "line " + origin.line() + ": " + cause);
+    }
+
+    /** Whether a query's stored text differs only in layout, comments, and the case of words that do not name one of its columns. */
+    public boolean repeats(String stored, List<String> columnNames) {
+        String own = head + " " + body;
+        if (own.equals(stored)) {
+            return true;
+        }
+        List<? extends Token> these = tokensOf(own);
+        List<? extends Token> those = tokensOf(stored);
+        if (these.size() != those.size()) {
+            return false;
+        }
+        for (int at = 0; at < these.size(); at++) {
+            String word = these.get(at).getText();
+            String storedWord = those.get(at).getText();
+            if (!word.equals(storedWord)) {
+                boolean isCall = at + 1 < these.size() && these.get(at + 1).getType() == SqlLexer.OPEN;
+                boolean mayName = these.get(at).getType() == SqlLexer.IDENTIFIER
+                        || (at > 0 && these.get(at - 1).getType() == SqlLexer.AS);
+                if (!keyOf(these.get(at)).equals(keyOf(those.get(at)))
+                        || these.get(at).getType() != those.get(at).getType()
+                        || (mayName && !isCall && columnNames.contains(storedWord))) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    /** The keys, of those that are sought, of what a query reads. It is parsed only if it mentions any. */
+    public List<String> reads(Predicate<String> isSought) {
+        Predicate<String> isOther = isSought.and(key -> !key.equals(name.key()));
+        if (tokensOf(body).stream().map(Rule::keyOf).noneMatch(isOther)) {
+            return List.of();
+        }
+        Splice alone = new Splice();
+        addTo(alone, false);
+        Set<String> keys = new LinkedHashSet<>();
+        try {
+            addRelations(Objects.requireNonNull(new StatementReader(alone.text()).next()), Set.of(), keys);
+        } catch (MillraceException fault) {
+            throw alone.traced(fault);
+        }
+        return keys.stream().filter(isOther).toList();
+    }
+
+    /** A name from WITH hides a query's. No expression holds a relation. */
+    private static void addRelations(ParseTree tree, Set<String> hidden, Set<String> keys) {
+        SqlParser.NameContext read = tree instanceof SqlParser.RelationContext relation
+                ? relation.name()
+                : tree instanceof SqlParser.SourceContext source ? source.raised : null;
+        if (read != null && !hidden.contains(Tokens.name(read).key())) {
+            keys.add(Tokens.name(read).key());
+        }
+        Set<String> inForce = hidden;
+        for (int at = 0; at < tree.getChildCount() && !(tree instanceof SqlParser.ConditionContext); at++) {
+            addRelations(tree.getChild(at), inForce, keys);
+            if (tree.getChild(at) instanceof SqlParser.NamedContext subquery) {
+                inForce = new HashSet<>(inForce);
+                inForce.add(Tokens.name(subquery.name()).key());
+            }
+        }
+    }
+
+    private static List<? extends Token> tokensOf(String text) {
+        return new SqlLexer(new RequestText(text)).getAllTokens();
+    }
+
+    private static String keyOf(Token token) {
+        return switch (token.getType()) {
+            case SqlLexer.STRING -> token.getText();
+            case SqlLexer.QUOTED_NAME -> Tokens.unquote(token);
+            default -> Name.unquoted(token.getText()).key();
+        };
+    }
+}
