@@ -114,7 +114,7 @@ final class Parts {
         RequestMemory requests = new RequestMemory(environment.memory().share(MemoryUse.INGEST));
         admission =
                 new Admission(environment.clock(), environment.loop(), ticks.view(), requests, environment.cpuCount());
-        local = new LocalEntry(environment.loop(), admission, tables, log, ownBatches);
+        local = new LocalEntry(environment, admission, tables, log, ownBatches);
         entrance = new Entrance(
                 environment, messenger, ticks, log.holdUps(), local, requests, Routers.named(options.router()));
         reruns = new RerunService(environment, messenger, ticks, log.batches(), folds, outbox);

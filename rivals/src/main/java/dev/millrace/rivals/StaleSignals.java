@@ -3,6 +3,7 @@ package dev.millrace.rivals;
 import dev.millrace.cluster.routing.HomeRouter;
 import dev.millrace.cluster.routing.Router;
 import dev.millrace.cluster.view.Member;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The default rule, handicapped: the delay that a node tells others of is a set time old. */
@@ -26,8 +27,13 @@ final class StaleSignals implements Router {
     }
 
     @Override
-    public @Nullable Member betterHome(int tag) {
-        return rule.betterHome(tag);
+    public boolean isCrowded() {
+        return rule.isCrowded();
+    }
+
+    @Override
+    public void findHome(Move move, Consumer<@Nullable Member> then) {
+        rule.findHome(move, then);
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.millrace.rivals;
 
 import dev.millrace.cluster.routing.Router;
 import dev.millrace.cluster.view.Member;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Each tag's records are matched and folded at its first home, however busy that is. */
@@ -23,7 +24,11 @@ final class StaticPlacement implements Router {
     }
 
     @Override
-    public @Nullable Member betterHome(int tag) {
+    public void findHome(Move move, Consumer<@Nullable Member> then) {
+        then.accept(betterHome(move.tag()));
+    }
+
+    private @Nullable Member betterHome(int tag) {
         return isHomeEnough(tag) ? null : node.homes().placeIn(tag).first();
     }
 

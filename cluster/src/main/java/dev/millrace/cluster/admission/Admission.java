@@ -133,6 +133,11 @@ public final class Admission implements Ticks.Listener {
         }
     }
 
+    /** Whether such a request could start now, if none were in line. */
+    public boolean hasCreditFor(int bodyBytes) {
+        return credit.covers((long) bodyBytes + REQUEST_OVERHEAD_BYTES, view.shardsLateMs());
+    }
+
     /** Whether it is far smaller than the requests under way. */
     public boolean isSmallHere(int bodyBytes) {
         return credit.isUnderHalfOfMeanLoan((long) bodyBytes + REQUEST_OVERHEAD_BYTES);

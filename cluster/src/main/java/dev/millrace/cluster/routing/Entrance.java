@@ -55,6 +55,7 @@ public final class Entrance {
     private final Homes homes;
     private final PeerDelays peers;
     private final Producers producers;
+    private final Occupancy occupancy;
     private final Router router;
     private final Forwarding forwarding;
     private long rowsRunHere;
@@ -79,7 +80,8 @@ public final class Entrance {
         homes = new Homes(ticks.view(), address);
         peers = new PeerDelays(environment.clock(), messenger.health(), local::copyDelayMs);
         producers = new Producers(environment, homes);
-        router = rule.apply(new Router.Context(environment, messenger, ticks, homes, peers, local::delayMs));
+        occupancy = new Occupancy(clock, environment.cpuCount());
+        router = rule.apply(new Router.Context(environment, messenger, ticks, homes, peers, occupancy, local::delayMs));
         forwarding = new Forwarding(environment, messenger, ticks, this::route);
     }
 
@@ -195,7 +197,38 @@ public final class Entrance {
                         "this node has had no tick for 2 s; nothing was applied, so send it to another node"));
                 return;
             }
+            boolean hasTurnedHeavy =
+                    producer != null && producer.weigh(request.body().length(), local.cpuMsOf(request));
             Way best = bestWay(request);
+            if (producer == null || best.to() != null) {
+                goInOrder(request, best);
+                return;
+            }
+            if (hasTurnedHeavy) {
+                seekBetterHome(producer);
+            } else if (!job.isSlight() && !costsAHop(producer) && router.isCrowded()) {
+                producer.seekHome(router, true);
+            }
+            if (producer.isMoving() && mayPass(request) && local.wouldWait(request)) {
+                hold(request, producer::afterSearch, () -> goInOrder(request, wayAfter(producer)));
+            } else {
+                goInOrder(request, best);
+            }
+        }
+
+        /** A request that would wait for credit here goes ahead to its producer's new home. */
+        private Way wayAfter(Producer moved) {
+            String elsewhere = moved.isOnItsWayOut() ? moved.elsewhere() : null;
+            return new Way(elsewhere == null ? null : ticks.view().member(elsewhere), Reason.HOME, clock.steadyMs());
+        }
+
+        private void seekBetterHome(Producer taken) {
+            if (!costsAHop(taken) || !router.isHomeEnough(taken.tag())) {
+                taken.seekHome(router, false);
+            }
+        }
+
+        private void goInOrder(Ingest request, Way best) {
             Way before = place == null ? null : place.wayBefore();
             if (place == null || before == null) {
                 go(request, best);
@@ -338,33 +371,28 @@ public final class Entrance {
                     rowsRunForOthers += newRowsIn(ack);
                 }
             });
+            occupancy.onTaken(local.cpuMsOf(request));
             Priority priority = StreamInfo.priorityOf(ticks.view().catalog().findStream(request.stream()));
             local.take(
                     request,
                     priority,
                     place == null ? Turn.NOW : place,
-                    producer == null
-                            ? rows -> {}
-                            : settleIn(producer, request.body().length()),
+                    producer == null ? rows -> {} : settleIn(producer),
                     reply);
         }
 
         /** Gives what to do with the request's rows. */
-        private Consumer<Bytes> settleIn(Producer taken, int bodyBytes) {
+        private Consumer<Bytes> settleIn(Producer taken) {
             if (leg.reason() == Reason.SPILL || !taken.isOnItsWayOut()) {
                 taken.moveTo(null);
             }
-            taken.weigh(bodyBytes);
+
             if (!taken.takeReview()) {
                 return taken.isUnread() ? taken::readTag : rows -> {};
             }
             return rows -> {
                 taken.readTag(rows);
-                Member better =
-                        costsAHop(taken) && router.isHomeEnough(taken.tag()) ? null : router.betterHome(taken.tag());
-                if (better != null) {
-                    taken.moveTo(better.address());
-                }
+                seekBetterHome(taken);
             };
         }
     }

@@ -23,16 +23,14 @@ public final class Homes {
      * One node's place in one tree.
      *
      * @param rank 0 for the first home. A node that is unsound ranks after all that are in the tree
-     * @param parent null for the first home
-     * @param ancestor the one at a third of its depth, or null for the first home
+     * @param ranked all the homes, the first one first
      * @param children where it spills. The tree wraps round, so a leaf has them too
      */
-    public record Place(
-            int rank,
-            @Nullable Member first,
-            @Nullable Member parent,
-            @Nullable Member ancestor,
-            List<Member> children) {}
+    public record Place(int rank, List<Member> ranked, List<Member> children) {
+        public @Nullable Member first() {
+            return ranked.isEmpty() ? null : ranked.get(0);
+        }
+    }
 
     private final ClusterView view;
     private final String address;
@@ -77,7 +75,7 @@ public final class Homes {
                 member -> HashCommon.murmurHash3((long) tag << Integer.SIZE | (member.id() + 1))));
         int count = ranked.size();
         if (count == 0) {
-            return new Place(0, null, null, null, List.of());
+            return new Place(0, ranked, List.of());
         }
         int rank = IntStream.range(0, count)
                 .filter(at -> ranked.get(at).address().equals(address))
@@ -90,11 +88,6 @@ public final class Homes {
                 .limit(2)
                 .mapToObj(ranked::get)
                 .toList();
-        if (rank == 0) {
-            return new Place(0, ranked.get(0), null, null, children);
-        }
-        int depth = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(rank + 1);
-        Member ancestor = ranked.get(((rank + 1) >> (depth - depth / 3)) - 1);
-        return new Place(rank, ranked.get(0), ranked.get((rank - 1) / 2), ancestor, children);
+        return new Place(rank, ranked, children);
     }
 }

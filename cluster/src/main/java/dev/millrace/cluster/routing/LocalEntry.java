@@ -3,6 +3,9 @@ package dev.millrace.cluster.routing;
 import dev.millrace.cluster.admission.Admission;
 import dev.millrace.cluster.log.Log;
 import dev.millrace.cluster.log.Turn;
+import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.FadingSum;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.tables.TableHost;
 import dev.millrace.records.Ack;
@@ -18,15 +21,22 @@ public final class LocalEntry {
     /** Reading a request, answering it and handing it on, as measured. For a small one that is more than its rows take. */
     private static final double REQUEST_CPU_MS = 0.035;
 
+    private static final double MIX_MEMORY_MS = 500;
+
+    private final Clock clock;
     private final Loop loop;
     private final Admission admission;
     private final TableHost tables;
     private final Log log;
     private final OwnBatches folds;
+    private final FadingSum takenRows = new FadingSum(MIX_MEMORY_MS);
+    private final FadingSum takenBytes = new FadingSum(MIX_MEMORY_MS);
+    private double rowsPerByte;
     private volatile long lastDelayMs;
 
-    public LocalEntry(Loop loop, Admission admission, TableHost tables, Log log, OwnBatches folds) {
-        this.loop = loop;
+    public LocalEntry(Environment environment, Admission admission, TableHost tables, Log log, OwnBatches folds) {
+        clock = environment.clock();
+        loop = environment.loop();
         this.admission = admission;
         this.tables = tables;
         this.log = log;
@@ -46,7 +56,16 @@ public final class LocalEntry {
 
     /** See {@link Router.Job}. A small request passes the large ones in line, and its acknowledgment does not wait for their folds. */
     boolean isSlight(Ingest request) {
-        return admission.isSmallHere(request.body().length()) && log.copyDelayMs() <= HomeRouter.STUCK_MS;
+        return admission.isSmallHere(request.body().length()) && log.copyDelayMs() <= SpillRule.STUCK_MS;
+    }
+
+    /** About what a request will take of the CPU, if its rows are like those of the last few. */
+    double cpuMsOf(Ingest request) {
+        return cpuMsOf(request.body().length(), request.body().length() * rowsPerByte);
+    }
+
+    boolean wouldWait(Ingest request) {
+        return !admission.hasCreditFor(request.body().length());
     }
 
     double blame() {
@@ -79,14 +98,11 @@ public final class LocalEntry {
                 pass -> {
                     loop.whenDone(reply, (ack, failure) -> {
                         if (failure == null) {
+                            noteMix(bodyBytes, ack.accepted());
                             folds.afterFolding(
                                     ack.acceptedAt(),
                                     () -> pass.finish(
-                                            log.copyDelayMs(),
-                                            folds.delayMs(),
-                                            REQUEST_CPU_MS
-                                                    + bodyBytes * log.parseCpuMsPerByte()
-                                                    + ack.accepted() * folds.cpuMsPerRow()));
+                                            log.copyDelayMs(), folds.delayMs(), cpuMsOf(bodyBytes, ack.accepted())));
                         } else {
                             pass.abandon();
                         }
@@ -103,5 +119,16 @@ public final class LocalEntry {
                             reply);
                 },
                 reply::completeExceptionally);
+    }
+
+    private double cpuMsOf(int bodyBytes, double rows) {
+        return REQUEST_CPU_MS + bodyBytes * log.parseCpuMsPerByte() + rows * folds.cpuMsPerRow();
+    }
+
+    private void noteMix(int bodyBytes, int rows) {
+        long nowMs = clock.steadyMs();
+        takenRows.add(rows, nowMs);
+        takenBytes.add(bodyBytes, nowMs);
+        rowsPerByte = takenRows.at(nowMs) / Math.max(1, takenBytes.at(nowMs));
     }
 }

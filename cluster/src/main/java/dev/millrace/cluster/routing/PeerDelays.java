@@ -18,7 +18,7 @@ public final class PeerDelays {
     private static final int RESTS_PER_DELAY = 10;
 
     private static final long LONGEST_REST_MS = 2000;
-    private static final long SPILL_MEMORY_MS = 10_000;
+
     private static final long FULL_MEMORY_MS = 5000;
 
     /** What a peer with a full disk is taken to cost, so that any other is chosen first. */
@@ -78,11 +78,6 @@ public final class PeerDelays {
 
     void onDiskFull(String address) {
         peers.computeIfAbsent(address, unused -> new Peer(clock)).fullUntilMs = clock.steadyMs() + FULL_MEMORY_MS;
-    }
-
-    boolean hasLatelySpilledHere(String address) {
-        Peer peer = peers.get(address);
-        return peer != null && peer.restsUntilMs > clock.steadyMs() - SPILL_MEMORY_MS;
     }
 
     void onSpillFrom(String address, double delayMs) {

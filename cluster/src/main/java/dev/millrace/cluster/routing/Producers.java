@@ -1,12 +1,15 @@
 package dev.millrace.cluster.routing;
 
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.FadingSum;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.encoding.ConstantColumns;
 import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -99,7 +102,12 @@ final class Producers {
 
         private volatile @Nullable String elsewhere;
         private final Pipeline pipeline = new Pipeline(environment.clock(), environment.loop());
+        private final FadingSum cpuMs = new FadingSum(Occupancy.MEMORY_MS);
         private final int ownTag;
+
+        /** Null unless a home is being sought for it. */
+        private @Nullable List<Runnable> afterSearch;
+
         private int tag = Homes.NO_TAG;
         private boolean isHeavy;
         private boolean isSizeable;
@@ -144,15 +152,46 @@ final class Producers {
             return lastTagRead == UNSEEN;
         }
 
-        /** One that has just turned heavy is reviewed at once, since it can still move before a queue forms. */
-        void weigh(int bodyBytes) {
+        /** Returns whether it has just turned heavy, and so has a tag of its own. It can then still move before a queue forms. */
+        boolean weigh(int bodyBytes, double requestCpuMs) {
             long nowMs = nowMs();
+            cpuMs.add(requestCpuMs, nowMs);
             recentBytes = recentBytes * WEIGHED_OVER_MS / (WEIGHED_OVER_MS + nowMs - weighedAtMs) + bodyBytes;
             weighedAtMs = nowMs;
             boolean wasHeavy = isHeavy;
             isHeavy = recentBytes >= (wasHeavy ? HEAVY_BYTES / 2 : HEAVY_BYTES);
             isSizeable = recentBytes >= (isSizeable ? SIZEABLE_BYTES / 4 : SIZEABLE_BYTES);
-            reviewAtMs = isHeavy && !wasHeavy && tag != ownTag && !isUnread() ? nowMs : reviewAtMs;
+            boolean hasTurned = isHeavy && !wasHeavy && tag != ownTag && !isUnread();
+            tag = isHeavy ? ownTag : tag;
+            return hasTurned;
+        }
+
+        /** Moves it to the home that the router finds, unless it is moving already. */
+        void seekHome(Router router, boolean isForRelief) {
+            if (isMoving()) {
+                return;
+            }
+            List<Runnable> waiting = new ArrayList<>(0);
+            afterSearch = waiting;
+            router.findHome(new Router.Move(tag, cpuMs.perMsAt(nowMs()), isForRelief), home -> {
+                afterSearch = null;
+                if (home != null) {
+                    moveTo(home.address());
+                }
+                waiting.forEach(Runnable::run);
+            });
+        }
+
+        boolean isMoving() {
+            return afterSearch != null || isOnItsWayOut();
+        }
+
+        void afterSearch(Runnable task) {
+            if (afterSearch == null) {
+                task.run();
+            } else {
+                afterSearch.add(task);
+            }
         }
 
         /** A tag that changes from request to request is none. A heavy producer has one of its own, so a hot key's producers spread. */

@@ -4,6 +4,7 @@ import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Member;
+import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +19,14 @@ public interface Router {
         return false;
     }
 
-    /** Where a producer that this node has been taking should try next, or null to stay. */
-    default @Nullable Member betterHome(int tag) {
-        return null;
+    /** Whether this node should send some of its producers away. */
+    default boolean isCrowded() {
+        return false;
+    }
+
+    /** Gives, now or within a second or so, where a producer that this node has been taking should go. Null means that it stays. */
+    default void findHome(Move move, Consumer<@Nullable Member> then) {
+        then.accept(null);
     }
 
     /** Whether to keep a producer here, if going elsewhere would mean passing each of its requests on. */
@@ -47,6 +53,14 @@ public interface Router {
         }
     }
 
+    /**
+     * A producer that might go elsewhere.
+     *
+     * @param cores how much CPU its requests take
+     * @param isForRelief this node is crowded. Otherwise the producer only looks for a home that ranks higher
+     */
+    record Move(int tag, double cores, boolean isForRelief) {}
+
     /** What a rule may use of its node. */
     record Context(
             Environment environment,
@@ -54,5 +68,6 @@ public interface Router {
             Ticks ticks,
             Homes homes,
             PeerDelays peers,
+            Occupancy occupancy,
             DoubleSupplier ownDelayMs) {}
 }

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class HomeRouterTest {
+class SpillRuleTest {
     private static final int TAG = 7;
 
     private final List<Member> nodes = members(24);
@@ -23,13 +23,11 @@ class HomeRouterTest {
     private final List<Member> children =
             Homes.placeIn(TAG, nodes, first.address()).children();
 
-    private final Set<Member> spillers = new HashSet<>();
-    private double ownDelayMs;
     private long nowMs;
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 24, 300})
-    void spillsReachEveryNodeInFewStepsAndParentsLeadBack(int size) {
+    void spillsReachEveryNodeInFewSteps(int size) {
         List<Member> all = members(size);
         Set<Member> reached = new HashSet<>(Set.of(Homes.placeIn(TAG, all, "n0").first()));
         for (int steps = 0; 2 << steps <= size; steps++) {
@@ -42,10 +40,7 @@ class HomeRouterTest {
         assertThat(all).allSatisfy(node -> {
             Homes.Place place = Homes.placeIn(TAG, all, node.address());
             assertThat(place.children()).hasSize(Math.min(2, size - 1)).doesNotContain(node);
-            if (place.rank() > 0) {
-                assertThat(Homes.placeIn(TAG, all, place.parent().address()).children())
-                        .contains(node);
-            }
+            assertThat(place.ranked().get(place.rank())).isEqualTo(node);
         });
     }
 
@@ -62,7 +57,7 @@ class HomeRouterTest {
 
     @Test
     void aQuickNodeTakesARequestThoughOthersAreIdle() {
-        assertThat(routerOf(first).choose(job(HomeRouter.QUICK_MS))).isNull();
+        assertThat(routerOf(first).choose(job(SpillRule.QUICK_MS))).isNull();
     }
 
     @Test
@@ -82,60 +77,29 @@ class HomeRouterTest {
     }
 
     @Test
-    void aProducerTriesTheParentUnlessThatIsKnownToBeSlow() {
-        Router child = routerOf(children.get(0));
-
-        assertThat(child.betterHome(TAG)).isEqualTo(first);
-        assertThat(routerOf(first).betterHome(TAG)).isNull();
-        delaysMs.put(first, 150.0);
-        assertThat(child.betterHome(TAG)).isNull();
-    }
-
-    @Test
-    void whereAllAreSlowProducersStillGather() {
-        delaysMs.put(first, 150.0);
-        ownDelayMs = 150;
-
-        assertThat(routerOf(children.get(0)).betterHome(TAG)).isEqualTo(first);
-    }
-
-    @Test
     void aNodeThatTakesLittleSpillsOnlyWhenItIsStuck() {
-        assertThat(routerOf(first).choose(new Router.Job(TAG, 0, HomeRouter.STUCK_MS, 0)))
+        assertThat(routerOf(first).choose(new Router.Job(TAG, 0, SpillRule.STUCK_MS, 0)))
                 .isNull();
-        assertThat(routerOf(first).choose(new Router.Job(TAG, 0, HomeRouter.STUCK_MS + 1, 0)))
+        assertThat(routerOf(first).choose(new Router.Job(TAG, 0, SpillRule.STUCK_MS + 1, 0)))
                 .isIn(children);
     }
 
     @Test
     void itGivesUpItsProducersOnlyIfThatLasts() {
-        Router router = routerOf(first);
+        SpillRule router = routerOf(first);
         Router.Job stuck = new Router.Job(TAG, 0, 100, 0);
 
         router.choose(stuck);
         assertThat(router.keepsTaker(stuck, 1)).isFalse();
         assertThat(router.keepsTaker(job(100), 1)).isTrue();
-        nowMs += HomeRouter.LASTING_MS;
+        nowMs += SpillRule.LASTING_MS;
         assertThat(router.keepsTaker(stuck, 1)).isTrue();
         router.choose(job(1));
         assertThat(router.keepsTaker(stuck, 1)).isFalse();
     }
 
-    @Test
-    void aProducerFarDownLeapsUnlessTheTreeIsFullAboveIt() {
-        Member last = nodes.stream()
-                .filter(node -> Homes.placeIn(TAG, nodes, node.address()).rank() == nodes.size() - 1)
-                .findFirst()
-                .orElseThrow();
-        Member parent = Homes.placeIn(TAG, nodes, last.address()).parent();
-
-        assertThat(routerOf(last).betterHome(TAG)).isIn(children);
-        spillers.add(parent);
-        assertThat(routerOf(last).betterHome(TAG)).isEqualTo(parent);
-    }
-
-    private Router routerOf(Member self) {
-        return new HomeRouter(new HomeRouter.Knowledge() {
+    private SpillRule routerOf(Member self) {
+        return new SpillRule(new SpillRule.Knowledge() {
             @Override
             public Homes.Place placeIn(int tag) {
                 return Homes.placeIn(tag, nodes, self.address());
@@ -144,16 +108,6 @@ class HomeRouterTest {
             @Override
             public double delayMs(Member peer) {
                 return delaysMs.getOrDefault(peer, 0.0);
-            }
-
-            @Override
-            public boolean hasLatelySpilledHere(Member peer) {
-                return spillers.contains(peer);
-            }
-
-            @Override
-            public double ownDelayMs() {
-                return ownDelayMs;
             }
 
             @Override

@@ -1,0 +1,159 @@
+package dev.millrace.cluster.routing;
+
+import dev.millrace.cluster.routing.Router.Move;
+import dev.millrace.cluster.view.Member;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a producer the first of its tag's homes that has room, and answers others' searches. The home itself decides, and counts the
+ * producer from then on, so any number of nodes can search at once without crowding it.
+ */
+final class HomeSearch {
+    private static final long ANSWER_WITHIN_MS = 100;
+    private static final long ANSWER_HOLDS_MS = 1000;
+
+    /** After a search for relief has failed, the others are probably as crowded. */
+    private static final long REST_MS = 250;
+
+    /** Where no node is roomy, a producer leaves only for one that would then have this part of what it left. */
+    private static final double RELIEF = 0.75;
+
+    /** And it joins its key's others at their first home if that would then have no more than this. */
+    private static final double REUNION = 1.1;
+
+    private static final double NO_ROOM = Double.MAX_VALUE;
+
+    /**
+     * @param cores what the producer takes
+     * @param mostShare how occupied the home may be with it
+     * @param mostDelayMs how slow the home may be now
+     */
+    record AskForRoom(double cores, double mostShare, double mostDelayMs) {}
+
+    /** @param share how occupied the home now is */
+    record RoomAnswer(boolean isGranted, double share) {}
+
+    private record Heard(double share, long atMs) {}
+
+    private final Router.Context node;
+    private final Occupancy occupancy;
+
+    /** By address. Never iterated. */
+    private final Map<String, Heard> heard = new HashMap<>();
+
+    /** Of the producers whose searches are under way. */
+    private double leavingCores;
+
+    private long restsUntilMs = Long.MIN_VALUE;
+
+    HomeSearch(Router.Context node) {
+        this.node = node;
+        occupancy = node.occupancy();
+        node.messenger().answer(AskForRoom.class, RoomAnswer.class, (from, ask, reply) -> reply.accept(answer(ask)));
+    }
+
+    boolean isCrowded() {
+        return shareWith(-leavingCores) > Occupancy.CROWDED && nowMs() >= restsUntilMs;
+    }
+
+    void find(Move move, Consumer<@Nullable Member> then) {
+        Search search = new Search(move, then);
+        leavingCores += move.cores();
+        search.askFrom(0, 1);
+    }
+
+    private RoomAnswer answer(AskForRoom ask) {
+        if (node.ownDelayMs().getAsDouble() > ask.mostDelayMs()) {
+            return new RoomAnswer(false, NO_ROOM);
+        }
+        boolean isGranted = shareWith(ask.cores()) <= ask.mostShare();
+        if (isGranted) {
+            occupancy.expect(ask.cores());
+        }
+        return new RoomAnswer(isGranted, shareWith(0));
+    }
+
+    /** Voters check every request of the cluster, and all wait for them. Where they are few among many, they are never roomy. */
+    private double shareWith(double moreCores) {
+        List<String> voters = node.ticks().view().voters();
+        boolean isSpared = node.homes().sound().size() > 3 * voters.size()
+                && voters.contains(node.environment().address());
+        return occupancy.share() + occupancy.shareOf(moreCores) + (isSpared ? Occupancy.ROOMY : 0);
+    }
+
+    private long nowMs() {
+        return node.environment().clock().steadyMs();
+    }
+
+    private final class Search {
+        private final Move move;
+        private final Consumer<@Nullable Member> then;
+        private final Homes.Place place;
+        private final double ownShare = shareWith(-leavingCores);
+
+        /** Where all are slow, it is often because all are folding, so a home that is no slower than this node will do. */
+        private final double mostDelayMs =
+                Math.max(SpillRule.QUICK_MS, node.ownDelayMs().getAsDouble());
+
+        Search(Move move, Consumer<@Nullable Member> then) {
+            this.move = move;
+            this.then = then;
+            place = node.homes().placeIn(move.tag());
+        }
+
+        /** Each refusal doubles the stride, so a few questions get past any number of full homes. */
+        void askFrom(int first, int stride) {
+            int end = move.isForRelief() ? place.ranked().size() : place.rank();
+            for (int rank = first; rank < end; rank++) {
+                if (rank != place.rank() && mayHaveRoom(rank)) {
+                    ask(rank, stride);
+                    return;
+                }
+            }
+            restsUntilMs = move.isForRelief() && first <= end ? nowMs() + REST_MS : restsUntilMs;
+            finish(null);
+        }
+
+        private boolean mayHaveRoom(int rank) {
+            String address = place.ranked().get(rank).address();
+            Heard last = heard.get(address);
+            double share = last == null || nowMs() - last.atMs() > ANSWER_HOLDS_MS ? 0 : last.share();
+            return share + occupancy.shareOf(move.cores()) <= mostShareAt(rank)
+                    && node.peers().expectedMs(address) <= mostDelayMs;
+        }
+
+        private double mostShareAt(int rank) {
+            return Math.max(Occupancy.ROOMY, ownShare * (move.isForRelief() ? RELIEF : rank == 0 ? REUNION : 0));
+        }
+
+        private void ask(int rank, int stride) {
+            Member home = place.ranked().get(rank);
+            Consumer<RoomAnswer> onAnswer = answer -> {
+                heard.put(home.address(), new Heard(answer.share(), nowMs()));
+                if (answer.isGranted()) {
+                    occupancy.expect(-move.cores());
+                    finish(home);
+                } else {
+                    askFrom(rank + stride, 2 * stride);
+                }
+            };
+            node.messenger()
+                    .ask(
+                            home.address(),
+                            new AskForRoom(move.cores(), mostShareAt(rank), mostDelayMs),
+                            RoomAnswer.class,
+                            ANSWER_WITHIN_MS,
+                            onAnswer,
+                            () -> onAnswer.accept(new RoomAnswer(false, NO_ROOM)));
+        }
+
+        private void finish(@Nullable Member home) {
+            leavingCores -= move.cores();
+            then.accept(home);
+        }
+    }
+}
