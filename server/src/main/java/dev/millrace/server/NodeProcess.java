@@ -36,17 +36,18 @@ public final class NodeProcess {
     private NodeProcess() {}
 
     /** As {@link #start}, for a caller with no way of its own to report a failure. */
-    public static void startOrExit(NodeConfig config, CompletableFuture<Void> warm) {
+    public static RunningNode startOrExit(NodeConfig config, CompletableFuture<Void> warm) {
         try {
-            start(config, warm);
+            return start(config, warm);
         } catch (StartFailure failure) {
             System.err.println(failure.getMessage());
             System.exit(EXIT_CANNOT_START);
+            throw failure;
         }
     }
 
     /** Returns once the node listens. It is not ready before it is warm. Its threads keep the process alive. Fails with {@link StartFailure}. */
-    public static void start(NodeConfig config, CompletableFuture<Void> warm) {
+    public static RunningNode start(NodeConfig config, CompletableFuture<Void> warm) {
         HeapFailures.watchNetty();
         checkAddress(config);
         Identity identity = config.security() == null ? null : Identity.read(config.security(), config.address());
@@ -58,7 +59,8 @@ public final class NodeProcess {
         long memoryBytes = Math.min(Long.getLong(PLANNED_MEMORY, heapBytes), heapBytes);
         RunningNode.Means means = new RunningNode.Means(
                 new MemoryAccount(memoryBytes, heapBytes), cores, NodeOptions.DEFAULT_SHARD_BUDGET, NodeProcess::halt);
-        var unused = new RunningNode(config, identity, means, warm).node().thenAccept(node -> {
+        RunningNode running = new RunningNode(config, identity, means, warm);
+        var unused = running.node().thenAccept(node -> {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> prepareToStop(node), "stop"));
             LOG.info(
                     "Listening on {}://{}, with data in {}, {} cores and {} MiB",
@@ -68,6 +70,7 @@ public final class NodeProcess {
                     cores,
                     memoryBytes >> 20);
         });
+        return running;
     }
 
     static void checkAddress(NodeConfig config) {

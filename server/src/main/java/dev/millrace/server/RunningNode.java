@@ -52,6 +52,8 @@ public final class RunningNode implements AutoCloseable {
     private final List<EventLoopGroup> loops = new ArrayList<>();
     private final CompletableFuture<Node> node = new CompletableFuture<>();
 
+    private final RecordWatch records = new RecordWatch();
+
     /** Returns once the node listens. It is not ready before it is warm. Fails with {@link StartFailure}. */
     public RunningNode(NodeConfig config, @Nullable Identity identity, Means means, CompletableFuture<Void> warm) {
         Tls tls = identity == null ? null : new Tls(identity);
@@ -95,6 +97,7 @@ public final class RunningNode implements AutoCloseable {
         loop.execute(() -> {
             Node made = new Node(environment, config.toOptions(means.shardBudget()), new HttpReceivers());
             made.beReadyOnlyWhen(warm::isDone);
+            made.ticks().addListener(records);
             http.serve(identity == null ? new OpenGate(made) : made.newTokenGate(identity.firstToken()));
             Stream.of(httpLoops, producerLoop)
                     .distinct()
@@ -106,6 +109,11 @@ public final class RunningNode implements AutoCloseable {
     /** Completes once it serves requests. */
     CompletableFuture<Node> node() {
         return node;
+    }
+
+    /** Whether any node has accepted records in about the last second. */
+    public boolean seesRecords() {
+        return records.sawAnyLately();
     }
 
     /** Holds up its loop, as a long pause would. It returns at once. */

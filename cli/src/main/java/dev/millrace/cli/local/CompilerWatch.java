@@ -11,7 +11,12 @@ final class CompilerWatch {
     static final long SPELL_MS = 2000;
 
     /** With a queue, at least one of their threads works all the time. */
-    private static final double BUSY_SHARE = 0.6;
+    static final double QUEUED_SHARE = 0.6;
+
+    /** On few cores they have no queue, since the load is too slow to give them one. They are done only when they all but stand still. */
+    static final double TRICKLING_SHARE = 0.05;
+
+    private final double busyShare;
 
     private final LongSupplier nowMs;
     private final LongSupplier compilingMs;
@@ -20,15 +25,17 @@ final class CompilerWatch {
     private long compilingMsBefore;
     private boolean busy = true;
 
-    CompilerWatch(LongSupplier nowMs, LongSupplier compilingMs) {
+    CompilerWatch(double busyShare, LongSupplier nowMs, LongSupplier compilingMs) {
+        this.busyShare = busyShare;
         this.nowMs = nowMs;
         this.compilingMs = compilingMs;
     }
 
-    static CompilerWatch ofThisProcess() {
+    static CompilerWatch ofThisProcess(double busyShare) {
         CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
         boolean timed = compilers != null && compilers.isCompilationTimeMonitoringSupported();
         return new CompilerWatch(
+                busyShare,
                 () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
                 timed ? compilers::getTotalCompilationTime : () -> 0);
     }
@@ -38,7 +45,7 @@ final class CompilerWatch {
         long atMs = nowMs.getAsLong();
         if (!watching || atMs - spellBeganMs >= SPELL_MS) {
             long totalMs = compilingMs.getAsLong();
-            busy = !watching || totalMs - compilingMsBefore >= BUSY_SHARE * (atMs - spellBeganMs);
+            busy = !watching || totalMs - compilingMsBefore >= busyShare * (atMs - spellBeganMs);
             watching = true;
             spellBeganMs = atMs;
             compilingMsBefore = totalMs;

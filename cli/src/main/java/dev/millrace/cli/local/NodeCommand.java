@@ -87,7 +87,7 @@ public final class NodeCommand implements Callable<Integer> {
             throw new CommandFailure("give either --security or --insecure");
         }
         NodeConfig config = new NodeConfig(dataDir, address, known, rack, flags.router(), security, insecure);
-        NodeMain.start(awaitsInit ? config.awaitingInit() : config, NodeProcess::start);
+        NodeMain.run(awaitsInit ? config.awaitingInit() : config, NodeProcess::start);
         new CountDownLatch(1).await();
         return CommandLine.ExitCode.OK;
     }

@@ -7,6 +7,7 @@ import dev.millrace.server.NodeConfig;
 import dev.millrace.server.RunningNode;
 import dev.millrace.server.runtime.Address;
 import dev.millrace.server.runtime.QuietThreads;
+import dev.millrace.server.runtime.StartFailure;
 import dev.millrace.server.security.Identity;
 import java.io.File;
 import java.io.IOException;
@@ -20,7 +21,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.io.FileUtils;
@@ -35,18 +38,24 @@ public final class ThrowawayCluster {
     private static final Pattern FOLDER_NAME = Pattern.compile(FOLDER_PREFIX + "(\\d{1,10})-\\d+");
     private static final int NODES = 3;
     private static final int MOST_CORES_EACH = 2;
+    /** So that one has every kind of thread that the real node has. */
+    private static final int MOST_CORES_OF_FIRST = 3;
+
+    private static final int MOST_STARTS = 3;
     private static final long MOST_BYTES_EACH = 128 << 20;
     private static final int HEAP_PARTS = 16;
     private static final Duration STALL = Duration.ofMillis(350);
+    private static final Duration LONG_STALL = Duration.ofMillis(1700);
 
     /** So low that a light load splits shards. The first real split would otherwise run cold code on every loop. */
     private static final long SHARD_BUDGET = 2000;
 
-    private final List<RunningNode> nodes = new ArrayList<>();
+    private final List<Member> nodes = new ArrayList<>();
     private final List<URI> urls = new ArrayList<>();
     private final CompletableFuture<Optional<Throwable>> outcome = new CompletableFuture<>();
     private Credentials credentials = Credentials.NONE;
-    private int stalls;
+
+    private int faults;
 
     private ThrowawayCluster() {}
 
@@ -69,11 +78,17 @@ public final class ThrowawayCluster {
         return credentials;
     }
 
-    /** Has each node in turn take a snapshot and freeze, for long enough that the others go round it, and replace it if it leads. */
-    void stallNext() {
-        RunningNode next = nodes.get(stalls++ % nodes.size());
-        next.takeSnapshot();
-        next.stall(STALL);
+    /** Each node in turn takes a snapshot, and then freezes or restarts. The others go round it, and replace it if it leads. */
+    void disturbNext() {
+        Member next = nodes.get(faults % NODES);
+        int kind = (faults + faults / NODES) % 3;
+        faults++;
+        next.running.takeSnapshot();
+        if (kind == 1) {
+            next.restart();
+        } else {
+            next.running.stall(kind == 0 ? STALL : LONG_STALL);
+        }
     }
 
     boolean hasFailed() {
@@ -86,18 +101,37 @@ public final class ThrowawayCluster {
             clearLeftovers();
             folder = Files.createTempDirectory(
                     FOLDER_PREFIX + ProcessHandle.current().pid() + "-");
-            start(like, folder);
+            startOnFreePorts(like, folder);
             user.accept(this);
             // What the nodes throw as they are torn down is of no interest.
             outcome.complete(Optional.empty());
         } catch (IOException | RuntimeException e) {
             fail(e);
         } finally {
-            nodes.forEach(RunningNode::close);
-            // Idle threads keep this object, and would keep the nodes' memory.
-            nodes.clear();
+            closeNodes();
             FileUtils.deleteQuietly(folder == null ? null : folder.toFile());
         }
+    }
+
+    /** Another process may take a port between its choice and its use. */
+    private void startOnFreePorts(@Nullable NodeConfig like, Path folder) throws IOException {
+        for (int tried = 1; nodes.isEmpty(); tried++) {
+            try {
+                start(like, folder.resolve("try-" + tried));
+            } catch (StartFailure failure) {
+                if (tried == MOST_STARTS) {
+                    throw failure;
+                }
+                closeNodes();
+                urls.clear();
+            }
+        }
+    }
+
+    private void closeNodes() {
+        nodes.forEach(Member::close);
+        // Idle threads keep this object, and would keep the nodes' memory.
+        nodes.clear();
     }
 
     private void start(@Nullable NodeConfig like, Path folder) throws IOException {
@@ -113,11 +147,13 @@ public final class ThrowawayCluster {
         String router = like == null ? new NodeFlags().router() : like.router();
         List<Address> addresses = Machine.freeAddresses(host, NODES);
         long bytes = Math.min(MOST_BYTES_EACH, Runtime.getRuntime().maxMemory() / HEAP_PARTS);
-        int cores = Math.min(MOST_CORES_EACH, Runtime.getRuntime().availableProcessors());
         for (Address address : addresses) {
+            int cores = Math.min(
+                    nodes.isEmpty() ? MOST_CORES_OF_FIRST : MOST_CORES_EACH,
+                    Runtime.getRuntime().availableProcessors());
             // A secure node's host need not be loopback, and nobody would run init for these.
             boolean awaitsInit = false;
-            nodes.add(new RunningNode(
+            nodes.add(new Member(
                     new NodeConfig(
                             folder.resolve("node-" + nodes.size()),
                             address,
@@ -128,8 +164,8 @@ public final class ThrowawayCluster {
                             false,
                             awaitsInit),
                     identity,
-                    new RunningNode.Means(new MemoryAccount(bytes), cores, SHARD_BUDGET, this::fail),
-                    CompletableFuture.completedFuture(null)));
+                    bytes,
+                    cores));
             urls.add(URI.create((identity == null ? "http://" : "https://") + address));
         }
     }
@@ -148,6 +184,40 @@ public final class ThrowawayCluster {
                     && ProcessHandle.of(Long.parseLong(name.group(1))).isEmpty()) {
                 FileUtils.deleteQuietly(entry);
             }
+        }
+    }
+
+    private final class Member {
+        private final Supplier<RunningNode> starter;
+        private RunningNode running;
+        private final AtomicInteger closings = new AtomicInteger();
+
+        Member(NodeConfig config, @Nullable Identity identity, long bytes, int cores) {
+            starter = () -> new RunningNode(
+                    config,
+                    identity,
+                    new RunningNode.Means(new MemoryAccount(bytes), cores, SHARD_BUDGET, failUntilClosed()),
+                    CompletableFuture.completedFuture(null));
+            running = starter.get();
+        }
+
+        void restart() {
+            close();
+            running = starter.get();
+        }
+
+        void close() {
+            closings.incrementAndGet();
+            running.close();
+        }
+
+        private Consumer<Throwable> failUntilClosed() {
+            int before = closings.get();
+            return failure -> {
+                if (closings.get() == before) {
+                    fail(failure);
+                }
+            };
         }
     }
 }

@@ -1,18 +1,27 @@
 package dev.millrace.cli.local;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Made-up definitions: many of the commonest kinds, and a few of the others, so that no real query is the first to load its code. */
 final class WarmUpQueries {
+    static final String STREAM = "s";
     static final int ZONES = 8;
     static final int AREAS = 100;
     static final int SITES = 500;
 
+    /** The standing queries come in portions. The first is this part of each kind, and each later one doubles their number. */
+    private static final int FIRST_PART = 16;
+    /** So many passing streams stay, for the sake of the gateways that still send to them. */
+    private static final int KEPT_STREAMS = 2;
+
     private static final Pattern ANY_AGGREGATE = Pattern.compile("@");
+    private static final Pattern ON_STREAM = Pattern.compile("\\b" + STREAM + "\\b");
     private static final List<String> AGGREGATES = List.of(
             "COUNT(*)",
             "SUM(id)",
@@ -24,11 +33,16 @@ final class WarmUpQueries {
             "COUNT(DISTINCT zone)",
             "SUM(CASE WHEN level > 500 THEN 1 ELSE 0 END)");
 
-    /** Each has a key of its own in place of the #, a bound in place of the ?, and an aggregate in place of each @. */
+    /** Each has a key of its own in place of the #, a bound in place of the ?, a length in place of the ~, and an aggregate in place of each @. */
     private record Kind(int count, int keys, String sql) {}
 
     private static final List<Kind> KINDS = List.of(
-            new Kind(400, SITES, "AVG(amount) AS a FROM " + hop("1", "3") + " WHERE site = # GROUP BY window_end"),
+            new Kind(300, SITES, "AVG(amount) AS a FROM " + hop("1", "~") + " WHERE site = # GROUP BY window_end"),
+            new Kind(50, ZONES, "@ AS a FROM " + hop("0.2", "~") + " WHERE area = # GROUP BY window_end"),
+            new Kind(
+                    50,
+                    ZONES,
+                    "site, MAX(level) AS a FROM " + hop("1", "~") + " WHERE area = # GROUP BY window_end, site"),
             new Kind(200, SITES, "AVG(level) AS a FROM " + hop("0.2", "1") + " WHERE site = # GROUP BY window_end"),
             new Kind(300, SITES, "id, level FROM s WHERE site = # AND level < ?"),
             new Kind(
@@ -43,7 +57,7 @@ final class WarmUpQueries {
             new Kind(
                     20,
                     ZONES,
-                    "site, COUNT(*) AS n, MAX(amount) AS a FROM " + hop("1", "2")
+                    "site, COUNT(*) AS n, MAX(amount) AS a FROM " + hop("1", "~")
                             + " WHERE zone = # AND amount > ? GROUP BY window_end, site"),
             new Kind(
                     2,
@@ -83,16 +97,20 @@ final class WarmUpQueries {
                     40,
                     AREAS,
                     "site, @ AS a FROM HOP(timed, ts, INTERVAL '1' SECOND, INTERVAL '2' SECOND) WHERE area = # GROUP BY window_end, site"),
-            new Kind(20, SITES, "id, owner FROM s JOIN sites USING (site) WHERE owner = 'owner #' AND level < ?"));
+            new Kind(20, SITES, "id, owner FROM timed JOIN sites USING (site) WHERE owner = 'owner #' AND level < ?"));
 
     private final SplittableRandom random = new SplittableRandom(2);
     private int count;
 
-    /** The stream is named s, and the queries q0 and up. */
-    List<String> first() {
-        return List.of(
+    private int parts;
+    private int streams;
+
+    /** The standing queries are named q0 and up. */
+    String first() {
+        return String.join(
+                ";",
+                createStream(STREAM),
                 """
-                CREATE STREAM s (id BIGINT, site INT, area INT, zone INT, amount DOUBLE, level DOUBLE, name VARCHAR) WITH (retention = '2 seconds');
                 CREATE STREAM timed (id BIGINT, site INT, area INT, zone INT, amount DOUBLE, level DOUBLE, ts TIMESTAMP,
                   WATERMARK FOR ts AS accepted_at - INTERVAL '1' SECOND) WITH (retention = '2 seconds');
                 CREATE TABLE sites (site INT PRIMARY KEY, owner VARCHAR);
@@ -100,29 +118,64 @@ final class WarmUpQueries {
                 IntStream.range(0, SITES)
                         .mapToObj(site -> "(" + site + ", 'owner " + site + "')")
                         .collect(Collectors.joining(",", "INSERT INTO sites VALUES ", "")),
-                KINDS.stream()
-                        .flatMap(kind -> IntStream.range(0, kind.count()).mapToObj(unused -> create(kind)))
-                        .collect(Collectors.joining(";")));
+                more());
     }
 
     int count() {
         return count;
     }
 
-    String replaceLast() {
-        return "DROP QUERY q" + (count - 1) + ";" + create(KINDS.get(random.nextInt(KINDS.size())));
+    /** The next portion, or once there is none left, some other change. */
+    String more() {
+        int added = Math.min(Math.max(1, parts), FIRST_PART - parts);
+        parts += added;
+        return added == 0
+                ? replaceOne()
+                : KINDS.stream()
+                        .flatMap(kind ->
+                                Collections.nCopies((kind.count() * added + FIRST_PART - 1) / FIRST_PART, kind)
+                                        .stream())
+                        .map(kind -> create("q" + count++, kind))
+                        .collect(Collectors.joining(";"));
+    }
+
+    String replaceOne() {
+        return "DROP QUERY IF EXISTS passing;" + create("passing", KINDS.get(random.nextInt(KINDS.size())));
+    }
+
+    /** A stream's first rows and a query's first windows take paths of their own. */
+    String nextStream() {
+        streams++;
+        StringBuilder sql = new StringBuilder(createStream(newestStream()));
+        for (int kind = 0; kind < KINDS.size(); kind++) {
+            Matcher source = ON_STREAM.matcher(create(newestStream() + "_" + kind, KINDS.get(kind)));
+            if (source.find()) {
+                sql.append(';').append(source.replaceAll(newestStream()));
+            }
+        }
+        return sql + ";DROP STREAM IF EXISTS " + STREAM + Math.max(0, streams - KEPT_STREAMS) + " CASCADE";
+    }
+
+    String newestStream() {
+        return STREAM + streams;
+    }
+
+    private static String createStream(String name) {
+        return "CREATE STREAM " + name
+                + " (id BIGINT, site INT, area INT, zone INT, amount DOUBLE, level DOUBLE, name VARCHAR) WITH (retention = '2 seconds')";
     }
 
     private static String hop(String slideS, String sizeS) {
         return "HOP(s, accepted_at, INTERVAL '" + slideS + "' SECOND, INTERVAL '" + sizeS + "' SECOND)";
     }
 
-    private String create(Kind kind) {
-        return "CREATE QUERY q" + count++ + " AS SELECT "
+    private String create(String name, Kind kind) {
+        return "CREATE QUERY " + name + " AS SELECT "
                 + ANY_AGGREGATE
                         .matcher(kind.sql())
                         .replaceAll(unused -> AGGREGATES.get(random.nextInt(AGGREGATES.size())))
                         .replace("#", Integer.toString(random.nextInt(kind.keys())))
+                        .replace("~", Integer.toString(2 + random.nextInt(40)))
                         .replace("?", Double.toString(random.nextInt(200) / 10.0));
     }
 }

@@ -6,6 +6,7 @@ import dev.millrace.client.MillraceClient;
 import dev.millrace.server.runtime.FreePorts;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -14,7 +15,7 @@ import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-@Timeout(120)
+@Timeout(400)
 class ThrowawayClusterTest {
     private final List<URI> urls = new ArrayList<>();
 
@@ -25,13 +26,12 @@ class ThrowawayClusterTest {
         Optional<Throwable> failure = ThrowawayCluster.use(null, cluster -> {
             urls.addAll(cluster.urls());
             try (MillraceClient client = MillraceClient.connect(urls)) {
-                new WarmUpLoad(client, cluster::stallNext).runWhile(() -> rounds.incrementAndGet() <= 100);
-                assertThat(client.sql("SHOW QUERIES")
-                                .get(0)
-                                .listing()
-                                .orElseThrow()
-                                .rows())
-                        .hasSizeGreaterThan(1_000);
+                // So many rounds have each kind of fault.
+                WarmUpLoad.run(
+                        cluster,
+                        Duration.ofMinutes(5),
+                        () -> rounds.incrementAndGet() <= 650 || countQueries(client) <= 1_000);
+                assertThat(countQueries(client)).isGreaterThan(1_000);
             }
         });
 
@@ -50,6 +50,10 @@ class ThrowawayClusterTest {
 
         assertThat(failure).containsSame(thrown);
         assertNothingIsLeft();
+    }
+
+    private static int countQueries(MillraceClient client) {
+        return client.sql("SHOW QUERIES").get(0).listing().orElseThrow().rows().size();
     }
 
     private void assertNothingIsLeft() {

@@ -1,0 +1,63 @@
+package dev.millrace.cli.local;
+
+import dev.millrace.server.NodeConfig;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gets a node's code compiled, by a made-up load on a {@link ThrowawayCluster}. It gives way to real work. See journal/warm-up.md. */
+final class WarmUp {
+    private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+
+    /** With fewer cores it could not finish in any time worth waiting. So the node is ready sooner, and it goes on until records come. */
+    private static final int CORES_TO_FINISH = 3;
+
+    private static final long WHOLE_MS = 25_000;
+    private static final long SHORT_WAIT_MS = 10_000;
+    private static final int SHORT_WAITS_IN_ALL = 5;
+
+    private final BooleanSupplier seesRecords;
+    private final Optimiser optimiser;
+    private final CompletableFuture<Void> warm;
+
+    WarmUp(BooleanSupplier seesRecords, Optimiser optimiser, CompletableFuture<Void> warm) {
+        this.seesRecords = seesRecords;
+        this.optimiser = optimiser;
+        this.warm = warm;
+    }
+
+    static long usualWaitMs() {
+        return canFinish() ? WHOLE_MS : SHORT_WAIT_MS;
+    }
+
+    void run(NodeConfig config, long waitMs) {
+        Machine.makeRoomForSockets();
+        optimiser.yieldToLoops();
+        ThrowawayCluster.use(config, cluster -> load(cluster, waitMs))
+                .ifPresent(failure ->
+                        LOG.warn("The warm-up ended early, so this node may be slow at first: {}", failure.toString()));
+        warm.complete(null);
+        optimiser.confine();
+    }
+
+    private void load(ThrowawayCluster cluster, long waitMs) {
+        var unused = warm.completeOnTimeout(null, waitMs, TimeUnit.MILLISECONDS);
+        Duration longest = Duration.ofMillis(canFinish() ? waitMs : SHORT_WAITS_IN_ALL * waitMs);
+        CompilerWatch compiler =
+                CompilerWatch.ofThisProcess(canFinish() ? CompilerWatch.QUEUED_SHARE : CompilerWatch.TRICKLING_SHARE);
+        WarmUpLoad.run(cluster, longest, () -> {
+            boolean hasWork = seesRecords.getAsBoolean();
+            if (hasWork) {
+                optimiser.confine();
+            }
+            return compiler.isBusy() && !(hasWork && warm.isDone());
+        });
+    }
+
+    private static boolean canFinish() {
+        return Runtime.getRuntime().availableProcessors() >= CORES_TO_FINISH;
+    }
+}
