@@ -38,13 +38,14 @@ final class StormCluster {
         this.world = world;
         world.network().setDelayMicros(hardware.delayUs() * 3 / 4, hardware.delayUs() * 5 / 4);
         world.network().setConnectionBandwidth((long) (hardware.linkMbS() * 1e6));
+        world.network().setStallRate(hardware.stallsPerMillion() / 1e6);
         List<String> founders = IntStream.range(0, Math.min(FOUNDERS, hardware.nodes()))
                 .mapToObj(StormCluster::addressOf)
                 .toList();
         for (int number = 0; number < hardware.nodes(); number++) {
             Machine machine = world.machine(addressOf(number));
             machine.setCpuCount(hardware.cores());
-            machine.setCpuCosts(costs);
+            machine.setCpuCosts(hardware.isSlow(number) ? hardware.costsOf(number) : costs);
             machine.setMemory(hardware.heapMb() << 20, hardware.heapMb() << 20);
             machine.fitCard((long) (hardware.cardMbS() * 1e6));
             machine.disk().setLatencyMicros(hardware.syncUs(), DISK_CALL_MICROS);
@@ -52,7 +53,7 @@ final class StormCluster {
             machine.disk().setCellar(cellar);
             NodeOptions options = new NodeOptions(
                     founders, "r" + number % hardware.racks(), router, NodeOptions.DEFAULT_SHARD_BUDGET);
-            nodes.add(new StormNode(world, machine, options, new CostTable(hardware.cpuSlowdown())));
+            nodes.add(new StormNode(world, machine, options, hardware.costsOf(number)));
         }
         for (StormNode node : nodes) {
             node.start();

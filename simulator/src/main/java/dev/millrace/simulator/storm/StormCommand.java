@@ -106,6 +106,14 @@ public final class StormCommand implements Callable<Integer> {
     @Option(names = "--sync-us", description = "What a disk's sync takes.")
     private long syncUs = 1000;
 
+    @Option(names = "--slow-nodes", description = "How many machines have a third of the others' speed.")
+    private int slowNodes;
+
+    @Option(
+            names = "--stalls",
+            description = "How many in a million frames and HTTP messages stall their connection for 200 ms.")
+    private int stalls;
+
     @Option(
             names = "--calibrate",
             description = "Also time the counted work on this machine, in the storm's second half.")
@@ -138,7 +146,8 @@ public final class StormCommand implements Callable<Integer> {
     }
 
     private SimulatedStorm.Plan plan() {
-        Hardware hardware = new Hardware(nodes, racks, cores, heapMb, cpuSlowdown, cardMbS, linkMbS, delayUs, syncUs);
+        Hardware hardware = new Hardware(
+                nodes, racks, cores, heapMb, cpuSlowdown, cardMbS, linkMbS, delayUs, syncUs, slowNodes, stalls);
         long peakRate = rate == null ? USUAL_RATE_PER_NODE * nodes : rate.longValue();
         Load load = new Load(peakRate, 1000L * warmup, 1000L * seconds, 0, 0, producers, 20, 100, shuffle);
         return new SimulatedStorm.Plan(

@@ -18,6 +18,9 @@ public final class FakeNetwork {
     /** As much as a real node would keep for one peer. */
     private static final long MOST_WAITING_BYTES = 32 << 20;
 
+    /** TCP's shortest wait before it sends a lost packet again. */
+    private static final long STALL_NANOS = 200 * World.NANOS_PER_MS;
+
     private record Link(String from, String to) {}
 
     private record Connection(Link link, Traffic traffic) {}
@@ -37,6 +40,7 @@ public final class FakeNetwork {
     private long slowLinkNanos;
     private long minDelayNanos = 50_000;
     private long maxDelayNanos = 300_000;
+    private double stallRate;
     private double lossRate;
     private double repeatRate;
     private double reorderRate;
@@ -74,7 +78,12 @@ public final class FakeNetwork {
 
     /** Runs a step after the usual delay of a link, for traffic with something that is no machine. */
     public void afterDelay(Runnable step) {
-        world.events().add(random.nextLong(minDelayNanos, maxDelayNanos + 1), step);
+        world.events().add(drawDelayNanos(), step);
+    }
+
+    /** This share of frames comes 200 ms late, and holds up those behind it on its connection. */
+    public void setStallRate(double rate) {
+        stallRate = rate;
     }
 
     /** Each frame takes this long of its sender's time and of its receiver's, and a machine handles one at a time. */
@@ -192,7 +201,7 @@ public final class FakeNetwork {
     /** A frame goes to whichever start of the node is up when it arrives. */
     private void deliver(Connection connection, Bytes frame, long sentNanos) {
         Link link = connection.link();
-        long delayNanos = sentNanos - world.nowNanos() + random.nextLong(minDelayNanos, maxDelayNanos + 1);
+        long delayNanos = sentNanos - world.nowNanos() + drawDelayNanos();
         if (slowLinks.test(link.from(), link.to())) {
             delayNanos += slowLinkNanos;
         }
@@ -218,6 +227,10 @@ public final class FakeNetwork {
                 ? world.nowNanos()
                 : stacks.computeIfAbsent(address, unused -> new Pipe())
                         .pass(world.nowNanos(), packetNanos, Traffic.URGENT);
+    }
+
+    private long drawDelayNanos() {
+        return random.nextLong(minDelayNanos, maxDelayNanos + 1) + (happens(stallRate) ? STALL_NANOS : 0);
     }
 
     private boolean happens(double rate) {

@@ -133,7 +133,7 @@ class SimulatedStormTest {
     }
 
     private static Hardware hardware(double cpuSlowdown, double linkMbS) {
-        return new Hardware(5, 5, 1, 1024, cpuSlowdown, 1000, linkMbS, 500, 1000);
+        return new Hardware(5, 5, 1, 1024, cpuSlowdown, 1000, linkMbS, 500, 1000, 0, 0);
     }
 
     private static long worstMs(Report report) {
