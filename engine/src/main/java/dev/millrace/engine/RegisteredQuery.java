@@ -95,13 +95,15 @@ public record RegisteredQuery(
                         || rule.clear().holdMs() > 0);
     }
 
-    public boolean keepsLatestRows() {
+    public boolean findsPatterns() { return is(QueryPlan.Matches.class); }
+
+public boolean keepsLatestRows() {
         return is(QueryPlan.Latest.class);
     }
 
     /** Whether its state rests on every record since it began, so that no understudy could rebuild it. */
     public boolean keepsKeys() {
-        return isAlarm() || keepsLatestRows();
+        return isAlarm() || keepsLatestRows() || findsPatterns();
     }
 
     /** Cheap, since an encoded plan begins with the position of its case. */

@@ -36,7 +36,7 @@ final class NaiveAggregates {
             case VAR_POP -> variance(values, values.size());
             case STDDEV_SAMP -> root(variance(values, values.size() - 1));
             case STDDEV_POP -> root(variance(values, values.size()));
-            case LATER_SUM -> throw new IllegalArgumentException("only a sequence has it");
+            case LATER_SUM, ROWS -> throw new IllegalArgumentException("only a sequence or a pattern has it");
             case FIRST_VALUE -> values.get(0);
             case LAST_VALUE -> values.get(values.size() - 1);
             case PERCENTILE_CONT, PERCENTILE_DISC -> percentile(aggregate, values);

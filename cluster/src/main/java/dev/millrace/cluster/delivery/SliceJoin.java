@@ -27,7 +27,10 @@ final class SliceJoin {
     /** In order of key. */
     private final Map<Strand, Waiting> slices = new LinkedHashMap<>();
 
-    SliceJoin(Track track, Allowance allowance) {
+    /** Of all slices. A quiet query's slices move far more often than they give a window. */
+private long waitingBytes;
+
+SliceJoin(Track track, Allowance allowance) {
         this.track = track;
         this.allowance = allowance;
     }
@@ -51,6 +54,7 @@ final class SliceJoin {
 
     /** Sends the windows that are whole. */
     void release() {
+if (waitingBytes == 0) { return; }
         long through = slices.keySet().stream().mapToLong(Strand::through).min().orElseThrow();
         boolean released = false;
         for (StoredWindow next = earliest();
@@ -94,6 +98,7 @@ final class SliceJoin {
 
     private void count(Waiting waiting, long bytes) {
         waiting.bytes += bytes;
+waitingBytes += bytes;
         allowance.hold(bytes);
     }
 

@@ -34,7 +34,7 @@ public final class Lookalikes {
         /** Null if it has no keys, or could not rejoin after a wrong guess. */
         static @Nullable Grouping of(QueryInfo query) {
             RegisteredQuery registered = query.registration();
-            return !registered.isAlarm()
+            return !registered.keepsKeys()
                             && query.measured() == null
                             && registered.plan() instanceof QueryPlan.Windowed windowed
                             && !windowed.keys().isEmpty()

@@ -55,7 +55,7 @@ final class HeavyQueries {
      */
     boolean suspects(RegisteredQuery query) {
         // An alarm could not come back, since no understudy can rebuild its keys.
-        if (byId.isEmpty() || query.isAlarm()) {
+        if (byId.isEmpty() || query.isAlarm() || query.findsPatterns()) {
             return false;
         }
         Grouping grouping = Grouping.of(query);

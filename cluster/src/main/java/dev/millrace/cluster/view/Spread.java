@@ -70,7 +70,7 @@ public final class Spread {
         if (input instanceof QueryPlan.Sequence sequence) {
             return to + sessionGapMs(sequence);
         }
-        return Math.max(to, WindowGrid.of(input).lastEndHolding(to - 1));
+        return Math.max(to, WindowGrid.of(input).lastEndHolding(to - 1 + withinMs(input)));
     }
 
     /** The other way: the earliest stamp of a row that an input's results from this stamp on may hold. */
@@ -79,8 +79,10 @@ public final class Spread {
             return Math.max(0, from - sessionGapMs(sequence));
         }
         WindowGrid grid = WindowGrid.of(input);
-        return Math.max(0, grid.startOf(grid.firstEndAfter(from)));
-    }
+        return Math.max(0, grid.startOf(grid.firstEndAfter(from)) - withinMs(input)); }
+
+/** A pattern gives a row with its match. */
+private static long withinMs(QueryPlan input) { return input instanceof QueryPlan.Matches matches ? matches.pattern().withinMs() : 0; }
 
     /** A sequence gives a record in its own step, or with its session. */
     private static long sessionGapMs(QueryPlan.Sequence sequence) {

@@ -52,7 +52,10 @@ public interface Alarm {
     /** What a change of rule did before {@link dev.millrace.engine.time.Edition#SEVENTH}: it takes each key off hold. */
     default void breakHolds() {}
 
-    /** Called after a close. */
+    /** Its query has ended, stopped or been shed. */
+default void release() {}
+
+/** Called after a close. */
     void write(ByteWriter out);
 
     void read(ByteReader in);

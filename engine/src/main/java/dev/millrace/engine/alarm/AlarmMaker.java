@@ -1,5 +1,6 @@
 package dev.millrace.engine.alarm;
 
+import dev.millrace.engine.time.Stretches;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.expression.Effort;
 import dev.millrace.records.ColumnType;
@@ -94,7 +95,10 @@ public final class AlarmMaker {
                         holdsRowsUpAt);
     }
 
-    public Handling handlingFor(QueryPlan.Alarm plan) {
+    /** All that marks a result of this query. */
+public Stretches marksOf(RegisteredQuery query) { return log.marksOf(query); }
+
+public Handling handlingFor(QueryPlan.Alarm plan) {
         return new Handling(readingsFor(plan).keys, plan.resultTypes().size(), judge);
     }
 

@@ -1,5 +1,6 @@
 package dev.millrace.engine.alarm;
 
+import java.util.List;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.records.Limits;
 import dev.millrace.records.ResultValues;
@@ -20,7 +21,8 @@ public final class Changes {
     /** They are one array. */
     public static final int MOST_BYTES = 1 << 30;
 
-    private static final Bytes RAISED = text("raised");
+    private static final KeyFormat NO_KEYS = new KeyFormat(List.of());
+private static final Bytes RAISED = text("raised");
     private static final Bytes CLEARED = text("cleared");
     static final Bytes SHUT_OUT = text("a table change took the key out of the alarm's filter");
     static final Bytes BY_HAND = text("an operator cleared it");
@@ -45,7 +47,10 @@ public final class Changes {
         this.givesReasons = givesReasons;
     }
 
-    public int count() {
+    /** For rows that are only {@linkplain #addAgain added whole}. */
+public static Changes ofRows() { return new Changes(NO_KEYS, false); }
+
+public int count() {
         return count;
     }
 
@@ -63,7 +68,7 @@ public final class Changes {
     }
 
     /** A change may be missing, since the cluster held rows up or a reading came out of order. */
-    void markMiss() {
+    public void markMiss() {
         gap = true;
         missed = true;
     }
@@ -112,7 +117,7 @@ public final class Changes {
     }
 
     /** Adds a row that an earlier {@link #add} returned. */
-    void addAgain(Bytes row) {
+    public void addAgain(Bytes row) {
         if (rows.size() <= mostBytes) {
             rows.putRaw(row);
             count++;

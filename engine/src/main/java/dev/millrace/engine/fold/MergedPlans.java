@@ -1,5 +1,6 @@
 package dev.millrace.engine.fold;
 
+import dev.millrace.engine.group.KeySample;
 import dev.millrace.engine.FoldLimits;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.Lane;

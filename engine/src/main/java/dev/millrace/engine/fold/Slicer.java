@@ -21,7 +21,10 @@ final class Slicer {
     record KeyColumns(int first, int count) {
         /** Null if the plan's groups cannot be told apart by key. */
         static @Nullable KeyColumns of(QueryPlan whole) {
-            if (!(whole instanceof QueryPlan.Windowed plan) || plan.keys().isEmpty()) {
+            if (whole instanceof QueryPlan.Matches matches && matches.keyCount() > 0) {
+return new KeyColumns(matches.source().timing().watermark() == null ? 0 : 1, matches.keyCount());
+}
+if (!(whole instanceof QueryPlan.Windowed plan) || plan.keys().isEmpty()) {
                 return null;
             }
             int first = FoldShape.inGraph(plan).columns().size()
@@ -101,21 +104,11 @@ final class Slicer {
         for (int i = 0; i < count; i++) {
             key.truncate(0);
             for (int column = 0; column < columns.length && key.size() <= longestBound; column++) {
-                write(columns[column], rows[i]);
+                GroupKeys.put(columns[column], rows[i], key);
             }
             listener.onKey(i, key.view());
         }
         work.evaluator.release();
-    }
-
-    private void write(ColumnVector column, int row) {
-        if (column.isNull(row)) {
-            GroupKeys.putNull(key);
-        } else if (column.type == ColumnType.VARCHAR) {
-            GroupKeys.putText(column.texts[row], key);
-        } else {
-            GroupKeys.putNumber(OrderedLongs.of(column, row), key);
-        }
     }
 
     private static int sliceOf(Bytes key, List<KeyRange> slices) {

@@ -1,5 +1,7 @@
 package dev.millrace.engine.group;
 
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.engine.sharing.PackedRows;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
@@ -16,11 +18,20 @@ public final class KeyBounds {
     private static final int LONGEST_BOUND_BYTES = 1024;
 
     private final List<GroupRecords> sources = new ArrayList<>();
-    private int keyCount = Integer.MAX_VALUE;
+    private final KeySample ofPatterns = new KeySample(KeyRange.ALL);
+private int keyCount = Integer.MAX_VALUE;
 
     public void add(GroupRecords groups) {
-        sources.add(groups);
-    }
+if (groups instanceof PaneGroups pane && PackedRows.areIn(pane.layout.description())) {
+ByteWriter body = new ByteWriter();
+pane.writeWholeBody(body);
+addRows(PackedRows.allIn(body.view()));
+} else { sources.add(groups); } }
+
+/** Of a pattern. */
+public void addKey(Bytes key) { ofPatterns.offer(key); }
+
+public void addRows(Bytes packed) { PackedRows.forEachKey(packed, this::addKey); }
 
     /** One of the fold's queries has only so many keys of its own. No bound goes past them. */
     public void keepTo(int ownKeyCount) {
@@ -29,7 +40,7 @@ public final class KeyBounds {
 
     public List<Bytes> cut(int parts) {
         long step = 1 + sources.stream().mapToLong(GroupRecords::size).sum() / SAMPLED;
-        List<Bytes> sample = new ArrayList<>();
+        List<Bytes> sample = new ArrayList<>(ofPatterns.keys());
         long next = 0;
         for (GroupRecords groups : sources) {
             for (; next < groups.size(); next += step) {

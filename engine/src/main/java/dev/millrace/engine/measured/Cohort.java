@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The queries of one fold that started together, and their waiting panes. A query sees the rows accepted since its
- * start, whatever their stamps, so those that started apart cannot share a pane.
+ * start, whatever their stamps, so those that started apart cannot share a pane. Patterns can, since their rows say when they were accepted.
  */
 final class Cohort {
     static final int WARMING_STEPS = 4;

@@ -135,7 +135,7 @@ final class LossMarks {
 
     private void tell(long time, long watermark, long joinedThrough, long lastStamp) {
         for (MeasuredQuery query : queries.values()) {
-            if (query.cohort.startsAt <= time) {
+            if (query.startsAt <= time) {
                 inner.tellOfLoss(query.id, watermark, joinedThrough, lastStamp);
             }
         }
@@ -144,6 +144,6 @@ final class LossMarks {
     /** One that takes over gives windows that the lost records could have been in. */
     private boolean beganAfterLoss(long queryId) {
         MeasuredQuery query = queries.get(queryId);
-        return query != null && !query.takesOver && query.cohort.startsAt > lastLoss.acceptedAt;
+        return query != null && !query.takesOver && query.startsAt > lastLoss.acceptedAt;
     }
 }

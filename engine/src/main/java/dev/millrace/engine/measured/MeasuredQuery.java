@@ -8,7 +8,9 @@ final class MeasuredQuery {
     final long sizeMs;
     final Cohort cohort;
 
-    /** In the log's time. */
+    /** In the log's time, as the next is. */
+final long startsAt;
+
     long endsAt = Long.MAX_VALUE;
 
     /** It gives no window that ends after this, in measured time. */
@@ -29,7 +31,8 @@ final class MeasuredQuery {
 
     private long place;
 
-    MeasuredQuery(long id, long sizeMs, Cohort cohort) {
+    MeasuredQuery(long id, long startsAt, long sizeMs, Cohort cohort) {
+this.startsAt = startsAt;
         this.id = id;
         this.sizeMs = sizeMs;
         this.cohort = cohort;

@@ -152,7 +152,7 @@ final class MeasuredStream {
     void add(RegisteredQuery query, QueryPlan plan) {
         QueryPlan.Windowed windows = (QueryPlan.Windowed) plan.source();
         Cohort cohort = panes.cohortFor(query, plan.source());
-        MeasuredQuery measured = new MeasuredQuery(query.id(), windows.sizeMs(), cohort);
+        MeasuredQuery measured = new MeasuredQuery(query.id(), query.startsAt(), windows.sizeMs(), cohort);
         measured.takesOver = query.takesOver();
         measured.tellsFrom = query.takesOver() ? Long.MAX_VALUE : 0;
         if (query.takesOver() && windows.sizeMs() > windows.slideMs()) {
@@ -170,8 +170,7 @@ final class MeasuredStream {
                         0,
                         query.encodedPlan(),
                         query.takesOver(),
-                        query.completeFrom()),
-                plan);
+                        query.completeFrom()), plan, query.startsAt());
     }
 
     /**
@@ -216,6 +215,7 @@ final class MeasuredStream {
     void shed(LongSet queryIds) {
         inner.shed(queryIds);
         placed = placed.without(queryIds);
+Set<Cohort> touched = new LinkedHashSet<>();
         for (long queryId : queryIds.toLongArray()) {
             MeasuredQuery query = queries.get(queryId);
             if (query != null) {
@@ -223,11 +223,8 @@ final class MeasuredStream {
                 stops.remove(queryId);
                 foldFaults.remove(queryId);
                 giveNothingAfter(query, 0);
-                if (query.cohort.readerOf(1) == null) {
-                    panes.drop(query.cohort);
-                }
-            }
-        }
+                touched.add(query.cohort); } }
+touched.stream().filter(cohort -> cohort.readerOf(1) == null).forEach(panes::drop);
     }
 
     void addCosts(List<FoldCost> costs, long leastWork, long leastStateBytes) {
@@ -256,12 +253,11 @@ final class MeasuredStream {
 
     /** As {@link Shard#readersWith}, for one of its own. */
     List<FoldReader> readersWith(long queryId) {
-        Cohort newest = queries.get(queryId).cohort;
-        return newest.kin.stream()
+        MeasuredQuery newest = queries.get(queryId);
+return newest.cohort.kin.stream()
                 .filter(cohort -> cohort.startsAt <= newest.startsAt)
                 .flatMap(cohort -> cohort.queries.stream())
-                .filter(query -> !query.shed)
-                .map(query -> new FoldReader(query.id, query.tellsFrom, query.endsAt, query.lacksFrom))
+                .filter(query -> !query.shed && query.startsAt <= newest.startsAt).map(query -> new FoldReader(query.id, query.tellsFrom, query.endsAt, query.lacksFrom))
                 .toList();
     }
 
@@ -304,16 +300,16 @@ final class MeasuredStream {
         }
         warmed = read;
         for (int at = 0; at < named.length; at++) {
-            merge(run.get(at), named[at].cohort);
+            merge(run.get(at), named[at]);
         }
         run = new ArrayList<>();
     }
 
-    private void merge(PartialEntry entry, Cohort newest) {
+    private void merge(PartialEntry entry, MeasuredQuery newest) {
         Bytes body = BodySlices.cut(entry.body(), keys, 1);
-        for (Cohort cohort : newest.kin) {
+        for (Cohort cohort : newest.cohort.kin) {
             if (cohort.startsAt <= newest.startsAt) {
-                merge(keys.isFirst() ? entry.faults() : 0, body, cohort);
+                merge(keys.isFirst() ? entry.faults() : 0, body, cohort, newest.startsAt);
                 room.check();
             }
         }
@@ -402,10 +398,7 @@ final class MeasuredStream {
         inner.restore(saved.inner);
     }
 
-    private void merge(long faults, Bytes body, Cohort cohort) {
-        if (faults > 0) {
-            cohort.queries.stream()
-                    .filter(query -> !query.shed)
+    private void merge(long faults, Bytes body, Cohort cohort, long newestStart) { if (faults > 0) { cohort.queries.stream().filter(query -> !query.shed && query.startsAt <= newestStart)
                     .forEach(query -> foldFaults.merge(query.id, faults, Long::sum));
         }
         if (body.length() > 0 && cohort.readerOf(1) != null) {

@@ -114,7 +114,7 @@ public final class TwoClockShard implements WindowShard {
         QueryPlan plan = query.wholePlan();
         Watermark rule = Timing.of(plan).watermark();
         if (rule == null) {
-            onArrival.add(query, plan);
+            onArrival.add(query, plan, query.startsAt());
             return;
         }
         MeasuredStream stream = streams.computeIfAbsent(

@@ -66,12 +66,8 @@ final class WaitingPanes {
                     .filter(query -> !query.shed)
                     .mapToLong(query -> query.id)
                     .toArray();
-            List<FoldCost> parts = Arrays.stream(ids)
-                    .mapToObj(id -> {
-                        FoldCost part = inner.costOf(id);
-                        // A cohort's queries have one fold there, which counts for the first.
-                        return part != null && part.queryIds().length > 0 && part.queryIds()[0] == id ? part : null;
-                    })
+            // A cohort's queries have one fold there.
+List<FoldCost> parts = kin.stream().flatMap(cohort -> cohort.queries.stream().filter(query -> !query.shed).limit(1)).map(query -> inner.costOf(query.id))
                     .filter(Objects::nonNull)
                     .toList();
             FoldCost cost = new FoldCost(
@@ -99,7 +95,7 @@ final class WaitingPanes {
         FoldShape shape = FoldShape.of(plan);
         FoldIdentity identity = new FoldIdentity(query, plan, shape);
         List<Cohort> kin = cohortsByFold.computeIfAbsent(identity, absent -> new ArrayList<>(1));
-        if (kin.isEmpty() || kin.get(kin.size() - 1).startsAt != query.startsAt()) {
+        if (kin.isEmpty() || (kin.get(kin.size() - 1).startsAt != query.startsAt() && !shape.packsRows())) {
             CellLayout layout = shape.newLayout();
             PaneGroups.Sorter sorter =
                     sortersByLayout.computeIfAbsent(layout.description(), absent -> new PaneGroups.Sorter(layout));

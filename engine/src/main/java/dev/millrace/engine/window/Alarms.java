@@ -1,5 +1,8 @@
 package dev.millrace.engine.window;
 
+import java.util.function.BooleanSupplier;
+import dev.millrace.engine.pattern.PatternWorkspace;
+import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.FollowedTable;
 import dev.millrace.engine.Lookup;
 import dev.millrace.engine.RaisedNow;
@@ -83,6 +86,8 @@ final class Alarms {
     /** Made for the first alarm, since most shards never have one. */
     private @Nullable AlarmMaker maker;
 
+private @Nullable PatternWorkspace patternSpace;
+
     Alarms(Results results) {
         this.results = results;
     }
@@ -162,7 +167,12 @@ final class Alarms {
         add(query, registered, plan, plan.keyCount(), maker().make(plan));
     }
 
-    private void add(StandingQuery query, RegisteredQuery registered, QueryPlan plan, int keyCount, Alarm keys) {
+    void add(StandingQuery query, RegisteredQuery registered, QueryPlan.Matches plan, long acceptedFrom, KeyRange keys) {
+PatternState fold = (PatternState) query.fold;
+add(query, registered, plan, 0, fold.add(query, plan, acceptedFrom, maker().marksOf(registered), keys, patternSpace(), results));
+}
+
+private void add(StandingQuery query, RegisteredQuery registered, QueryPlan plan, int keyCount, Alarm keys) {
         query.alarm =
                 new StandingAlarm(query, keys, maker().readingsFor(plan.source(), keyCount), null, plan, registered);
         byId.put(query.id, query.alarm);
@@ -209,6 +219,7 @@ final class Alarms {
             clocks.remove(alarm);
             rosters.remove(query.id);
             query.alarm = null;
+alarm.keys.release();
             charge(alarm, 0);
         }
     }
@@ -342,7 +353,13 @@ final class Alarms {
         }
     }
 
-    /** No timer or table needs a result that ends before this. */
+    /** Does some of a pattern's work. If that returns true, the pattern is closed with the result in hand. */
+void work(StandingQuery query, BooleanSupplier work) {
+StandingAlarm alarm = Objects.requireNonNull(query.alarm);
+attempt(alarm, () -> { if (work.getAsBoolean()) { closeSoon(alarm); charge(alarm, alarm.retainedBytes()); } });
+}
+
+/** No timer or table needs a result that ends before this. */
     long nextEnd() {
         if (hasNewMarks) {
             hasNewMarks = false;
@@ -476,7 +493,7 @@ final class Alarms {
     }
 
     private void attempt(StandingAlarm alarm, Runnable work) {
-        results.room.work().attempt(alarm.query, work, maker()::tidy);
+        results.room.work().attempt(alarm.query, work, () -> { maker().tidy(); Optional.ofNullable(patternSpace).ifPresent(PatternWorkspace::tidy); });
     }
 
     private void spend(long units) {
@@ -598,7 +615,9 @@ final class Alarms {
         }
     }
 
-    private AlarmMaker maker() {
+    private PatternWorkspace patternSpace() { if (patternSpace == null) { patternSpace = new PatternWorkspace(results.room.work().effort); } return patternSpace; }
+
+private AlarmMaker maker() {
         if (maker == null) {
             maker = new AlarmMaker(
                     new Surroundings(

@@ -88,7 +88,10 @@ abstract class FoldState {
         return stateBytes;
     }
 
-    /** A query has come, stopped or gone. */
+    /** Whether a checkpoint must {@link #write} it. */
+boolean hasState() { return scheduledCount > 0; }
+
+/** A query has come, stopped or gone. */
     void onQueriesChanged() {}
 
     /** One of its queries has left the schedule. */

@@ -43,10 +43,10 @@ final class Folds {
         FoldShape shape = FoldShape.of(plan);
         LongArrayList bounds = new LongArrayList();
         Projection projection =
-                plan instanceof QueryPlan.Windowed windowed ? projections.share(windowed, shape, bounds) : null;
+                plan instanceof QueryPlan.Windowed windowed && !shape.packsRows() ? projections.share(windowed, shape, bounds) : null;
         FoldState fold = byIdentity.computeIfAbsent(new FoldIdentity(registered, plan, shape), identity -> {
             if (projection == null) {
-                return new AlertState(identity);
+                return shape.packsRows() ? new PatternState(identity) : new AlertState(identity);
             }
             GroupRows rows = projection.foldRows();
             Cutoff cutoff = Cutoff.of(registered, plan);

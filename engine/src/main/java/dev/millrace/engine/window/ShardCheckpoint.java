@@ -61,7 +61,7 @@ record ShardCheckpoint(
             Sections.write(out.putUnsigned(1).putUnsigned(SHARED_TILES), folds.commons.shared::write);
         }
         for (FoldState fold : folds.all()) {
-            if (fold.scheduledCount > 0) {
+            if (fold.hasState()) {
                 out.putUnsigned(fold.queries.size());
                 fold.queries.forEach(query -> out.putUnsigned(query.id));
                 Sections.write(out, fold::write);

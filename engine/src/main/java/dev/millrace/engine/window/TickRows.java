@@ -74,7 +74,7 @@ final class TickRows {
         places.trim(MOST_KEPT_ROWS);
     }
 
-    private static Bytes joined(List<Bytes> bodies) {
+    static Bytes joined(List<Bytes> bodies) {
         int length = 0;
         for (Bytes body : bodies) {
             length = Math.addExact(length, body.length());

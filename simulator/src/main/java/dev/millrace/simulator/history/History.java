@@ -72,7 +72,12 @@ public final class History {
     public record RaisedCount(String name, Life below, boolean byParity, int least, long startsAt, History heard) {}
 
     public final List<RaisedCount> raisedCounts = new ArrayList<>();
-    public final List<SinkRun> sinks = new ArrayList<>();
+    public final List<PatternRun> patterns = new ArrayList<>();
+
+/** When those of them that were dropped ended, by name. */
+public final Map<String, Long> patternEnds = new HashMap<>();
+
+public final List<SinkRun> sinks = new ArrayList<>();
     /** When each sink was created, by name, as the ticks tell it. */
     public final Map<String, Long> sinkStarts = new HashMap<>();
     /** The run went on until every sink said that it had sent all through this time. */

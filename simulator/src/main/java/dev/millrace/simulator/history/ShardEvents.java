@@ -18,9 +18,7 @@ public final class ShardEvents {
     public enum Kind {
         FORKS,
         SLICES,
-        FORKS_WITH_ALARMS,
-
-        FORKS_MOVED,
+        FORKS_WITH_ALARMS, SLICES_OF_PATTERNS, FORKS_MOVED,
         REJOINS,
         STOPS
     }
@@ -75,6 +73,7 @@ public final class ShardEvents {
                 .toList();
         countIf(true, Kind.FORKS);
         countIf(!fork.keys().isAll(), Kind.SLICES);
+countIf(!fork.keys().isAll() && taken.stream().anyMatch(query -> query.registration().findsPatterns()), Kind.SLICES_OF_PATTERNS);
         countIf(taken.stream().anyMatch(query -> query.registration().isAlarm()), Kind.FORKS_WITH_ALARMS);
     }
 

@@ -20,6 +20,10 @@ public final class Workload {
     /** Only seeds from this on draw sinks and alarms ON RAISED, so that the earlier ones stay the runs that they were chosen for. */
     public static final long FIRST_WIDER_SEED = 1_000_000;
 
+    /** Only seeds from this on, and before the next, draw patterns. */
+public static final long FIRST_PATTERN_SEED = 4_000_000;
+
+
     /** Only seeds from this on replace queries that others read. */
     public static final long FIRST_REVISING_SEED = 5_000_000;
 
@@ -36,7 +40,8 @@ public final class Workload {
     private final Layerer layerer;
     private final SinkKeeper sinks;
     private final RaisedCounter counter;
-    private final boolean hasTable;
+    private final PatternSeeker patterns;
+private final boolean hasTable;
     private final AlarmWatcher alarms;
     private final List<Producer> producers = new ArrayList<>();
     private final List<Follower> followers = new ArrayList<>();
@@ -58,7 +63,8 @@ public final class Workload {
         definer = new Definer(fleet, history);
         sinks = new SinkKeeper(fleet, history, definer);
         counter = new RaisedCounter(fleet, history, definer);
-        logReader = new LogReader(fleet, history, codec);
+        patterns = new PatternSeeker(fleet, history, definer);
+logReader = new LogReader(fleet, history, codec);
         alarms = new AlarmWatcher(fleet, history);
         boolean expires = dice.chance(0.4);
         for (int i = dice.between(1, 2); i > 0; i--) {
@@ -87,6 +93,7 @@ public final class Workload {
     public void stopFollowing() {
         layerer.stopFollowing();
         counter.followers().forEach(Follower::stop);
+patterns.followers().forEach(Follower::stop);
         followers.forEach(Follower::stop);
     }
 
@@ -110,7 +117,7 @@ public final class Workload {
         if (readsUnderWay > 0) {
             behind.add("a read of the log");
         }
-        Stream.concat(followers.stream(), counter.followers().stream())
+        Stream.of(followers, counter.followers(), patterns.followers()).flatMap(List::stream)
                 .filter(follower -> !follower.hasReached(time))
                 .forEach(follower -> behind.add(follower.toString()));
         behind.addAll(layerer.behind(time));
@@ -202,6 +209,10 @@ public final class Workload {
             sinks.troubleReceiversWhile(() -> changingQueries);
             repeat(dice.anyScale(300, 4000), () -> changingQueries, () -> sinks.changeOne(lastingNames));
         }
+if (world.seed() >= FIRST_PATTERN_SEED && world.seed() < FIRST_REVISING_SEED) {
+repeat(dice.anyScale(300, 4000), () -> changingQueries, () -> patterns.addSome(hasTable));
+repeat(dice.anyScale(3000, 15_000), () -> changingQueries, patterns::dropOne);
+}
         if (world.seed() >= FIRST_REVISING_SEED) {
             repeat(dice.anyScale(500, 4000), () -> changingQueries, layerer::addOne);
             repeat(dice.anyScale(300, 4000), () -> changingQueries, layerer::reviseOne);

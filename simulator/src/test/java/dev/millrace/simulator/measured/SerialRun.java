@@ -140,7 +140,7 @@ final class SerialRun {
         return notices;
     }
 
-    private void forEachMatch(Query query, ObjLongConsumer<Reading> action) {
+    void forEachMatch(Query query, ObjLongConsumer<Reading> action) {
         for (Sent sent : log) {
             long acceptedAt = sent.ack.acceptedAt();
             for (Reading row : sent.rows) {
@@ -151,7 +151,7 @@ final class SerialRun {
         }
     }
 
-    private LongStream endsOf(Reading row, long acceptedAt, Query query) {
+    LongStream endsOf(Reading row, long acceptedAt, Query query) {
         if (query.windows.slideMs == 0) {
             return isLate(row, acceptedAt) ? LongStream.of(acceptedAt + 1) : LongStream.empty();
         }

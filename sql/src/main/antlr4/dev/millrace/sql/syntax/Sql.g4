@@ -117,7 +117,43 @@ item : '*' | condition (AS? name)? ;
 
 source : TABLE '(' window ')' | window | function=IDENTIFIER '(' raised=name ')' | relation ;
 
-relation : name | '(' selects ')' ;
+relation : (name | '(' selects ')') recognize? ;
+
+// The planner reads the words of rowsPerMatch and of the skip, so that they stay names elsewhere.
+recognize
+    : MATCH_RECOGNIZE '('
+      (PARTITION BY keys+=condition (',' keys+=condition)*)?
+      (ORDER BY sortKey (',' sortKey)*)?
+      (MEASURES measure (',' measure)*)?
+      rowsPerMatch?
+      (AFTER MATCH SKIP_WORD skip+=name skip+=name skip+=name??)?
+      PATTERN '(' rowPattern ')' (WITHIN interval)?
+      (SUBSET subset (',' subset)*)?
+      (DEFINE definition (',' definition)*)?
+      ')'
+    ;
+
+// With one row for each match, RUNNING and FINAL mean the same.
+measure : (RUNNING | FINAL)?? condition AS name ;
+
+rowsPerMatch : (IDENTIFIER | ALL) IDENTIFIER PER MATCH ((SHOW | WITH | IDENTIFIER) IDENTIFIER IDENTIFIER)? ;
+
+rowPattern : patternSeries ('|' patternSeries)* ;
+
+patternSeries : patternFactor+ ;
+
+// The anchors, the braces and PERMUTE's commas are here only so that the planner can say what to write instead.
+patternFactor
+    : (name | '(' group=rowPattern (comma=',' rowPattern)* ')' | anchor=('^' | DOLLAR) | OPEN_BRACE '-' excluded=rowPattern '-' CLOSE_BRACE) quantifier?
+    ;
+
+quantifier
+    : ('*' | '+' | QUESTION | OPEN_BRACE (least=INTEGER | least=INTEGER? comma=',' most=INTEGER?) CLOSE_BRACE) reluctant=QUESTION?
+    ;
+
+subset : variable=name '=' '(' members+=name (',' members+=name)* ')' ;
+
+definition : name AS condition ;
 
 window
     : function=IDENTIFIER '(' TABLE? relation ',' (DESCRIPTOR '(' time=name ')' | time=name) (',' interval)+
@@ -174,7 +210,8 @@ value
     | CAST '(' condition AS type ')'                                  # cast
     | CASE compared=condition? branch+ (ELSE otherwise=condition)? END # choice
     | (IDENTIFIER | REPLACE | LEFT | RIGHT)
-      '(' (star='*' | DISTINCT? condition (',' condition)* (ORDER BY by=sortKey)?)? ')' withinGroup? filter? over? # call
+      '(' ((variable=name '.')? star='*' | DISTINCT? condition (',' condition)* (ORDER BY by=sortKey)?)? ')'
+      withinGroup? filter? over?                                      # call
     | (qualifier=name '.')? columnName=name                           # reference
     | '(' condition ')'                                               # parenthesized
     | value '::' type                                                 # postfixCast
@@ -207,6 +244,7 @@ name
     | AT | BOTH | DATE | EXTRACT | ILIKE | LEADING | POSITION | PRECISION | SUBSTRING | TIME | TIMESTAMPTZ | TRAILING
     | EXISTS | IF | OFFSET | TRIM | UNKNOWN | VARYING | WITHOUT | ZONE
     | ADD | ALL | ALTER | CASCADE | COLUMN | DESC | DESCRIBE | EXPLAIN | LIMIT | REPLACE | SHOW
+    | AFTER | DEFINE | FINAL | RUNNING | MATCH | MATCH_RECOGNIZE | MEASURES | PATTERN | SKIP_WORD | SUBSET
     | ASC | FILTER | NULLS | ORDER | PURGE | UNION | WITHIN | IGNORE | OVER | PARTITION
     ;
 
@@ -306,6 +344,24 @@ RAISE : 'RAISE' ;
 REPORT : 'REPORT' ;
 SILENT : 'SILENT' ;
 TIMED : 'TIMED' ;
+
+// Words of patterns, which work as names too.
+AFTER : 'AFTER' ;
+DEFINE : 'DEFINE' ;
+FINAL : 'FINAL' ;
+MATCH : 'MATCH' ;
+MATCH_RECOGNIZE : 'MATCH_RECOGNIZE' ;
+MEASURES : 'MEASURES' ;
+PATTERN : 'PATTERN' ;
+RUNNING : 'RUNNING' ;
+SKIP_WORD : 'SKIP' ;
+SUBSET : 'SUBSET' ;
+
+// Only a pattern has these.
+OPEN_BRACE : '{' ;
+CLOSE_BRACE : '}' ;
+QUESTION : '?' ;
+DOLLAR : '$' ;
 
 // Words of sinks, which work as names too.
 PAUSE : 'PAUSE' ;

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Queries that differ only in their names have equal plans.
  */
 public sealed interface QueryPlan
-        permits QueryPlan.Windowed, QueryPlan.Alert, QueryPlan.Alarm, QueryPlan.Sequence, QueryPlan.Latest {
+        permits QueryPlan.Windowed, QueryPlan.Alert, QueryPlan.Alarm, QueryPlan.Sequence, QueryPlan.Latest, QueryPlan.Matches {
     /** Over a record row. A query with no WHERE has the literal TRUE. */
     Expr filter();
 
@@ -338,6 +338,30 @@ public sealed interface QueryPlan
         @Override
         public List<ColumnType> resultTypes() {
             return columns.stream().map(source.resultTypes()::get).toList();
+        }
+    }
+
+    /**
+     * A MATCH_RECOGNIZE. Each match is a row of the window in which it was decided.
+     *
+     * @param source its one aggregate is {@link Aggregate.Kind#ROWS}. Its keys are the pattern's key, the time, any other values, and what orders
+     *     rows with equal times
+     * @param condition over the pattern row of a whole match, as the columns are. Only the matches that meet it are given
+     */
+    record Matches(Windowed source, int keyCount, RowPattern pattern, Expr condition, List<Expr> columns) implements QueryPlan {
+        @Override
+        public Expr filter() {
+            return source.filter();
+        }
+
+        @Override
+        public List<Expr> outputs() {
+            return columns;
+        }
+
+        /** Those of the pattern row before its lags. */
+        public List<ColumnType> recordTypes() {
+            return source.keys().stream().limit(source.keys().size() - 1L).map(Expr::type).toList();
         }
     }
 }

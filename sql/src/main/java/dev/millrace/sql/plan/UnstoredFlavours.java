@@ -32,7 +32,7 @@ final class UnstoredFlavours {
         }
         return plan instanceof QueryPlan.Latest latest
                 ? isOutputInDoubt(latest.columns().get(column))
-                : !(plan instanceof QueryPlan.Sequence) && isOutputInDoubt(column);
+                : !(plan instanceof QueryPlan.Sequence || plan instanceof QueryPlan.Matches) && isOutputInDoubt(column);
     }
 
     private boolean isOutputInDoubt(int output) {

@@ -161,7 +161,7 @@ final class Aggregates {
                     STDDEV_POP,
                     PERCENTILE_CONT -> true;
             case PERCENTILE_DISC -> argument.type() != ColumnType.TIMESTAMP;
-            case COUNT, COUNT_DISTINCT, MIN, MAX, FIRST_VALUE, LAST_VALUE -> false;
+            case COUNT, COUNT_DISTINCT, MIN, MAX, FIRST_VALUE, LAST_VALUE, ROWS -> false;
         };
     }
 
@@ -170,7 +170,7 @@ final class Aggregates {
             case COUNT, COUNT_DISTINCT -> ColumnType.BIGINT;
             case SUM, LATER_SUM, SUM_DISTINCT -> Types.widened(argument);
             case AVG, AVG_DISTINCT, VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP, PERCENTILE_CONT -> ColumnType.DOUBLE;
-            case MIN, MAX, FIRST_VALUE, LAST_VALUE, PERCENTILE_DISC -> argument;
+            case MIN, MAX, FIRST_VALUE, LAST_VALUE, PERCENTILE_DISC, ROWS -> argument;
         };
     }
 }

@@ -156,7 +156,15 @@ final class Layers {
                 alarm.start);
     }
 
-    private Planned plan(SelectContext select) {
+    /** @param select the one that reads the matches in place, or null for all their columns */
+private Planned matches(RelationContext relation, @Nullable SelectContext select) {
+Origin rows = searchedIn(relation);
+Name qualifier = qualifierOf(relation, select == null ? null : select.alias);
+return new MatchPlanner(relation.recognize(), rows, budget).plan(select, Objects.requireNonNullElse(qualifier, rows.qualifier()));
+}
+
+private Planned plan(SelectContext select) {
+if (MatchColumns.canBeReadInPlace(select)) { return matches(select.source().relation(), select); }
         Origin origin = originOf(select.source(), select.alias, select.join());
         boolean lagsByStamp = hasOwnTime(origin)
                 && MergedSubquery.onlyFilters(select)
@@ -345,13 +353,7 @@ final class Layers {
             }
         }
         if (!isResults(first)) {
-            StreamColumns columns = streams.columnsOf(first.name());
-            return new Origin(
-                    streams.loggedIn(first.name()),
-                    Tokens.name(alias != null ? alias : first.name()),
-                    columns,
-                    joins,
-                    null);
+            return ofStream(first.name(), alias, joins);
         }
         List<Branch> branches = resultsOf(first);
         Derivations derived = new Derivations(
@@ -365,7 +367,21 @@ final class Layers {
                 : origin.orMerged(() -> merged(branches.get(0), qualifierOf(first, alias), joins));
     }
 
-    private static @Nullable Origin merged(Branch subquery, @Nullable Name qualifier, List<JoinContext> tableJoins) {
+    private Origin ofStream(NameContext stream, @Nullable NameContext alias, List<JoinContext> joins) {
+StreamColumns columns = streams.columnsOf(stream);
+return new Origin(streams.loggedIn(stream), Tokens.name(alias != null ? alias : stream), columns, joins, null);
+}
+
+/** The rows that stand before a MATCH_RECOGNIZE. */
+private Origin searchedIn(RelationContext relation) {
+if (!namesResults(relation)) { return ofStream(relation.name(), null, List.of()); }
+List<Branch> branches = resultsNamedBy(relation);
+Name qualifier = qualifierOf(relation, null);
+Origin merged = branches.size() > 1 ? null : merged(branches.get(0), qualifier, List.of());
+return merged != null ? merged : new Derivations(branches, qualifier, budget).origin(List.of(), false, relation.start);
+}
+
+private static @Nullable Origin merged(Branch subquery, @Nullable Name qualifier, List<JoinContext> tableJoins) {
         Planned direct = subquery.onStream().get();
         return direct == null
                 ? null
@@ -387,8 +403,10 @@ final class Layers {
         return union.size() == 1 ? union.get(0) : subquery(everythingIn(union, place), place);
     }
 
-    /** A name from WITH goes before a stream or a table, and those go before a query. */
-    private boolean isResults(RelationContext relation) {
+    private boolean isResults(RelationContext relation) { return relation.recognize() != null || namesResults(relation); }
+
+/** A name from WITH goes before a stream or a table, and those go before a query. */
+private boolean namesResults(RelationContext relation) {
         if (relation.name() == null) {
             return true;
         }
@@ -397,6 +415,9 @@ final class Layers {
     }
 
     private List<Branch> resultsOf(RelationContext relation) {
+return relation.recognize() == null ? resultsNamedBy(relation) : List.of(subquery(matches(relation, null), relation.start)); }
+
+private List<Branch> resultsNamedBy(RelationContext relation) {
         if (relation.name() == null) {
             return within(relation.selects(), () -> branchesOf(relation.selects()));
         }

@@ -43,13 +43,14 @@ final class MergedSubquery {
     }
 
     /** Whether a query gives a row for each that it reads and lets pass, whatever their windows are. */
-    static boolean onlyFilters(SelectContext select) {
+    static boolean onlyFilters(SelectContext select) { return keepsRowsApart(select) && !namesABound(select); }
+
+static boolean keepsRowsApart(SelectContext select) {
         return select.source().window() == null
                 && select.DISTINCT() == null
                 && select.keys.isEmpty()
                 && select.having == null
-                && !Rankings.isRanked(select)
-                && !namesABound(select);
+                && !Rankings.isRanked(select);
     }
 
     /** Whether an alarm judges the rows that it reads one by one, whatever their windows are. */
@@ -69,7 +70,7 @@ final class MergedSubquery {
                         && FromClause.impliedName(over.order.condition()).key().equals(StreamColumns.ACCEPTED_AT));
     }
 
-    private static boolean namesABound(ParserRuleContext statement) {
+    static boolean namesABound(ParserRuleContext statement) {
         return Aggregates.hasPart(
                 statement,
                 part -> part instanceof ReferenceContext reference

@@ -1,5 +1,9 @@
 package dev.millrace.sql.planner;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
+import dev.millrace.sql.syntax.SqlParser.ConditionContext;
+import dev.millrace.sql.syntax.SqlParser.CallContext;
 import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.syntax.SqlErrors;
@@ -29,7 +33,12 @@ interface Resolver {
         return Functions.call(function, arguments, place);
     }
 
-    /** For a function that looks at a key's previous record. */
+    /** Null unless the call has a meaning of its own here. */
+default @Nullable Expr ownCall(CallContext call, Function<ConditionContext, Expr> binder) {
+if (call.variable != null) { throw SqlErrors.bad(call.star, "a name can stand before * only in MATCH_RECOGNIZE"); }
+return null; }
+
+/** For a function that looks at a key's previous record. */
     default Series series(Token function) {
         throw SqlErrors.bad(function, Tokens.keyword(function) + " works only in a standing query");
     }

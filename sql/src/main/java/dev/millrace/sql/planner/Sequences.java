@@ -123,12 +123,11 @@ final class Sequences {
         return expr instanceof Expr.Call call && (LOOKS.containsKey(call.operator()) || isStep(call));
     }
 
-    /** Whether the statement has a function or a window that is planned as a sequence. */
+    /** Whether the statement has a pattern, or a function or a window that is planned as a sequence. */
     static boolean areIn(ParserRuleContext statement) {
         return Aggregates.hasPart(
                 statement,
-                part -> (part instanceof SqlParser.CallContext || part instanceof SqlParser.WindowContext)
-                        && USERS.contains(Tokens.keyword(part.start)));
+                part -> part instanceof SqlParser.RecognizeContext || ((part instanceof SqlParser.CallContext || part instanceof SqlParser.WindowContext) && USERS.contains(Tokens.keyword(part.start))));
     }
 
     static boolean hasLag(Expr expr) {
@@ -136,9 +135,12 @@ final class Sequences {
                 || (expr instanceof Expr.Call call && call.operands().stream().anyMatch(Sequences::hasLag));
     }
 
-    /** Each of its windows lies within one of the reader's. Records with one stamp go by offset, and results by their rows' numbers. */
+    /** Records with one stamp go by offset, and results by their rows' numbers. */
+static Expr orderAmongTies(boolean readsResults) { return readsResults ? new Expr.Input(Derivation.ROW_NUMBER, ColumnType.BIGINT) : OFFSET; }
+
+/** Each of its windows lies within one of the reader's. */
     QueryPlan.Sequence sequence() {
-        Expr order = watermark.isDerived() ? new Expr.Input(Derivation.ROW_NUMBER, ColumnType.BIGINT) : OFFSET;
+        Expr order = orderAmongTies(watermark.isDerived());
         List<Expr> keys =
                 Stream.concat(Stream.of(stamp, order), read.stream()).distinct().toList();
         List<Expr> outputs = new ArrayList<>();
@@ -348,7 +350,7 @@ final class Sequences {
         });
     }
 
-    private static Expr replace(Expr expr, Function<Expr, @Nullable Expr> replacement) {
+    static Expr replace(Expr expr, Function<Expr, @Nullable Expr> replacement) {
         Expr replaced = replacement.apply(expr);
         if (replaced != null || !(expr instanceof Expr.Call call)) {
             return Objects.requireNonNullElse(replaced, expr);
@@ -360,7 +362,7 @@ final class Sequences {
         return new Expr.Call(call.operator(), List.copyOf(operands), call.type());
     }
 
-    private static <T> void addIfNew(List<T> list, T element) {
+    static <T> void addIfNew(List<T> list, T element) {
         if (!list.contains(element)) {
             list.add(element);
         }

@@ -1,5 +1,7 @@
 package dev.millrace.sql.planner;
 
+import dev.millrace.sql.syntax.SqlParser.NameContext;
+import java.util.function.Supplier;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
@@ -98,12 +100,15 @@ final class Window {
         return millis;
     }
 
-    /** Null for {@code accepted_at}. */
     private static @Nullable Watermark watermarkOf(WindowContext window, StreamColumns columns) {
-        Name time = Tokens.name(window.time);
+return watermarkOf("a window", window.time, () -> Tokens.name(window.relation().name()), columns); }
+
+/** Null for {@code accepted_at}. */
+static @Nullable Watermark watermarkOf(String what, NameContext written, Supplier<Name> stream, StreamColumns columns) {
+Name time = Tokens.name(written);
         Watermark watermark = columns.watermark();
         if (columns.results() != null) {
-            checkTimeOf(columns.results(), time, window.time.start);
+            checkTimeOf(what, columns.results(), time, written.start);
             return watermark;
         }
         Expr column = columns.resolve(time);
@@ -112,32 +117,30 @@ final class Window {
         }
         if (watermark == null) {
             throw SqlErrors.bad(
-                    window.time.start,
-                    "a window's time column must be accepted_at, or have a WATERMARK in CREATE STREAM; "
+                    written.start, what + "'s time column must be accepted_at, or have a WATERMARK in CREATE STREAM; "
                             + SqlErrors.quote(
-                                    Tokens.name(window.relation().name()).written()) + " has none");
+                                    stream.get().written()) + " has none");
         }
         Name measured = columns.declared().get(watermark.column()).name();
         // A subquery's rows end where they were measured, even if it does not select their stamps.
         boolean isEnd = columns.subquery() != null && time.key().equals("window_end");
         if (!isEnd && (column == null || !column.equals(columns.find(measured)))) {
             throw SqlErrors.bad(
-                    window.time.start,
-                    "a window's time column must be accepted_at or " + SqlErrors.quote(measured.written())
+                    written.start, what + "'s time column must be accepted_at or " + SqlErrors.quote(measured.written())
                             + ", which has the stream's WATERMARK"
                             + (columns.subquery() == null ? "" : ", and the subquery must select it as it is"));
         }
         return watermark;
     }
 
-    private static void checkTimeOf(StreamColumns.OfResults results, Name time, Token place) {
+    private static void checkTimeOf(String what, StreamColumns.OfResults results, Name time, Token place) {
         Expr column = results.columns().find(time, place);
         if (results.columns().isArrival(column, place)) {
             return;
         } else if (results.ownTime().goesByArrival()) {
-            throw goesByArrival("a window", results.ownTime(), place);
+            throw goesByArrival(what, results.ownTime(), place);
         } else if (!ResultColumns.WINDOW_END.equals(column)) {
-            throw SqlErrors.bad(place, "a window over results goes by their window_end");
+            throw SqlErrors.bad(place, what + " over results goes by their window_end");
         }
     }
 

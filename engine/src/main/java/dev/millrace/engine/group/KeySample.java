@@ -1,25 +1,25 @@
-package dev.millrace.engine.fold;
+package dev.millrace.engine.group;
 
 import dev.millrace.engine.KeyRange;
-import dev.millrace.engine.group.KeyBounds;
+
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
 import java.util.TreeSet;
 
 /** An even sample of the distinct keys in a range: those whose hashes end in enough zeros. */
-final class KeySample {
+public final class KeySample {
     private static final int MOST_KEYS = 2048;
-    static final int LONGEST_BOUND = KeyBounds.LONGEST_BOUND;
+    public static final int LONGEST_BOUND = KeyBounds.LONGEST_BOUND;
 
     private final KeyRange range;
     private final TreeSet<Bytes> keys = new TreeSet<>(KeyRange::compare);
     private int mask;
 
-    KeySample(KeyRange range) {
+    public KeySample(KeyRange range) {
         this.range = range;
     }
 
-    void offer(Bytes key) {
+    public void offer(Bytes key) {
         Bytes start = key.slice(0, Math.min(key.length(), LONGEST_BOUND));
         if ((start.checksum() & mask) == 0 && range.contains(start)) {
             keys.add(Bytes.of(start.toArray()));
@@ -30,8 +30,10 @@ final class KeySample {
         }
     }
 
-    /** Rising keys that cut the range into at most so many parts, with about as many keys in each. */
-    List<Bytes> bounds(int parts) {
-        return KeyBounds.of(List.copyOf(keys), parts);
+    List<Bytes> keys() { return List.copyOf(keys); }
+
+/** Rising keys that cut the range into at most so many parts, with about as many keys in each. */
+    public List<Bytes> bounds(int parts) {
+        return KeyBounds.of(keys(), parts);
     }
 }

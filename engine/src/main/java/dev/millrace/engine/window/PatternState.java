@@ -1,0 +1,112 @@
+package dev.millrace.engine.window;
+
+import dev.millrace.engine.KeyRange;
+import dev.millrace.engine.alarm.Alarm;
+import dev.millrace.engine.group.KeyBounds;
+import dev.millrace.engine.pattern.PatternSet;
+import dev.millrace.engine.pattern.PatternWorkspace;
+import dev.millrace.engine.sharing.FoldIdentity;
+import dev.millrace.engine.sharing.PackedRows;
+import dev.millrace.engine.time.Stretches;
+import dev.millrace.records.Invariants;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.sql.plan.QueryPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** The rows that a fold of patterns has had in the current step. */
+final class PatternState extends FoldState {
+    private final PatternSet patterns = new PatternSet();
+    private final List<Bytes> piles = new ArrayList<>(1);
+    private int pileBytes;
+
+    PatternState(FoldIdentity identity) {
+        super(identity);
+    }
+
+    /** As {@link PatternSet#add}. */
+    Alarm add(StandingQuery query, QueryPlan.Matches plan, long acceptedFrom, Stretches marks, KeyRange keys, PatternWorkspace space, Results results) {
+        return patterns.add(plan, acceptedFrom, marks, keys, space, new PatternSet.Host() {
+            @Override
+            public boolean gives(long stepEnd) {
+                return stepEnd <= query.endsAt && !query.stopped && !query.brokenOff;
+            }
+
+            @Override
+            public void attempt(BooleanSupplier work) {
+                results.alarms.work(query, work);
+            }
+
+            @Override
+            public void addFaults(long count) {
+                results.addFaults(query, count);
+            }
+
+            @Override
+            public void onReleased() {
+                recount(results.room);
+            }
+        });
+    }
+
+    
+    @Override
+    boolean merge(Bytes body, long time, StandingQuery named) {
+        Bytes rows = PackedRows.allIn(body);
+        piles.add(rows);
+        pileBytes = Math.addExact(pileBytes, rows.length());
+        return false;
+    }
+
+    /** The first query to close feeds them all. */
+    @Override
+    boolean closeWindow(StandingQuery query, Results results) {
+        if (!piles.isEmpty()) {
+            effort += patterns.take(piles.size() == 1 ? piles.get(0) : TickRows.joined(piles), query.nextEnd, () -> {
+                recount(results.room);
+                return stateBytes <= results.room.mostStateBytes();
+            });
+            // A fold that took only some of its rows must still be too large when that is checked.
+            recount(results.room);
+            results.room.check();
+            clear();
+        }
+        return false;
+    }
+
+    @Override
+    long retainedBytes() {
+        return pileBytes + patterns.retainedBytes();
+    }
+
+    @Override
+    boolean hasState() {
+        return patterns.retainedBytes() > 0;
+    }
+
+    @Override
+    void sampleKeys(KeyBounds into) {
+        patterns.forEachKey(into::addKey);
+piles.forEach(into::addRows);
+    }
+
+    @Override
+    void clear() {
+        piles.clear();
+        pileBytes = 0;
+    }
+
+    @Override
+    void write(ByteWriter out) {
+        Invariants.check(piles.isEmpty(), "a step's rows are taken in its own epoch");
+        patterns.write(out);
+    }
+
+    @Override
+    void read(Bytes state, KeyRange keys) {
+        patterns.read(state);
+    }
+}
