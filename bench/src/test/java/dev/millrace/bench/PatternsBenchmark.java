@@ -63,15 +63,24 @@ public final class PatternsBenchmark implements SubscriptionListener {
     }
 
     private void run(String form, int meters) throws Exception {
-        client.sql("CREATE STREAM " + stream + " (ts TIMESTAMP, meter BIGINT, feeder INT, kw DOUBLE, v DOUBLE, WATERMARK FOR ts AS accepted_at - INTERVAL '"
+        client.sql("CREATE STREAM " + stream
+                + " (ts TIMESTAMP, meter BIGINT, feeder INT, kw DOUBLE, v DOUBLE, WATERMARK FOR ts AS accepted_at - INTERVAL '"
                 + WATERMARK_MS + " ms') WITH (retention = '30 seconds');"
-                + IntStream.range(0, FEEDERS).mapToObj(feeder -> sqlOf(form, feeder)).collect(Collectors.joining()));
-        Subscription subscription = client.subscribe(IntStream.range(0, FEEDERS).mapToObj(feeder -> Cursor.fromStart(stream + "_" + feeder)).toList(), this);
+                + IntStream.range(0, FEEDERS)
+                        .mapToObj(feeder -> sqlOf(form, feeder))
+                        .collect(Collectors.joining()));
+        Subscription subscription = client.subscribe(
+                IntStream.range(0, FEEDERS)
+                        .mapToObj(feeder -> Cursor.fromStart(stream + "_" + feeder))
+                        .toList(),
+                this);
         long start = (System.currentTimeMillis() / 1000 + 3) * 1000;
         timedFrom = start + 1000L * SETTLING_SECONDS;
         ExecutorService threads = Executors.newFixedThreadPool(PRODUCERS);
         long matches = 0;
-        for (Future<Long> sent : threads.invokeAll(IntStream.range(0, PRODUCERS).<Callable<Long>>mapToObj(number -> () -> send(number, meters / PRODUCERS, start)).toList())) {
+        for (Future<Long> sent : threads.invokeAll(IntStream.range(0, PRODUCERS)
+                .<Callable<Long>>mapToObj(number -> () -> send(number, meters / PRODUCERS, start))
+                .toList())) {
             matches += sent.get();
         }
         threads.shutdown();
@@ -97,7 +106,12 @@ public final class PatternsBenchmark implements SubscriptionListener {
                 CREATE QUERY %s_%d AS SELECT * FROM %s MATCH_RECOGNIZE (PARTITION BY meter ORDER BY %s
                   MEASURES S.ts AS began, LEAST(S.v, MIN(L.v)) AS depth, E.ts AS ended
                   PATTERN (S L* E) DEFINE S AS %s, L AS v <= 212, E AS v > 212);
-                """.formatted(stream, feeder, form.equals("define") ? stream : "(SELECT * FROM " + stream + " WHERE " + ofFeeder + ")", isMeasured ? "ts" : "accepted_at", begins);
+                """.formatted(
+                        stream,
+                        feeder,
+                        form.equals("define") ? stream : "(SELECT * FROM " + stream + " WHERE " + ofFeeder + ")",
+                        isMeasured ? "ts" : "accepted_at",
+                        begins);
     }
 
     private static int thresholdOf(long feeder) {
@@ -107,7 +121,8 @@ public final class PatternsBenchmark implements SubscriptionListener {
     /** One reading in a thousand begins a sag, which then goes on at even odds. Returns how many matches it made. */
     private long send(int number, int meters, long start) throws InterruptedException {
         SplittableRandom random = new SplittableRandom(start + number);
-        RowsWriter rows = new RowsWriter(List.of(ColumnType.TIMESTAMP, ColumnType.BIGINT, ColumnType.INT, ColumnType.DOUBLE, ColumnType.DOUBLE));
+        RowsWriter rows = new RowsWriter(
+                List.of(ColumnType.TIMESTAMP, ColumnType.BIGINT, ColumnType.INT, ColumnType.DOUBLE, ColumnType.DOUBLE));
         long[] began = new long[meters];
         double[] depths = new double[meters];
         long matches = 0;
@@ -152,7 +167,14 @@ public final class PatternsBenchmark implements SubscriptionListener {
         long now = System.currentTimeMillis() - (isMeasured ? WATERMARK_MS : 0);
         for (int row = 0; row < window.rowCount(); row++) {
             long ended = window.getLong(row, 3);
-            count(List.of(window.query(), window.getLong(row, 0), window.getLong(row, 1), window.getDouble(row, 2), ended), -1);
+            count(
+                    List.of(
+                            window.query(),
+                            window.getLong(row, 0),
+                            window.getLong(row, 1),
+                            window.getDouble(row, 2),
+                            ended),
+                    -1);
             if (ended >= timedFrom) {
                 afterWindowMs.add(now - window.end());
                 afterRowMs.add(now - ended);
@@ -180,6 +202,9 @@ public final class PatternsBenchmark implements SubscriptionListener {
 
     private static String describe(List<Long> delaysMs) {
         Collections.sort(delaysMs);
-        return delaysMs.isEmpty() ? "none" : "median %d ms, p99 %d ms".formatted(delaysMs.get(delaysMs.size() / 2), delaysMs.get(delaysMs.size() * 99 / 100));
+        return delaysMs.isEmpty()
+                ? "none"
+                : "median %d ms, p99 %d ms"
+                        .formatted(delaysMs.get(delaysMs.size() / 2), delaysMs.get(delaysMs.size() * 99 / 100));
     }
 }

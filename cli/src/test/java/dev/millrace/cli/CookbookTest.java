@@ -22,7 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Runs each recipe of {@code docs/cookbook.md} with the command that it shows, and expects the output that it shows. */
+/** Runs each recipe of {@code docs/cookbook.md} and {@code docs/patterns.md} with the command that it shows, and expects the output that it shows. */
 class CookbookTest {
     private static final Pattern FENCE = Pattern.compile("(?ms)^```([^\n]*)\n(.*?)^```$");
     private static final String PROMPT = "$ ./millrace ";
@@ -36,7 +36,11 @@ class CookbookTest {
     Path dir;
 
     static Stream<Arguments> recipes() throws IOException {
-        List<String> sections = sections();
+        return Stream.concat(
+                recipesIn(sections()), recipesIn(sectionsOf("patterns").subList(0, 3)));
+    }
+
+    private static Stream<Arguments> recipesIn(List<String> sections) {
         String definitions = only("sql", blocksOf(sections.get(0)));
         return sections.stream()
                 .skip(1)
@@ -145,7 +149,11 @@ class CookbookTest {
     }
 
     private static List<String> sections() throws IOException {
-        return List.of(Files.readString(Path.of("../docs/cookbook.md")).split("(?m)^## "));
+        return sectionsOf("cookbook");
+    }
+
+    private static List<String> sectionsOf(String page) throws IOException {
+        return List.of(Files.readString(Path.of("../docs/" + page + ".md")).split("(?m)^## "));
     }
 
     private static List<Block> blocksOf(String markdown) {

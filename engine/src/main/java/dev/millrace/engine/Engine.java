@@ -40,7 +40,9 @@ public final class Engine {
 
     /** Whether each window is those of any slices of its keys, laid end to end. An alarm's changes are not in order of key. */
     public static boolean splitsByKey(QueryPlan plan) {
-if (plan instanceof QueryPlan.Matches matches) { return matches.keyCount() > 0; }
+        if (plan instanceof QueryPlan.Matches matches) {
+            return matches.keyCount() > 0;
+        }
         return plan instanceof QueryPlan.Windowed windowed && !windowed.keys().isEmpty() && windowed.ranking() == null;
     }
 

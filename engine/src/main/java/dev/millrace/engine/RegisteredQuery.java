@@ -95,9 +95,11 @@ public record RegisteredQuery(
                         || rule.clear().holdMs() > 0);
     }
 
-    public boolean findsPatterns() { return is(QueryPlan.Matches.class); }
+    public boolean findsPatterns() {
+        return is(QueryPlan.Matches.class);
+    }
 
-public boolean keepsLatestRows() {
+    public boolean keepsLatestRows() {
         return is(QueryPlan.Latest.class);
     }
 

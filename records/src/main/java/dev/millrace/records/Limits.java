@@ -54,20 +54,20 @@ public final class Limits {
 
     public static final int UNION_BRANCHES = 64;
 
-public static final int PATTERN_VARIABLES = 63;
-public static final int PATTERN_DEPTH = 16;
+    public static final int PATTERN_VARIABLES = 63;
+    public static final int PATTERN_DEPTH = 16;
 
-/** Three more go with them to the shard. */
-public static final int PATTERN_COLUMNS = COLUMNS - 3;
+    /** Three more go with them to the shard. */
+    public static final int PATTERN_COLUMNS = COLUMNS - 3;
 
-/** The variables that a pattern names once its quantifiers' bounds are written out. */
-public static final int PATTERN_SIZE = 10_000;
+    /** The variables that a pattern names once its quantifiers' bounds are written out. */
+    public static final int PATTERN_SIZE = 10_000;
 
-/** Of FIRST, LAST and PREV. */
-public static final int PATTERN_OFFSET = 100;
+    /** Of FIRST, LAST and PREV. */
+    public static final int PATTERN_OFFSET = 100;
 
-/** The different navigations and aggregates of one pattern, and likewise the columns under its PREVs. */
-public static final int PATTERN_VALUES = 256;
+    /** The different navigations and aggregates of one pattern, and likewise the columns under its PREVs. */
+    public static final int PATTERN_VALUES = 256;
 
     /** The rows that a join of results may make of one window. */
     public static final int JOINED_ROWS = 10_000_000;

@@ -22,7 +22,11 @@ class SimulationTest {
     static LongStream quickSet() {
         return LongStream.concat(
                 LongStream.rangeClosed(1, 30),
-                LongStream.of(Workload.FIRST_WIDER_SEED, Simulation.FIRST_REDUCED_SEED, Workload.FIRST_PATTERN_SEED, Workload.FIRST_REVISING_SEED)
+                LongStream.of(
+                                Workload.FIRST_WIDER_SEED,
+                                Simulation.FIRST_REDUCED_SEED,
+                                Workload.FIRST_PATTERN_SEED,
+                                Workload.FIRST_REVISING_SEED)
                         .flatMap(first -> LongStream.range(first, first + 10)));
     }
 

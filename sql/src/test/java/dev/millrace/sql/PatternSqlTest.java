@@ -18,7 +18,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class PatternSqlTest {
-    private static final String USUAL = "SELECT * FROM readings MATCH_RECOGNIZE (PARTITION BY meter ORDER BY accepted_at MEASURES A.kw AS m PATTERN (A B) DEFINE A AS kw > 1)";
+    private static final String USUAL =
+            "SELECT * FROM readings MATCH_RECOGNIZE (PARTITION BY meter ORDER BY accepted_at MEASURES A.kw AS m PATTERN (A B) DEFINE A AS kw > 1)";
 
     @ParameterizedTest(name = "{index}: {2}")
     @CsvSource(delimiter = '@', quoteCharacter = '`', textBlock = """
@@ -87,30 +88,42 @@ final class PatternSqlTest {
     void eachLimitCanBeReachedAndNotPassed() {
         checkLimit(Limits.PATTERN_SIZE, size -> USUAL.replace("(A B)", "(A{" + size + "})"));
         checkLimit(Limits.PATTERN_OFFSET, rows -> USUAL.replace("A.kw", "PREV(kw, " + rows + ")"));
-        checkLimit(Limits.PATTERN_DEPTH, depth -> USUAL.replace("A B", "(A | A ".repeat(depth) + "B" + ")+".repeat(depth)));
-        checkLimit(Limits.PATTERN_VARIABLES, count -> USUAL.replace("A B", "A " + joined(count - 1, " ", at -> "V" + at)));
-        checkLimit(Limits.PATTERN_VALUES, count -> USUAL.replace("A.kw", "COALESCE(" + joined(count - 1, ", ", at -> "SUM(kw + " + at + ")") + ")"));
+        checkLimit(
+                Limits.PATTERN_DEPTH,
+                depth -> USUAL.replace("A B", "(A | A ".repeat(depth) + "B" + ")+".repeat(depth)));
+        checkLimit(
+                Limits.PATTERN_VARIABLES, count -> USUAL.replace("A B", "A " + joined(count - 1, " ", at -> "V" + at)));
+        checkLimit(
+                Limits.PATTERN_VALUES,
+                count -> USUAL.replace(
+                        "A.kw", "COALESCE(" + joined(count - 1, ", ", at -> "SUM(kw + " + at + ")") + ")"));
     }
 
     @Test
     void patternsThatReadTheSameColumnsHaveOneSource() {
         assertThat(Requests.plan(USUAL.replace("kw > 1", "ok AND feeder = 3")).source())
-                .isEqualTo(Requests.plan(USUAL.replace("A.kw", "MAX(feeder) FILTER (WHERE ok)")).source());
+                .isEqualTo(Requests.plan(USUAL.replace("A.kw", "MAX(feeder) FILTER (WHERE ok)"))
+                        .source());
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"kw > 1 AND meter = 7)", "kw > 1) WHERE m > 2 AND meter = 7", "kw > 1) AS r WHERE r.meter = 7"})
+    @ValueSource(
+            strings = {"kw > 1 AND meter = 7)", "kw > 1) WHERE m > 2 AND meter = 7", "kw > 1) AS r WHERE r.meter = 7"})
     void onlyTheRowsOfKeysThatCanMatchAreRead(String end) {
         assertThat(Requests.plan(USUAL.replace("kw > 1)", end)).filter()).isEqualTo(Requests.filter("meter = 7"));
     }
 
     @Test
     void aSelectThatOnlyFiltersNeedsNoDerivedStream() {
-        Statement.CreateQuery query = Requests.query(USUAL.replace("*", "m AS day, meter + 1").replace("A.kw", "FINAL LAST(accepted_at::DATE)") + " WHERE meter > 2");
+        Statement.CreateQuery query = Requests.query(
+                USUAL.replace("*", "m AS day, meter + 1").replace("A.kw", "FINAL LAST(accepted_at::DATE)")
+                        + " WHERE meter > 2");
         assertThat(query.derived()).isNull();
         assertThat(query.columnNames()).containsExactly("day", "meter + 1");
         assertThat(query.results().flavours().get(0)).isEqualTo(Flavour.DATE);
-        assertThat(Requests.query(USUAL.replace("*", "MAX(m)") + " GROUP BY window_end").derived()).isNotNull();
+        assertThat(Requests.query(USUAL.replace("*", "MAX(m)") + " GROUP BY window_end")
+                        .derived())
+                .isNotNull();
     }
 
     @Test
@@ -126,14 +139,17 @@ final class PatternSqlTest {
     @Test
     void itsSymbolsMeanNothingElsewhere() {
         assertThatThrownBy(() -> Requests.filter("kw = ?")).hasMessageContaining("unexpected character '?'");
-        assertThatThrownBy(() -> Requests.plan("SELECT COUNT(readings.*)" + Requests.TUMBLE + "GROUP BY window_end")).hasMessageContaining("only in MATCH_RECOGNIZE");
+        assertThatThrownBy(() -> Requests.plan("SELECT COUNT(readings.*)" + Requests.TUMBLE + "GROUP BY window_end"))
+                .hasMessageContaining("only in MATCH_RECOGNIZE");
     }
 
     private static void checkLimit(int limit, IntFunction<String> select) {
         QueryPlan plan = Requests.plan(select.apply(limit));
         assertThat(StoredPlan.decode(StoredPlan.bare(plan).encode()).plan()).isEqualTo(plan);
         assertThatThrownBy(() -> Requests.plan(select.apply(limit + 1)))
-                .isInstanceOfSatisfying(MillraceException.class, error -> assertThat(error.code()).isEqualTo(ErrorCode.LIMIT_EXCEEDED));
+                .isInstanceOfSatisfying(
+                        MillraceException.class,
+                        error -> assertThat(error.code()).isEqualTo(ErrorCode.LIMIT_EXCEEDED));
     }
 
     private static String joined(int count, String between, IntFunction<String> part) {

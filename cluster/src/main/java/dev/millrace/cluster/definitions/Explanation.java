@@ -77,10 +77,16 @@ final class Explanation {
         listing.add("filter", lookup.name().toLowerCase(Locale.ROOT), describe(lookup));
         addSharing(inventory);
         if (query.wholePlan() instanceof QueryPlan.Matches matches) {
-Lookup opening = Lookup.of(matches.pattern().opening());
-listing.add("opening", opening.name().toLowerCase(Locale.ROOT), "how the shard finds the rows that may begin a match: " + describe(opening));
-listing.add("keeps", matches.pattern().lags().isEmpty() ? "open_matches" : "every_key", "PREV keeps each key's last rows; without it, only keys with a match under way take room");
-} else if (plan instanceof QueryPlan.Windowed windowed) {
+            Lookup opening = Lookup.of(matches.pattern().opening());
+            listing.add(
+                    "opening",
+                    opening.name().toLowerCase(Locale.ROOT),
+                    "how the shard finds the rows that may begin a match: " + describe(opening));
+            listing.add(
+                    "keeps",
+                    matches.pattern().lags().isEmpty() ? "open_matches" : "every_key",
+                    "PREV keeps each key's last rows; without it, only keys with a match under way take room");
+        } else if (plan instanceof QueryPlan.Windowed windowed) {
             addCosts(windowed);
         }
         if (query.isAlarm()) {

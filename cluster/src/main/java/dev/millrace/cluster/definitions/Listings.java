@@ -68,7 +68,10 @@ final class Listings {
         return listing.build();
     }
 
-    private static String kindOf(RegisteredQuery query, boolean windowed) { if (query.findsPatterns()) { return "pattern"; }
+    private static String kindOf(RegisteredQuery query, boolean windowed) {
+        if (query.findsPatterns()) {
+            return "pattern";
+        }
         return query.isAlarm() ? "alarm" : query.keepsLatestRows() ? "latest" : windowed ? "window" : "alert";
     }
 

@@ -28,9 +28,9 @@ final class SliceJoin {
     private final Map<Strand, Waiting> slices = new LinkedHashMap<>();
 
     /** Of all slices. A quiet query's slices move far more often than they give a window. */
-private long waitingBytes;
+    private long waitingBytes;
 
-SliceJoin(Track track, Allowance allowance) {
+    SliceJoin(Track track, Allowance allowance) {
         this.track = track;
         this.allowance = allowance;
     }
@@ -54,7 +54,9 @@ SliceJoin(Track track, Allowance allowance) {
 
     /** Sends the windows that are whole. */
     void release() {
-if (waitingBytes == 0) { return; }
+        if (waitingBytes == 0) {
+            return;
+        }
         long through = slices.keySet().stream().mapToLong(Strand::through).min().orElseThrow();
         boolean released = false;
         for (StoredWindow next = earliest();
@@ -98,7 +100,7 @@ if (waitingBytes == 0) { return; }
 
     private void count(Waiting waiting, long bytes) {
         waiting.bytes += bytes;
-waitingBytes += bytes;
+        waitingBytes += bytes;
         allowance.hold(bytes);
     }
 

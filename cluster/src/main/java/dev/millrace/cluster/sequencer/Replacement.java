@@ -68,12 +68,14 @@ public record Replacement(QueryInfo running, Definition.OfQuery create, StreamIn
         return running.registration().isAlarm() || heir().isAlarm();
     }
 
-    /** Why what an alarm or DISTINCT ON keeps for each key could not be kept, if so. */
+    /** Why what an alarm, a pattern or DISTINCT ON keeps for each key could not be kept, if so. */
     @Nullable
     String obstacleToState(boolean checksAddedColumns) {
         RegisteredQuery registered = running.registration();
         if (registered.keepsLatestRows() || heir().keepsLatestRows()) {
             return "a query with DISTINCT ON cannot replace or be replaced; to start afresh, use DROP and CREATE";
+        } else if (registered.findsPatterns() || heir().findsPatterns()) {
+            return "a query with MATCH_RECOGNIZE cannot replace or be replaced, since matches under way would be lost; to start afresh, use DROP and CREATE";
         } else if (!isOfAlarm()) {
             return null;
         } else if (checksAddedColumns && registered.streamId() == stream.id() && namesOtherColumns()) {

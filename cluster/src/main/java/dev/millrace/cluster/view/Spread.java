@@ -79,10 +79,13 @@ public final class Spread {
             return Math.max(0, from - sessionGapMs(sequence));
         }
         WindowGrid grid = WindowGrid.of(input);
-        return Math.max(0, grid.startOf(grid.firstEndAfter(from)) - withinMs(input)); }
+        return Math.max(0, grid.startOf(grid.firstEndAfter(from)) - withinMs(input));
+    }
 
-/** A pattern gives a row with its match. */
-private static long withinMs(QueryPlan input) { return input instanceof QueryPlan.Matches matches ? matches.pattern().withinMs() : 0; }
+    /** A pattern gives a row with its match. */
+    private static long withinMs(QueryPlan input) {
+        return input instanceof QueryPlan.Matches matches ? matches.pattern().withinMs() : 0;
+    }
 
     /** A sequence gives a record in its own step, or with its session. */
     private static long sessionGapMs(QueryPlan.Sequence sequence) {

@@ -138,7 +138,9 @@ public class Cells {
     private static long bytesOf(@Nullable Object attachment) {
         if (attachment instanceof String text) {
             return TEXT_BYTES + (long) text.length();
-        } else if (attachment instanceof RowPile.Layer rows) { return rows.bytes; }
+        } else if (attachment instanceof RowPile.Layer rows) {
+            return rows.bytes;
+        }
         return attachment instanceof WideSum sum ? WIDE_SUM_BYTES + sum.units().bitLength() / Byte.SIZE : 0;
     }
 }

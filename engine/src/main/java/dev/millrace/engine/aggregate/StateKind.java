@@ -18,15 +18,15 @@ public enum StateKind {
     TEXT_FIRST,
     TEXT_LAST,
     LATER_SUM,
-ROWS;
+    ROWS;
 
-/** SUM and AVG of one argument share a state, and so do its variances and standard deviations. */
+    /** SUM and AVG of one argument share a state, and so do its variances and standard deviations. */
     public static StateKind of(Aggregate aggregate) {
         ColumnType argument = aggregate.argument().type();
         return switch (aggregate.kind()) {
             case COUNT -> COUNT;
             case LATER_SUM -> LATER_SUM;
-case ROWS -> ROWS;
+            case ROWS -> ROWS;
             case SUM, AVG -> argument == ColumnType.DOUBLE ? DOUBLE_SUM : INTEGER_SUM;
             case MIN -> argument == ColumnType.VARCHAR ? TEXT_MIN : NUMBER_MIN;
             case MAX -> argument == ColumnType.VARCHAR ? TEXT_MAX : NUMBER_MAX;
@@ -59,7 +59,7 @@ case ROWS -> ROWS;
             case TEXT_MIN, TEXT_MAX -> new TextExtreme(this == TEXT_MAX);
             case MOMENTS -> new Moments();
             case LATER_SUM -> new LaterSum();
-case ROWS -> new RowPile();
+            case ROWS -> new RowPile();
             case NUMBER_FIRST, NUMBER_LAST -> new EdgeValue(this == NUMBER_LAST, false);
             case TEXT_FIRST, TEXT_LAST -> new EdgeValue(this == TEXT_LAST, true);
         };

@@ -53,9 +53,9 @@ public interface Alarm {
     default void breakHolds() {}
 
     /** Its query has ended, stopped or been shed. */
-default void release() {}
+    default void release() {}
 
-/** Called after a close. */
+    /** Called after a close. */
     void write(ByteWriter out);
 
     void read(ByteReader in);

@@ -1,8 +1,8 @@
 package dev.millrace.engine.alarm;
 
-import dev.millrace.engine.time.Stretches;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.expression.Effort;
+import dev.millrace.engine.time.Stretches;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.KeyCondition;
@@ -96,9 +96,11 @@ public final class AlarmMaker {
     }
 
     /** All that marks a result of this query. */
-public Stretches marksOf(RegisteredQuery query) { return log.marksOf(query); }
+    public Stretches marksOf(RegisteredQuery query) {
+        return log.marksOf(query);
+    }
 
-public Handling handlingFor(QueryPlan.Alarm plan) {
+    public Handling handlingFor(QueryPlan.Alarm plan) {
         return new Handling(readingsFor(plan).keys, plan.resultTypes().size(), judge);
     }
 

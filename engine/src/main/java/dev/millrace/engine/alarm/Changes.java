@@ -1,6 +1,5 @@
 package dev.millrace.engine.alarm;
 
-import java.util.List;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.records.Limits;
 import dev.millrace.records.ResultValues;
@@ -8,6 +7,7 @@ import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -22,7 +22,7 @@ public final class Changes {
     public static final int MOST_BYTES = 1 << 30;
 
     private static final KeyFormat NO_KEYS = new KeyFormat(List.of());
-private static final Bytes RAISED = text("raised");
+    private static final Bytes RAISED = text("raised");
     private static final Bytes CLEARED = text("cleared");
     static final Bytes SHUT_OUT = text("a table change took the key out of the alarm's filter");
     static final Bytes BY_HAND = text("an operator cleared it");
@@ -48,9 +48,11 @@ private static final Bytes RAISED = text("raised");
     }
 
     /** For rows that are only {@linkplain #addAgain added whole}. */
-public static Changes ofRows() { return new Changes(NO_KEYS, false); }
+    public static Changes ofRows() {
+        return new Changes(NO_KEYS, false);
+    }
 
-public int count() {
+    public int count() {
         return count;
     }
 

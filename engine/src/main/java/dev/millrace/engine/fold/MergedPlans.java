@@ -1,6 +1,5 @@
 package dev.millrace.engine.fold;
 
-import dev.millrace.engine.group.KeySample;
 import dev.millrace.engine.FoldLimits;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.Lane;
@@ -8,6 +7,7 @@ import dev.millrace.engine.LoggedRows;
 import dev.millrace.engine.MegaGraph;
 import dev.millrace.engine.Overflow;
 import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.engine.group.KeySample;
 import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.engine.table.Tables;

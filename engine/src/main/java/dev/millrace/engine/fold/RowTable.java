@@ -60,7 +60,9 @@ final class RowTable extends FoldTable {
         keyCount = template.shape.packedKeyCount();
         firstKey = template.cutoff == null ? 0 : 1;
         List<Expr> columns = template.shape.columns();
-        types = PackedRows.typesWith(columns.subList(firstKey, columns.size() - 1).stream().map(Expr::type).toList());
+        types = PackedRows.typesWith(columns.subList(firstKey, columns.size() - 1).stream()
+                .map(Expr::type)
+                .toList());
         waiting = new RowBuffer(types.subList(0, types.size() - 1));
     }
 
@@ -81,7 +83,8 @@ final class RowTable extends FoldTable {
         weigh(columns, rows, count);
         if (!mayHold(packedBytes + waitingBytes, work)) {
             refuseWaiting();
-        } else if (waiting.size() >= Math.max(ColumnBatch.MAX_ROWS, ROWS_THAT_PACK_WELL * pieces.size()) || waitingBytes > work.effort.roomBytes()) {
+        } else if (waiting.size() >= Math.max(ColumnBatch.MAX_ROWS, ROWS_THAT_PACK_WELL * pieces.size())
+                || waitingBytes > work.effort.roomBytes()) {
             packWaiting();
             mayHold(packedBytes, work);
         }
@@ -120,7 +123,10 @@ final class RowTable extends FoldTable {
     @Override
     long bytesOf(int entry, FoldWorkspace work) {
         refuseWaiting();
-        return refusedBytes.get(entry) + pieces.get(entry).stream().mapToLong(piece -> BYTES_BESIDE_A_PIECE + piece.rows.length()).sum();
+        return refusedBytes.get(entry)
+                + pieces.get(entry).stream()
+                        .mapToLong(piece -> BYTES_BESIDE_A_PIECE + piece.rows.length())
+                        .sum();
     }
 
     @Override
@@ -137,7 +143,7 @@ final class RowTable extends FoldTable {
     private void weigh(ColumnVector[] columns, int[] rows, int count) {
         int first = sizes.size();
         sizes.ensureCapacity(entries.elements().length);
-sizes.size(first + count);
+        sizes.size(first + count);
         int[] bytes = sizes.elements();
         Arrays.fill(bytes, first, first + count, Long.BYTES * types.size());
         waitingBytes += (long) count * Long.BYTES * types.size();
@@ -173,9 +179,14 @@ sizes.size(first + count);
         ColumnBatch batch = new ColumnBatch(types, Math.min(sorted.length, ColumnBatch.MAX_ROWS));
         Arrays.fill(batch.column(types.size() - 1).longs, keyCount);
         long[] times = waiting.longsOf(keyCount);
-int[] copy = sorted.clone();
+        int[] copy = sorted.clone();
         for (int entry = 0, first = 0; firstKey > 0 && entry < pieces.size(); first = ends[entry++]) {
-            IntArrays.mergeSort(sorted, first, ends[entry], (one, other) -> Long.compare(endOf(times[one]), endOf(times[other])), copy);
+            IntArrays.mergeSort(
+                    sorted,
+                    first,
+                    ends[entry],
+                    (one, other) -> Long.compare(endOf(times[one]), endOf(times[other])),
+                    copy);
         }
         // Rows are fetched a batch at a time, whichever entries they are of, so that the cache misses overlap.
         int entry = 0;

@@ -1,11 +1,9 @@
 package dev.millrace.engine.fold;
 
 import dev.millrace.engine.KeyRange;
-import dev.millrace.engine.aggregate.OrderedLongs;
 import dev.millrace.engine.group.GroupKeys;
 import dev.millrace.engine.match.Pairs;
 import dev.millrace.engine.sharing.FoldShape;
-import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
@@ -22,9 +20,9 @@ final class Slicer {
         /** Null if the plan's groups cannot be told apart by key. */
         static @Nullable KeyColumns of(QueryPlan whole) {
             if (whole instanceof QueryPlan.Matches matches && matches.keyCount() > 0) {
-return new KeyColumns(matches.source().timing().watermark() == null ? 0 : 1, matches.keyCount());
-}
-if (!(whole instanceof QueryPlan.Windowed plan) || plan.keys().isEmpty()) {
+                return new KeyColumns(matches.source().timing().watermark() == null ? 0 : 1, matches.keyCount());
+            }
+            if (!(whole instanceof QueryPlan.Windowed plan) || plan.keys().isEmpty()) {
                 return null;
             }
             int first = FoldShape.inGraph(plan).columns().size()

@@ -169,7 +169,9 @@ final class Template {
     }
 
     FoldTable newTable(KeyRange keys) {
-if (shape.packsRows()) { return new RowTable(this, keys); }
+        if (shape.packsRows()) {
+            return new RowTable(this, keys);
+        }
         return lane.hasWindows() ? new GroupTable(this, keys) : new AlertTable(this, keys);
     }
 }

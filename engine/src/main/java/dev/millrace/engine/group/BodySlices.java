@@ -1,8 +1,8 @@
 package dev.millrace.engine.group;
 
-import dev.millrace.engine.sharing.PackedRows;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.aggregate.CellLayout;
+import dev.millrace.engine.sharing.PackedRows;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
@@ -26,9 +26,12 @@ public final class BodySlices {
      */
     public static Bytes cut(Bytes body, KeyRange range, int skippedKeys) {
         if (range.isAll() || body.length() == 0) {
-            return body; }
-if (PackedRows.areIn(new ByteReader(body).getBytes())) { return PackedRows.cut(body, range); }
-return divide(body, 1, key -> {
+            return body;
+        }
+        if (PackedRows.areIn(new ByteReader(body).getBytes())) {
+            return PackedRows.cut(body, range);
+        }
+        return divide(body, 1, key -> {
                     int skipped = GroupKeys.values(key, 0, skippedKeys).length();
                     return range.contains(key.slice(skipped, key.length() - skipped)) ? 0 : NO_PART;
                 })

@@ -1,7 +1,7 @@
 package dev.millrace.engine.group;
 
-import dev.millrace.records.ColumnType;
 import dev.millrace.engine.aggregate.OrderedLongs;
+import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteWriter;
@@ -34,9 +34,16 @@ public final class GroupKeys {
     private GroupKeys() {}
 
     public static void put(ColumnVector column, int row, ByteWriter out) {
-if (column.isNull(row)) { putNull(out); } else if (column.type == ColumnType.VARCHAR) { putText(column.texts[row], out); } else { putNumber(OrderedLongs.of(column, row), out); } }
+        if (column.isNull(row)) {
+            putNull(out);
+        } else if (column.type == ColumnType.VARCHAR) {
+            putText(column.texts[row], out);
+        } else {
+            putNumber(OrderedLongs.of(column, row), out);
+        }
+    }
 
-public static void putNull(ByteWriter out) {
+    public static void putNull(ByteWriter out) {
         out.putByte(NULL);
     }
 

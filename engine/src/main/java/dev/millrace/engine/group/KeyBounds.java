@@ -1,8 +1,8 @@
 package dev.millrace.engine.group;
 
-import dev.millrace.records.wire.ByteWriter;
-import dev.millrace.engine.sharing.PackedRows;
 import dev.millrace.engine.KeyRange;
+import dev.millrace.engine.sharing.PackedRows;
+import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,19 +19,26 @@ public final class KeyBounds {
 
     private final List<GroupRecords> sources = new ArrayList<>();
     private final KeySample ofPatterns = new KeySample(KeyRange.ALL);
-private int keyCount = Integer.MAX_VALUE;
+    private int keyCount = Integer.MAX_VALUE;
 
     public void add(GroupRecords groups) {
-if (groups instanceof PaneGroups pane && PackedRows.areIn(pane.layout.description())) {
-ByteWriter body = new ByteWriter();
-pane.writeWholeBody(body);
-addRows(PackedRows.allIn(body.view()));
-} else { sources.add(groups); } }
+        if (groups instanceof PaneGroups pane && PackedRows.areIn(pane.layout.description())) {
+            ByteWriter body = new ByteWriter();
+            pane.writeWholeBody(body);
+            addRows(PackedRows.allIn(body.view()));
+        } else {
+            sources.add(groups);
+        }
+    }
 
-/** Of a pattern. */
-public void addKey(Bytes key) { ofPatterns.offer(key); }
+    /** Of a pattern. */
+    public void addKey(Bytes key) {
+        ofPatterns.offer(key);
+    }
 
-public void addRows(Bytes packed) { PackedRows.forEachKey(packed, this::addKey); }
+    public void addRows(Bytes packed) {
+        PackedRows.forEachKey(packed, this::addKey);
+    }
 
     /** One of the fold's queries has only so many keys of its own. No bound goes past them. */
     public void keepTo(int ownKeyCount) {

@@ -1,7 +1,6 @@
 package dev.millrace.engine.group;
 
 import dev.millrace.engine.KeyRange;
-
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
 import java.util.TreeSet;
@@ -30,9 +29,11 @@ public final class KeySample {
         }
     }
 
-    List<Bytes> keys() { return List.copyOf(keys); }
+    List<Bytes> keys() {
+        return List.copyOf(keys);
+    }
 
-/** Rising keys that cut the range into at most so many parts, with about as many keys in each. */
+    /** Rising keys that cut the range into at most so many parts, with about as many keys in each. */
     public List<Bytes> bounds(int parts) {
         return KeyBounds.of(keys(), parts);
     }

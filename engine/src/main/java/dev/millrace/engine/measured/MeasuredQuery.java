@@ -9,7 +9,7 @@ final class MeasuredQuery {
     final Cohort cohort;
 
     /** In the log's time, as the next is. */
-final long startsAt;
+    final long startsAt;
 
     long endsAt = Long.MAX_VALUE;
 
@@ -32,7 +32,7 @@ final long startsAt;
     private long place;
 
     MeasuredQuery(long id, long startsAt, long sizeMs, Cohort cohort) {
-this.startsAt = startsAt;
+        this.startsAt = startsAt;
         this.id = id;
         this.sizeMs = sizeMs;
         this.cohort = cohort;

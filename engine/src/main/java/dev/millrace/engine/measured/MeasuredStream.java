@@ -170,7 +170,9 @@ final class MeasuredStream {
                         0,
                         query.encodedPlan(),
                         query.takesOver(),
-                        query.completeFrom()), plan, query.startsAt());
+                        query.completeFrom()),
+                plan,
+                query.startsAt());
     }
 
     /**
@@ -215,7 +217,7 @@ final class MeasuredStream {
     void shed(LongSet queryIds) {
         inner.shed(queryIds);
         placed = placed.without(queryIds);
-Set<Cohort> touched = new LinkedHashSet<>();
+        Set<Cohort> touched = new LinkedHashSet<>();
         for (long queryId : queryIds.toLongArray()) {
             MeasuredQuery query = queries.get(queryId);
             if (query != null) {
@@ -223,8 +225,10 @@ Set<Cohort> touched = new LinkedHashSet<>();
                 stops.remove(queryId);
                 foldFaults.remove(queryId);
                 giveNothingAfter(query, 0);
-                touched.add(query.cohort); } }
-touched.stream().filter(cohort -> cohort.readerOf(1) == null).forEach(panes::drop);
+                touched.add(query.cohort);
+            }
+        }
+        touched.stream().filter(cohort -> cohort.readerOf(1) == null).forEach(panes::drop);
     }
 
     void addCosts(List<FoldCost> costs, long leastWork, long leastStateBytes) {
@@ -254,10 +258,11 @@ touched.stream().filter(cohort -> cohort.readerOf(1) == null).forEach(panes::dro
     /** As {@link Shard#readersWith}, for one of its own. */
     List<FoldReader> readersWith(long queryId) {
         MeasuredQuery newest = queries.get(queryId);
-return newest.cohort.kin.stream()
+        return newest.cohort.kin.stream()
                 .filter(cohort -> cohort.startsAt <= newest.startsAt)
                 .flatMap(cohort -> cohort.queries.stream())
-                .filter(query -> !query.shed && query.startsAt <= newest.startsAt).map(query -> new FoldReader(query.id, query.tellsFrom, query.endsAt, query.lacksFrom))
+                .filter(query -> !query.shed && query.startsAt <= newest.startsAt)
+                .map(query -> new FoldReader(query.id, query.tellsFrom, query.endsAt, query.lacksFrom))
                 .toList();
     }
 
@@ -398,7 +403,10 @@ return newest.cohort.kin.stream()
         inner.restore(saved.inner);
     }
 
-    private void merge(long faults, Bytes body, Cohort cohort, long newestStart) { if (faults > 0) { cohort.queries.stream().filter(query -> !query.shed && query.startsAt <= newestStart)
+    private void merge(long faults, Bytes body, Cohort cohort, long newestStart) {
+        if (faults > 0) {
+            cohort.queries.stream()
+                    .filter(query -> !query.shed && query.startsAt <= newestStart)
                     .forEach(query -> foldFaults.merge(query.id, faults, Long::sum));
         }
         if (body.length() > 0 && cohort.readerOf(1) != null) {

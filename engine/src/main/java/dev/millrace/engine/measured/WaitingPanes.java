@@ -67,7 +67,10 @@ final class WaitingPanes {
                     .mapToLong(query -> query.id)
                     .toArray();
             // A cohort's queries have one fold there.
-List<FoldCost> parts = kin.stream().flatMap(cohort -> cohort.queries.stream().filter(query -> !query.shed).limit(1)).map(query -> inner.costOf(query.id))
+            List<FoldCost> parts = kin.stream()
+                    .flatMap(cohort ->
+                            cohort.queries.stream().filter(query -> !query.shed).limit(1))
+                    .map(query -> inner.costOf(query.id))
                     .filter(Objects::nonNull)
                     .toList();
             FoldCost cost = new FoldCost(

@@ -37,13 +37,23 @@ final class Attempt {
     static Attempt read(ByteReader in) {
         Bytes[] tallies = new Bytes[in.getCount()];
         Arrays.setAll(tallies, tally -> Bytes.of(in.getBytes().toArray()));
-        return new Attempt(Math.toIntExact(in.getUnsigned()), in.getUnsigned(), in.getSigned(), in.getSigned(), in.getSigned(), tallies);
+        return new Attempt(
+                Math.toIntExact(in.getUnsigned()),
+                in.getUnsigned(),
+                in.getSigned(),
+                in.getSigned(),
+                in.getSigned(),
+                tallies);
     }
 
     void write(ByteWriter out) {
         out.putUnsigned(tallies.length);
         Arrays.stream(tallies).forEach(out::putBytes);
-        out.putUnsigned(instruction).putUnsigned(start).putSigned(startTime).putSigned(reach).putSigned(resume);
+        out.putUnsigned(instruction)
+                .putUnsigned(start)
+                .putSigned(startTime)
+                .putSigned(reach)
+                .putSigned(resume);
     }
 
     Attempt movedTo(int next, long newResume, Bytes[] newTallies) {

@@ -1,6 +1,5 @@
 package dev.millrace.engine.pattern;
 
-import java.util.function.LongConsumer;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * What PREV needs of each key's last rows, whether or not they were in a match.
@@ -28,20 +28,23 @@ final class History {
     private final int[][] targets;
 
     private final LongConsumer onGrowth;
-private long bytes;
+    private long bytes;
 
     /** @param width how many columns come before the lags */
     History(List<Lag> lags, int width, LongConsumer onGrowth) {
-this.onGrowth = onGrowth;
+        this.onGrowth = onGrowth;
         columns = lags.stream().mapToInt(Lag::column).distinct().sorted().toArray();
         targets = new int[lags.stream().mapToInt(Lag::distance).max().orElseThrow()][columns.length];
         Arrays.stream(targets).forEach(row -> Arrays.fill(row, -1));
         for (int i = 0; i < lags.size(); i++) {
-            targets[lags.get(i).distance() - 1][Arrays.binarySearch(columns, lags.get(i).column())] = width + i;
+            targets[lags.get(i).distance() - 1][
+                    Arrays.binarySearch(columns, lags.get(i).column())] = width + i;
         }
     }
 
-    void release() { onGrowth.accept(-bytes); }
+    void release() {
+        onGrowth.accept(-bytes);
+    }
 
     /** Sets the lags of the rows in hand, which are in order, and keeps what later ones will need of them. */
     void fill(StepRows rows) {
@@ -106,7 +109,7 @@ this.onGrowth = onGrowth;
     private void keep(Bytes key, Bytes rows) {
         byte[] old = byKey.put(Bytes.of(key.toArray()), rows.toArray());
         long growth = (long) rows.length() + (old == null ? BYTES_BESIDE_A_KEY + key.length() : -old.length);
-bytes += growth;
-onGrowth.accept(growth);
+        bytes += growth;
+        onGrowth.accept(growth);
     }
 }

@@ -39,7 +39,9 @@ final class Matcher implements Alarm {
     private final long acceptedFrom;
 
     private final List<Track> tracks = new ArrayList<>(0);
-    private final NavigableSet<Track> byDeadline = new TreeSet<>(Comparator.<Track>comparingLong(track -> track.deadline).thenComparing(track -> track.key, KeyRange::compare));
+    private final NavigableSet<Track> byDeadline =
+            new TreeSet<>(Comparator.<Track>comparingLong(track -> track.deadline)
+                    .thenComparing(track -> track.key, KeyRange::compare));
 
     private List<Offer> offers = new ArrayList<>(0);
     private List<Match> matches = new ArrayList<>(0);
@@ -83,7 +85,10 @@ final class Matcher implements Alarm {
 
     void offerToBegin(StepRows rows, int row) {
         boolean hasTrack = hasOffers() && offers.get(offers.size() - 1).row == row;
-        offers.add(new Offer(hasTrack ? offers.remove(offers.size() - 1).track : newTrack(rows.key(row), rows.hashes[row]), row, true));
+        offers.add(new Offer(
+                hasTrack ? offers.remove(offers.size() - 1).track : newTrack(rows.key(row), rows.hashes[row]),
+                row,
+                true));
     }
 
     void takeOffers(StepRows rows) {
@@ -131,7 +136,9 @@ final class Matcher implements Alarm {
 
     @Override
     public long nextEnd() {
-        return byDeadline.isEmpty() ? NEVER : byDeadline.first().deadline + Math.floorMod(-byDeadline.first().deadline, STEP_MS);
+        return byDeadline.isEmpty()
+                ? NEVER
+                : byDeadline.first().deadline + Math.floorMod(-byDeadline.first().deadline, STEP_MS);
     }
 
     @Override
@@ -243,7 +250,8 @@ final class Matcher implements Alarm {
         return withinMs == 0 ? NEVER : attempt.startTime + withinMs;
     }
 
-    private Track newTrack(Bytes key, int hash) { Track track = new Track(this, key, hash);
+    private Track newTrack(Bytes key, int hash) {
+        Track track = new Track(this, key, hash);
         track.placeInMatcher = tracks.size();
         tracks.add(track);
         search.tracks.add(track);

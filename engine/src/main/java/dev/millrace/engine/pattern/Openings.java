@@ -30,7 +30,9 @@ final class Openings {
 
     private static final class Member {
         int slot;
-        @Nullable Term term;
+
+        @Nullable
+        Term term;
     }
 
     /** For each column of the row, how often the openings read it. */
@@ -81,7 +83,8 @@ final class Openings {
         long began = work.shared.effort.work();
         if (index == null || !lookUp(index, rows, listener)) {
             members.forEach((matcher, member) -> matcher.attempt(() -> {
-                int count = work.evaluator.filter(openingOf(matcher), rows, work.everyRow, rows.rowCount(), work.passed);
+                int count =
+                        work.evaluator.filter(openingOf(matcher), rows, work.everyRow, rows.rowCount(), work.passed);
                 for (int i = 0; i < count; i++) {
                     listener.mayBegin(work.passed[i], member.slot);
                 }

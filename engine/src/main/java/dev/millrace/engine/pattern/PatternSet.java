@@ -38,14 +38,20 @@ public final class PatternSet {
     private static final Codec<Sight> SIGHTS = Codec.of(Sight.class);
 
     private final Map<Sight, Search> searches = new LinkedHashMap<>(2);
-private long historyBytes;
+    private long historyBytes;
 
     /**
      * Returns what the shard is to run as the query's alarm. Releasing that takes the pattern out again.
      *
      * @param acceptedFrom it sees the rows that were accepted from then on
      */
-    public Alarm add(QueryPlan.Matches plan, long acceptedFrom, Stretches marks, KeyRange keys, PatternWorkspace work, Host host) {
+    public Alarm add(
+            QueryPlan.Matches plan,
+            long acceptedFrom,
+            Stretches marks,
+            KeyRange keys,
+            PatternWorkspace work,
+            Host host) {
         List<RowPattern.Lag> lags = plan.pattern().lags();
         Search search = searches.computeIfAbsent(
                 new Sight(lags, lags.isEmpty() ? Long.MIN_VALUE : acceptedFrom),
@@ -56,14 +62,18 @@ private long historyBytes;
     }
 
     private Search newSearch(Sight sight, QueryPlan.Matches plan, KeyRange keys, PatternWorkspace work) {
-History history = sight.lags.isEmpty() ? null : new History(sight.lags, plan.recordTypes().size(), bytes -> historyBytes += bytes);
-return new Search(plan, sight.acceptedFrom, history, keys, work, () -> {
-searches.remove(sight);
-if (history != null) { history.release(); }
-});
-}
+        History history = sight.lags.isEmpty()
+                ? null
+                : new History(sight.lags, plan.recordTypes().size(), bytes -> historyBytes += bytes);
+        return new Search(plan, sight.acceptedFrom, history, keys, work, () -> {
+            searches.remove(sight);
+            if (history != null) {
+                history.release();
+            }
+        });
+    }
 
-/**
+    /**
      * Takes all the packed rows of the step that ends here, and returns the work that no pattern has been charged for.
      *
      * @param hasRoom asked between blocks. Once it fails, the set is about to be given up, and takes no more

@@ -1,10 +1,10 @@
 package dev.millrace.engine.pattern;
 
-import dev.millrace.records.ColumnBatch;
 import dev.millrace.engine.expression.Effort;
 import dev.millrace.engine.expression.StrictEvaluator;
 import dev.millrace.engine.match.MatchWorkspace;
 import dev.millrace.engine.match.RowEvaluator;
+import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;

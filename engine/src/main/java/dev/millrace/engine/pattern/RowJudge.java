@@ -65,7 +65,9 @@ final class RowJudge {
                         .filter(tally -> (planned.get(tally).variables() & (1L << variable)) != 0)
                         .toArray())
                 .toArray(int[][]::new);
-        readBy = variables.stream().map(variable -> talliesIn(variable.condition(), rowTypes.size() + 1)).toArray(int[][]::new);
+        readBy = variables.stream()
+                .map(variable -> talliesIn(variable.condition(), rowTypes.size() + 1))
+                .toArray(int[][]::new);
         deciding = Arrays.stream(readBy).flatMapToInt(Arrays::stream).distinct().toArray();
     }
 
@@ -173,6 +175,9 @@ final class RowJudge {
     private static int[] talliesIn(Expr expr, int firstTally) {
         BitSet columns = new BitSet();
         Exprs.forEachInput(expr, columns::set);
-        return columns.stream().map(column -> column - firstTally).filter(tally -> tally >= 0).toArray();
+        return columns.stream()
+                .map(column -> column - firstTally)
+                .filter(tally -> tally >= 0)
+                .toArray();
     }
 }

@@ -1,21 +1,21 @@
 package dev.millrace.engine.pattern;
 
-import it.unimi.dsi.fastutil.Hash;
-import dev.millrace.records.ColumnBatch;
-import java.util.BitSet;
-import java.util.function.BooleanSupplier;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.pattern.PatternWorkspace.RowShape;
+import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.QueryPlan;
+import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each step's rows to those of its patterns that they concern. The patterns all see the same lags. */
@@ -39,7 +39,13 @@ final class Search {
     private final Runnable onEmpty;
 
     /** @param acceptedFrom no earlier row goes into the history */
-    Search(QueryPlan.Matches example, long acceptedFrom, @Nullable History history, KeyRange keys, PatternWorkspace work, Runnable onEmpty) {
+    Search(
+            QueryPlan.Matches example,
+            long acceptedFrom,
+            @Nullable History history,
+            KeyRange keys,
+            PatternWorkspace work,
+            Runnable onEmpty) {
         this.acceptedFrom = acceptedFrom;
         this.keys = keys;
         this.work = work;
@@ -67,7 +73,9 @@ final class Search {
         }
     }
 
-StepRows rows() { return work.rowsOf(shape); }
+    StepRows rows() {
+        return work.rowsOf(shape);
+    }
 
     /** As {@link PatternSet#take}. */
     long take(Bytes packed, long end, BooleanSupplier hasRoom) {
@@ -79,7 +87,8 @@ StepRows rows() { return work.rowsOf(shape); }
             rows.select(packed, acceptedFrom, number -> true);
         }
         work.shared.effort.add(SORTING_WORK * rows.selectedCount());
-        int most = Math.min(ColumnBatch.MAX_ROWS, 1 + MOST_PAIRS / openings.matchers().size());
+        int most = Math.min(
+                ColumnBatch.MAX_ROWS, 1 + MOST_PAIRS / openings.matchers().size());
         while (rows.next(most) && hasRoom.getAsBoolean()) {
             handOut(rows, end);
         }
@@ -90,7 +99,8 @@ StepRows rows() { return work.rowsOf(shape); }
     /** Those are the keys that have a track, or a row that may begin one. Others with the same hashes do no harm. */
     private void selectKeysInPlay(StepRows rows, Bytes packed) {
         IntSet beginning = new IntOpenHashSet(0, Hash.VERY_FAST_LOAD_FACTOR);
-        IntList hashes = rows.scan(packed, openings.uses, block -> openings.find(block, (row, slot) -> beginning.add(rows.hashes[row])));
+        IntList hashes = rows.scan(
+                packed, openings.uses, block -> openings.find(block, (row, slot) -> beginning.add(rows.hashes[row])));
         work.shared.effort.add(SCREENING_WORK * hashes.size());
         BitSet inPlay = new BitSet(0);
         for (int number = beginning.isEmpty() && tracks.isEmpty() ? -1 : hashes.size() - 1; number >= 0; number--) {

@@ -91,7 +91,11 @@ final class StepRows {
         order = new int[selected.size()];
         Arrays.setAll(order, row -> row);
         // Rows come in runs that are in order, which a merge finds.
-        IntArrays.mergeSort(order, (one, other) -> allTimes[one] != allTimes[other] ? Long.compare(allTimes[one], allTimes[other]) : Long.compare(ties[one], ties[other]));
+        IntArrays.mergeSort(
+                order,
+                (one, other) -> allTimes[one] != allTimes[other]
+                        ? Long.compare(allTimes[one], allTimes[other])
+                        : Long.compare(ties[one], ties[other]));
     }
 
     int selectedCount() {
@@ -146,7 +150,11 @@ final class StepRows {
         for (int column = 0; column < keyCount; column++) {
             ColumnVector values = rows.column(column);
             for (int row = 0; row < rows.rowCount(); row++) {
-                long value = values.isNull(row) ? -1 : values.type == ColumnType.VARCHAR ? values.texts[row].hashCode() : OrderedLongs.of(values, row);
+                long value = values.isNull(row)
+                        ? -1
+                        : values.type == ColumnType.VARCHAR
+                                ? values.texts[row].hashCode()
+                                : OrderedLongs.of(values, row);
                 hashes[row] = (int) HashCommon.mix(((long) hashes[row] << Integer.SIZE) + value);
             }
         }

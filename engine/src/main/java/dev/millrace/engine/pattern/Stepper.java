@@ -51,14 +51,18 @@ final class Stepper {
         moved.addAll(track.attempts);
         if (mayBegin) {
             forgetFutures();
-            spread(new Attempt(program.start, position, rows.times[row], rows.reaches[row], Attempt.NOWHERE, judge.blank), position);
+            spread(
+                    new Attempt(
+                            program.start, position, rows.times[row], rows.reaches[row], Attempt.NOWHERE, judge.blank),
+                    position);
         }
         List<Attempt> waiting = moved;
         moved = new ArrayList<>(waiting.size() + 1);
         Attempt previous = null;
         long finishedStart = Attempt.NOWHERE;
         for (Attempt attempt : waiting) {
-            // A match ends the attempts that it is preferred to. If it is ousted in turn, that is by one that covers its rows too.
+            // A match ends the attempts that it is preferred to. If it is ousted in turn, that is by one that covers
+            // its rows too.
             if (finishedStart != Attempt.NOWHERE && (skipsWholeMatches || attempt.start == finishedStart)) {
                 continue;
             }
@@ -80,7 +84,8 @@ final class Stepper {
     }
 
     private boolean areRivals(Attempt earlier, Attempt later) {
-        return earlier.start == later.start || (skipsWholeMatches && (pattern.withinMs() == 0 || earlier.startTime == later.startTime));
+        return earlier.start == later.start
+                || (skipsWholeMatches && (pattern.withinMs() == 0 || earlier.startTime == later.startTime));
     }
 
     private void forgetFutures() {
@@ -97,8 +102,11 @@ final class Stepper {
             return false;
         }
         Skip skip = pattern.skip();
-        boolean isTarget = (skip.variables() & (1L << variable)) != 0 && (skip.kind() == Skip.Kind.TO_LAST || attempt.resume == Attempt.NOWHERE);
-        return spread(attempt.movedTo(program.next(attempt.instruction), isTarget ? position : attempt.resume, tallies), position);
+        boolean isTarget = (skip.variables() & (1L << variable)) != 0
+                && (skip.kind() == Skip.Kind.TO_LAST || attempt.resume == Attempt.NOWHERE);
+        return spread(
+                attempt.movedTo(program.next(attempt.instruction), isTarget ? position : attempt.resume, tallies),
+                position);
     }
 
     /** Follows the forks from the attempt's instruction, the preferred way first. Returns whether it came to the end, where it stops. */

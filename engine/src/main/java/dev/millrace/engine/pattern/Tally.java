@@ -12,7 +12,9 @@ interface Tally {
     Bytes NO_ROWS = Bytes.EMPTY;
 
     static Tally of(RowPattern.Tally plan) {
-        return plan instanceof RowPattern.Edge edge ? new EdgeTally(edge) : new TotalTally(((RowPattern.Total) plan).aggregate());
+        return plan instanceof RowPattern.Edge edge
+                ? new EdgeTally(edge)
+                : new TotalTally(((RowPattern.Total) plan).aggregate());
     }
 
     /**

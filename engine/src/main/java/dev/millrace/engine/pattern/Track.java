@@ -11,7 +11,7 @@ final class Track {
 
     final Matcher matcher;
     final Bytes key;
-final int hash;
+    final int hash;
 
     /** By their first rows, and then the preferred one first. Any that is done is the last of its first row's. */
     List<Attempt> attempts = List.of();
@@ -30,7 +30,7 @@ final int hash;
     int placeInHash;
 
     Track(Matcher matcher, Bytes key, int hash) {
-this.hash = hash;
+        this.hash = hash;
         this.matcher = matcher;
         this.key = Bytes.of(key.toArray());
     }

@@ -7,7 +7,8 @@ import java.util.List;
 
 /** The tracks of some patterns by the hashes of their keys, so that one look-up tells which of them a row concerns. */
 final class Tracks {
-    private final Int2ObjectOpenHashMap<List<Track>> byHash = new Int2ObjectOpenHashMap<>(0, Hash.VERY_FAST_LOAD_FACTOR);
+    private final Int2ObjectOpenHashMap<List<Track>> byHash =
+            new Int2ObjectOpenHashMap<>(0, Hash.VERY_FAST_LOAD_FACTOR);
 
     boolean isEmpty() {
         return byHash.isEmpty();

@@ -73,12 +73,16 @@ public record FoldShape(List<Expr> columns, List<State> states) {
     }
 
     /** Whether it is a pattern's, so that its columns make {@link PackedRows} and no groups. */
-public boolean packsRows() { return states.size() == 1 && states.get(0).kind() == StateKind.ROWS; }
+    public boolean packsRows() {
+        return states.size() == 1 && states.get(0).kind() == StateKind.ROWS;
+    }
 
-/** How many columns the key of its packed rows has. */
-public int packedKeyCount() { return Math.toIntExact(((Expr.LongLiteral) states.get(0).argument()).value()); }
+    /** How many columns the key of its packed rows has. */
+    public int packedKeyCount() {
+        return Math.toIntExact(((Expr.LongLiteral) states.get(0).argument()).value());
+    }
 
-public CellLayout newLayout() {
+    public CellLayout newLayout() {
         return new CellLayout(states.stream().map(State::kind).toList());
     }
 

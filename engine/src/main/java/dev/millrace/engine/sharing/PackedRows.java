@@ -30,9 +30,10 @@ public final class PackedRows {
 
     private PackedRows() {}
 
-    /** @param recordTypes those before the order */
+    /** All of a row's types, from those before the order. */
     public static List<ColumnType> typesWith(List<ColumnType> recordTypes) {
-        return Stream.concat(recordTypes.stream(), Stream.of(ColumnType.BIGINT, ColumnType.TIMESTAMP, ColumnType.INT)).toList();
+        return Stream.concat(recordTypes.stream(), Stream.of(ColumnType.BIGINT, ColumnType.TIMESTAMP, ColumnType.INT))
+                .toList();
     }
 
     public static boolean areIn(Bytes layoutDescription) {

@@ -53,7 +53,7 @@ public final class RowBuffer {
         return (Long.BYTES + 1L) * capacity * columns.length;
     }
 
-    /** @param source gives each column by its number */
+    /** The source gives each column by its number. */
     public void add(IntFunction<ColumnVector> source, int[] rows, int count) {
         if (size + count > capacity) {
             resize(Math.max(size + count, capacity + capacity / 2));

@@ -1,9 +1,7 @@
 package dev.millrace.engine.window;
 
-import java.util.function.BooleanSupplier;
-import dev.millrace.engine.pattern.PatternWorkspace;
-import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.FollowedTable;
+import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.Lookup;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.engine.RegisteredQuery;
@@ -17,6 +15,7 @@ import dev.millrace.engine.alarm.Outages;
 import dev.millrace.engine.alarm.Readings;
 import dev.millrace.engine.alarm.Surroundings;
 import dev.millrace.engine.group.Sections;
+import dev.millrace.engine.pattern.PatternWorkspace;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
@@ -37,6 +36,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +86,7 @@ final class Alarms {
     /** Made for the first alarm, since most shards never have one. */
     private @Nullable AlarmMaker maker;
 
-private @Nullable PatternWorkspace patternSpace;
+    private @Nullable PatternWorkspace patternSpace;
 
     Alarms(Results results) {
         this.results = results;
@@ -167,12 +167,18 @@ private @Nullable PatternWorkspace patternSpace;
         add(query, registered, plan, plan.keyCount(), maker().make(plan));
     }
 
-    void add(StandingQuery query, RegisteredQuery registered, QueryPlan.Matches plan, long acceptedFrom, KeyRange keys) {
-PatternState fold = (PatternState) query.fold;
-add(query, registered, plan, 0, fold.add(query, plan, acceptedFrom, maker().marksOf(registered), keys, patternSpace(), results));
-}
+    void add(
+            StandingQuery query, RegisteredQuery registered, QueryPlan.Matches plan, long acceptedFrom, KeyRange keys) {
+        PatternState fold = (PatternState) query.fold;
+        add(
+                query,
+                registered,
+                plan,
+                0,
+                fold.add(query, plan, acceptedFrom, maker().marksOf(registered), keys, patternSpace(), results));
+    }
 
-private void add(StandingQuery query, RegisteredQuery registered, QueryPlan plan, int keyCount, Alarm keys) {
+    private void add(StandingQuery query, RegisteredQuery registered, QueryPlan plan, int keyCount, Alarm keys) {
         query.alarm =
                 new StandingAlarm(query, keys, maker().readingsFor(plan.source(), keyCount), null, plan, registered);
         byId.put(query.id, query.alarm);
@@ -219,7 +225,7 @@ private void add(StandingQuery query, RegisteredQuery registered, QueryPlan plan
             clocks.remove(alarm);
             rosters.remove(query.id);
             query.alarm = null;
-alarm.keys.release();
+            alarm.keys.release();
             charge(alarm, 0);
         }
     }
@@ -354,12 +360,17 @@ alarm.keys.release();
     }
 
     /** Does some of a pattern's work. If that returns true, the pattern is closed with the result in hand. */
-void work(StandingQuery query, BooleanSupplier work) {
-StandingAlarm alarm = Objects.requireNonNull(query.alarm);
-attempt(alarm, () -> { if (work.getAsBoolean()) { closeSoon(alarm); charge(alarm, alarm.retainedBytes()); } });
-}
+    void work(StandingQuery query, BooleanSupplier work) {
+        StandingAlarm alarm = Objects.requireNonNull(query.alarm);
+        attempt(alarm, () -> {
+            if (work.getAsBoolean()) {
+                closeSoon(alarm);
+                charge(alarm, alarm.retainedBytes());
+            }
+        });
+    }
 
-/** No timer or table needs a result that ends before this. */
+    /** No timer or table needs a result that ends before this. */
     long nextEnd() {
         if (hasNewMarks) {
             hasNewMarks = false;
@@ -493,7 +504,10 @@ attempt(alarm, () -> { if (work.getAsBoolean()) { closeSoon(alarm); charge(alarm
     }
 
     private void attempt(StandingAlarm alarm, Runnable work) {
-        results.room.work().attempt(alarm.query, work, () -> { maker().tidy(); Optional.ofNullable(patternSpace).ifPresent(PatternWorkspace::tidy); });
+        results.room.work().attempt(alarm.query, work, () -> {
+            maker().tidy();
+            Optional.ofNullable(patternSpace).ifPresent(PatternWorkspace::tidy);
+        });
     }
 
     private void spend(long units) {
@@ -615,9 +629,14 @@ attempt(alarm, () -> { if (work.getAsBoolean()) { closeSoon(alarm); charge(alarm
         }
     }
 
-    private PatternWorkspace patternSpace() { if (patternSpace == null) { patternSpace = new PatternWorkspace(results.room.work().effort); } return patternSpace; }
+    private PatternWorkspace patternSpace() {
+        if (patternSpace == null) {
+            patternSpace = new PatternWorkspace(results.room.work().effort);
+        }
+        return patternSpace;
+    }
 
-private AlarmMaker maker() {
+    private AlarmMaker maker() {
         if (maker == null) {
             maker = new AlarmMaker(
                     new Surroundings(

@@ -89,9 +89,11 @@ abstract class FoldState {
     }
 
     /** Whether a checkpoint must {@link #write} it. */
-boolean hasState() { return scheduledCount > 0; }
+    boolean hasState() {
+        return scheduledCount > 0;
+    }
 
-/** A query has come, stopped or gone. */
+    /** A query has come, stopped or gone. */
     void onQueriesChanged() {}
 
     /** One of its queries has left the schedule. */

@@ -42,8 +42,9 @@ final class Folds {
     StandingQuery create(RegisteredQuery registered, QueryPlan plan) {
         FoldShape shape = FoldShape.of(plan);
         LongArrayList bounds = new LongArrayList();
-        Projection projection =
-                plan instanceof QueryPlan.Windowed windowed && !shape.packsRows() ? projections.share(windowed, shape, bounds) : null;
+        Projection projection = plan instanceof QueryPlan.Windowed windowed && !shape.packsRows()
+                ? projections.share(windowed, shape, bounds)
+                : null;
         FoldState fold = byIdentity.computeIfAbsent(new FoldIdentity(registered, plan, shape), identity -> {
             if (projection == null) {
                 return shape.packsRows() ? new PatternState(identity) : new AlertState(identity);

@@ -9,7 +9,6 @@ import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.PackedRows;
 import dev.millrace.engine.time.Stretches;
 import dev.millrace.records.Invariants;
-import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.QueryPlan;
@@ -28,7 +27,14 @@ final class PatternState extends FoldState {
     }
 
     /** As {@link PatternSet#add}. */
-    Alarm add(StandingQuery query, QueryPlan.Matches plan, long acceptedFrom, Stretches marks, KeyRange keys, PatternWorkspace space, Results results) {
+    Alarm add(
+            StandingQuery query,
+            QueryPlan.Matches plan,
+            long acceptedFrom,
+            Stretches marks,
+            KeyRange keys,
+            PatternWorkspace space,
+            Results results) {
         return patterns.add(plan, acceptedFrom, marks, keys, space, new PatternSet.Host() {
             @Override
             public boolean gives(long stepEnd) {
@@ -52,7 +58,6 @@ final class PatternState extends FoldState {
         });
     }
 
-    
     @Override
     boolean merge(Bytes body, long time, StandingQuery named) {
         Bytes rows = PackedRows.allIn(body);
@@ -90,7 +95,7 @@ final class PatternState extends FoldState {
     @Override
     void sampleKeys(KeyBounds into) {
         patterns.forEachKey(into::addKey);
-piles.forEach(into::addRows);
+        piles.forEach(into::addRows);
     }
 
     @Override

@@ -89,8 +89,8 @@ public final class Shard {
         return results.alarms.holdingBack();
     }
 
-    /** @param acceptedFrom the query's start in the log's time, which a shard on measured time does not otherwise know */
-public void add(RegisteredQuery registered, QueryPlan whole, long acceptedFrom) {
+    /** {@code acceptedFrom} is the query's start in the log's time, which a shard on measured time does not otherwise know. */
+    public void add(RegisteredQuery registered, QueryPlan whole, long acceptedFrom) {
         StandingQuery query = folds.create(registered, whole.source());
         merging.change(query.fold, () -> {
             folds.join(query);
@@ -103,7 +103,9 @@ public void add(RegisteredQuery registered, QueryPlan whole, long acceptedFrom) 
                 results.alarms.add(query, registered, sequence);
             } else if (whole instanceof QueryPlan.Latest latest) {
                 results.alarms.add(query, registered, latest);
-            } else if (whole instanceof QueryPlan.Matches matches) { results.alarms.add(query, registered, matches, acceptedFrom, keys); }
+            } else if (whole instanceof QueryPlan.Matches matches) {
+                results.alarms.add(query, registered, matches, acceptedFrom, keys);
+            }
         });
     }
 

@@ -26,7 +26,7 @@ public interface Promise {
                         new RaisedIsExact(),
                         new Posted(),
                         new Counted(),
-new Recognized(),
+                        new Recognized(),
                         new LatestIsExact(),
                         new Seamless(),
                         new Stacked(),

@@ -22,7 +22,9 @@ final class Recognized implements Promise {
                     SerialPattern.run(
                             run.spec(),
                             reference.log(run.stream()).values().stream()
-                                    .filter(record -> record.acceptedAt() >= run.startsAt() && record.row().k() >= run.leastK() && run.join().keeps(record, history.tableWrites))
+                                    .filter(record -> record.acceptedAt() >= run.startsAt()
+                                            && record.row().k() >= run.leastK()
+                                            && run.join().keeps(record, history.tableWrites))
                                     .map(run::eventOf)
                                     .toList()),
                     history);
@@ -30,7 +32,8 @@ final class Recognized implements Promise {
     }
 
     private void checkLines(PatternRun run, SerialPattern.Answer answer, History history) {
-        NavigableMap<Long, List<@Nullable Object>> due = answer.valuesThrough(Math.min(answer.knownThrough(), history.patternEnds.getOrDefault(run.name(), Life.NOT_DROPPED)));
+        NavigableMap<Long, List<@Nullable Object>> due = answer.valuesThrough(
+                Math.min(answer.knownThrough(), history.patternEnds.getOrDefault(run.name(), Life.NOT_DROPPED)));
         for (ResultLine line : run.heard().lines().toList()) {
             if (line instanceof ResultLine.Window window && window.end() <= answer.knownThrough()) {
                 Map.Entry<Long, List<@Nullable Object>> next = due.pollFirstEntry();
@@ -44,7 +47,9 @@ final class Recognized implements Promise {
                         window.gap() ? history.isMarkedIn(run.stream(), run.startsAt(), window.end()) : !spansAStall,
                         () -> run.sql() + " at " + window.end() + (window.gap() ? " has" : " lacks") + " the mark");
             } else if (line instanceof ResultLine.Lost lost) {
-                require(history.isMarkedIn(run.stream(), run.startsAt(), lost.to()), () -> run.name() + " gave " + lost);
+                require(
+                        history.isMarkedIn(run.stream(), run.startsAt(), lost.to()),
+                        () -> run.name() + " gave " + lost);
             } else if (line instanceof ResultLine.Progress progress) {
                 require(due.floorKey(progress.time()) == null, () -> run.sql() + " skips " + due.firstEntry());
             } else if (line instanceof ResultLine.Stopped stopped) {
@@ -58,7 +63,9 @@ final class Recognized implements Promise {
         Long droppedAt = history.patternEnds.get(run.name());
         long id = stopped.query().id();
         return stopped.message().contains("dropped")
-                ? droppedAt != null && history.stops.stream().anyMatch(stop -> stop.queryId() == id && Final.hadItsGrace(droppedAt, stop, history))
+                ? droppedAt != null
+                        && history.stops.stream()
+                                .anyMatch(stop -> stop.queryId() == id && Final.hadItsGrace(droppedAt, stop, history))
                 : run.isGreedy() || history.stoppedOnFullDisks.contains(id);
     }
 }

@@ -74,10 +74,10 @@ public final class History {
     public final List<RaisedCount> raisedCounts = new ArrayList<>();
     public final List<PatternRun> patterns = new ArrayList<>();
 
-/** When those of them that were dropped ended, by name. */
-public final Map<String, Long> patternEnds = new HashMap<>();
+    /** When those of them that were dropped ended, by name. */
+    public final Map<String, Long> patternEnds = new HashMap<>();
 
-public final List<SinkRun> sinks = new ArrayList<>();
+    public final List<SinkRun> sinks = new ArrayList<>();
     /** When each sink was created, by name, as the ticks tell it. */
     public final Map<String, Long> sinkStarts = new HashMap<>();
     /** The run went on until every sink said that it had sent all through this time. */

@@ -18,7 +18,9 @@ public final class ShardEvents {
     public enum Kind {
         FORKS,
         SLICES,
-        FORKS_WITH_ALARMS, SLICES_OF_PATTERNS, FORKS_MOVED,
+        FORKS_WITH_ALARMS,
+        SLICES_OF_PATTERNS,
+        FORKS_MOVED,
         REJOINS,
         STOPS
     }
@@ -73,7 +75,10 @@ public final class ShardEvents {
                 .toList();
         countIf(true, Kind.FORKS);
         countIf(!fork.keys().isAll(), Kind.SLICES);
-countIf(!fork.keys().isAll() && taken.stream().anyMatch(query -> query.registration().findsPatterns()), Kind.SLICES_OF_PATTERNS);
+        countIf(
+                !fork.keys().isAll()
+                        && taken.stream().anyMatch(query -> query.registration().findsPatterns()),
+                Kind.SLICES_OF_PATTERNS);
         countIf(taken.stream().anyMatch(query -> query.registration().isAlarm()), Kind.FORKS_WITH_ALARMS);
     }
 

@@ -40,10 +40,10 @@ public final class PatternMaker {
     }
 
     /** One that Flink takes too: a row of different variables that does not end greedily, with no groups, subsets or PREV.
-*
-* @param isExclusive no row meets two variables' conditions, so there is never a choice
-*/
-public static PatternSpec drawPlain(Dice dice, boolean isExclusive) {
+     *
+     * @param isExclusive no row meets two variables' conditions, so there is never a choice
+     */
+    public static PatternSpec drawPlain(Dice dice, boolean isExclusive) {
         return new PatternMaker(dice, true).pattern(isExclusive);
     }
 
@@ -71,7 +71,14 @@ public static PatternSpec drawPlain(Dice dice, boolean isExclusive) {
         if (isPlain && shape instanceof Then then && then.second() instanceof One last && dice.chance(0.3)) {
             skip = dice.oneOf(List.of("TO FIRST ", "TO LAST ")) + last.variable();
         }
-        return new PatternSpec(shape, conditions, measures, dice.chance(0.5) ? 0 : 10 * dice.anyScale(1, 500), skip, isPlain || dice.chance(0.9), hasSubset);
+        return new PatternSpec(
+                shape,
+                conditions,
+                measures,
+                dice.chance(0.5) ? 0 : 10 * dice.anyScale(1, 500),
+                skip,
+                isPlain || dice.chance(0.9),
+                hasSubset);
     }
 
     private Shape plainShape() {
@@ -117,21 +124,29 @@ public static PatternSpec drawPlain(Dice dice, boolean isExclusive) {
     private Term condition(char variable, boolean isExclusive) {
         Term own = edge("LAST", isPlain || dice.chance(0.5) ? variable : ANY, "x", 0, 0);
         long bound = dice.between(2, 7);
-        Term simple = isExclusive ? new Term("MOD(%s, %d) = %d".formatted(own.sql(), variables.size(), variable - 'A'), taken -> own.value().apply(taken) instanceof Long x && x % variables.size() == variable - 'A') : compare(own, new Term(String.valueOf(bound), taken -> bound));
+        Term simple = isExclusive
+                ? new Term(
+                        "MOD(%s, %d) = %d".formatted(own.sql(), variables.size(), variable - 'A'),
+                        taken -> own.value().apply(taken) instanceof Long x && x % variables.size() == variable - 'A')
+                : compare(own, new Term(String.valueOf(bound), taken -> bound));
         if (dice.chance(0.5)) {
             return simple;
         }
         Term other = compare(own, number(anyVariable()));
         return new Term(
                 simple.sql() + " AND (" + other.sql() + ") IS NOT FALSE",
-                taken -> Boolean.TRUE.equals(simple.value().apply(taken)) && !Boolean.FALSE.equals(other.value().apply(taken)));
+                taken -> Boolean.TRUE.equals(simple.value().apply(taken))
+                        && !Boolean.FALSE.equals(other.value().apply(taken)));
     }
 
     private Term compare(Term left, Term right) {
         boolean isLess = dice.chance(0.5);
         return new Term(
                 left.sql() + (isLess ? " < " : " >= ") + right.sql(),
-                taken -> left.value().apply(taken) instanceof Long one && right.value().apply(taken) instanceof Long other ? (Object) ((one < other) == isLess) : null);
+                taken -> left.value().apply(taken) instanceof Long one
+                                && right.value().apply(taken) instanceof Long other
+                        ? (Object) ((one < other) == isLess)
+                        : null);
     }
 
     private Term number(char variable) {
@@ -148,22 +163,49 @@ public static PatternSpec drawPlain(Dice dice, boolean isExclusive) {
 
     private Term otherMeasure(char variable) {
         return switch (dice.between(0, 4)) {
-            case 0 -> total("AVG(%sx)", variable, rows -> (double) valuesOf(rows).sum() / rows.size());
-            case 1 -> total("SUM(%sx * 0.1)", variable, rows -> valuesOf(rows).mapToObj(x -> new BigDecimal(x * 0.1)).reduce(BigDecimal.ZERO, BigDecimal::add).doubleValue());
-            case 2 -> total("MAX('x' || %sx)", variable, rows -> "x" + valuesOf(rows).max().orElseThrow());
-            case 3 -> total("MIN_BY(%sid, %sx)", variable, rows -> rows.stream().sorted(Comparator.comparing(row -> Objects.requireNonNull(row.x()))).toList().get(0).id());
-            default -> new Term("CLASSIFIER()", taken -> String.valueOf(taken.variables().charAt(taken.variables().length() - 1)));
+            case 0 ->
+                total("AVG(%sx)", variable, rows -> (double) valuesOf(rows).sum() / rows.size());
+            case 1 ->
+                total(
+                        "SUM(%sx * 0.1)",
+                        variable,
+                        rows -> valuesOf(rows)
+                                .mapToObj(x -> new BigDecimal(x * 0.1))
+                                .reduce(BigDecimal.ZERO, BigDecimal::add)
+                                .doubleValue());
+            case 2 ->
+                total(
+                        "MAX('x' || %sx)",
+                        variable, rows -> "x" + valuesOf(rows).max().orElseThrow());
+            case 3 ->
+                total(
+                        "MIN_BY(%sid, %sx)",
+                        variable,
+                        rows -> rows.stream()
+                                .sorted(Comparator.comparing(row -> Objects.requireNonNull(row.x())))
+                                .toList()
+                                .get(0)
+                                .id());
+            default ->
+                new Term(
+                        "CLASSIFIER()",
+                        taken -> String.valueOf(
+                                taken.variables().charAt(taken.variables().length() - 1)));
         };
     }
 
     private static Term count(char variable) {
-        return new Term("COUNT(" + (variable == ANY ? "*" : variable + ".id") + ")", taken -> (long) taken.placesOf(variable).size());
+        return new Term("COUNT(" + (variable == ANY ? "*" : variable + ".id") + ")", taken ->
+                (long) taken.placesOf(variable).size());
     }
 
     /** The function gets the variable's rows that have an {@code x}, if there are any. */
     private static Term total(String sql, char variable, Function<List<Event>, Object> value) {
         return new Term(sql.replace("%s", prefixOf(variable)), taken -> {
-            List<Event> known = taken.placesOf(variable).stream().map(taken.rows()::get).filter(row -> row.x() != null).toList();
+            List<Event> known = taken.placesOf(variable).stream()
+                    .map(taken.rows()::get)
+                    .filter(row -> row.x() != null)
+                    .toList();
             return known.isEmpty() ? null : value.apply(known);
         });
     }
@@ -175,7 +217,9 @@ public static PatternSpec drawPlain(Dice dice, boolean isExclusive) {
         }
         return new Term(back == 0 ? sql : "PREV(" + sql + (back == 1 ? "" : ", " + back) + ")", taken -> {
             List<Integer> places = taken.placesOf(variable);
-            int place = offset >= places.size() ? -1 : places.get(function.equals("FIRST") ? offset : places.size() - 1 - offset) - back;
+            int place = offset >= places.size()
+                    ? -1
+                    : places.get(function.equals("FIRST") ? offset : places.size() - 1 - offset) - back;
             return place < 0 ? null : columnOf(taken.rows().get(place), column);
         });
     }

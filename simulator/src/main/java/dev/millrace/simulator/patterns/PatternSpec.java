@@ -14,19 +14,29 @@ import org.jspecify.annotations.Nullable;
  * @param withinMs or 0
  * @param skip the words after AFTER MATCH SKIP
  */
-public record PatternSpec(Shape shape, Map<Character, Term> conditions, List<Term> measures, long withinMs, String skip, boolean hasKey, boolean hasSubset) {
+public record PatternSpec(
+        Shape shape,
+        Map<Character, Term> conditions,
+        List<Term> measures,
+        long withinMs,
+        String skip,
+        boolean hasKey,
+        boolean hasSubset) {
     public static final char SUBSET = 'U';
     public static final char ANY = '*';
     public static final int UNBOUNDED = Integer.MAX_VALUE;
 
-    public record Event(long time, long key, long id, @Nullable Long x) {}
+    public record Event(
+            long time, long key, long id, @Nullable Long x) {}
 
     /** A match so far: one key's rows, the first that it has, and the variable of each that it has. */
     public record Taken(List<Event> rows, int start, CharSequence variables) {
         /** Where among the rows those of a variable are. */
         public List<Integer> placesOf(char variable) {
             return IntStream.range(0, variables.length())
-                    .filter(at -> variable == ANY || variables.charAt(at) == variable || (variable == SUBSET && variables.charAt(at) <= 'B'))
+                    .filter(at -> variable == ANY
+                            || variables.charAt(at) == variable
+                            || (variable == SUBSET && variables.charAt(at) <= 'B'))
                     .mapToObj(at -> start + at)
                     .toList();
         }
@@ -71,12 +81,16 @@ public record PatternSpec(Shape shape, Map<Character, Term> conditions, List<Ter
 
     public String sql(String timeColumn) {
         return "MATCH_RECOGNIZE (" + (hasKey ? "PARTITION BY k " : "") + "ORDER BY " + timeColumn + " MEASURES "
-                + IntStream.range(0, measures.size()).mapToObj(at -> measures.get(at).sql + " AS m" + at).collect(Collectors.joining(", "))
+                + IntStream.range(0, measures.size())
+                        .mapToObj(at -> measures.get(at).sql + " AS m" + at)
+                        .collect(Collectors.joining(", "))
                 + " ONE ROW PER MATCH AFTER MATCH SKIP " + skip + " PATTERN (" + shape.sql() + ")"
                 + (withinMs == 0 ? "" : " WITHIN INTERVAL '" + withinMs / 1000.0 + "' SECOND")
                 + (hasSubset ? " SUBSET U = (A, B)" : "")
                 + " DEFINE "
-                + conditions.entrySet().stream().map(each -> each.getKey() + " AS " + each.getValue().sql).collect(Collectors.joining(", "))
+                + conditions.entrySet().stream()
+                        .map(each -> each.getKey() + " AS " + each.getValue().sql)
+                        .collect(Collectors.joining(", "))
                 + ")";
     }
 }

@@ -21,7 +21,7 @@ public final class SerialPattern {
     /** Backtracking can take for ever, so it gives a key up after so many tries from one row. */
     private static final int MOST_TRIES = 200_000;
 
-    /** @param decidedAt no row from this time on could have changed it */
+    /** No row from {@code decidedAt} on could have changed it. */
     public record Match(long firstTime, long decidedAt, List<@Nullable Object> values) {}
 
     /** The matches by the ends of their windows. Those that end by {@code knownThrough} are all there. */
@@ -29,7 +29,10 @@ public final class SerialPattern {
         /** The values of each window that ends by then, row after row. */
         public NavigableMap<Long, List<@Nullable Object>> valuesThrough(long time) {
             NavigableMap<Long, List<@Nullable Object>> values = new TreeMap<>();
-            byEnd.headMap(time, true).forEach((end, matches) -> matches.forEach(match -> values.computeIfAbsent(end, absent -> new ArrayList<>()).addAll(match.values)));
+            byEnd.headMap(time, true)
+                    .forEach((end, matches) ->
+                            matches.forEach(match -> values.computeIfAbsent(end, absent -> new ArrayList<>())
+                                    .addAll(match.values)));
             return values;
         }
     }
@@ -56,7 +59,8 @@ public final class SerialPattern {
         long knownThrough = Long.MAX_VALUE;
         for (List<Event> rows : events.stream()
                 .sorted(Comparator.comparingLong(Event::time))
-                .collect(Collectors.groupingBy(event -> spec.hasKey() ? event.key() : 0, TreeMap::new, Collectors.toList()))
+                .collect(Collectors.groupingBy(
+                        event -> spec.hasKey() ? event.key() : 0, TreeMap::new, Collectors.toList()))
                 .values()) {
             knownThrough = Math.min(knownThrough, new SerialPattern(spec, rows).search(byEnd));
         }
@@ -92,8 +96,11 @@ public final class SerialPattern {
         if (skip.equals("TO NEXT ROW")) {
             return start + 1;
         }
-        List<Integer> places = skip.equals("PAST LAST ROW") ? List.of() : taken().placesOf(skip.charAt(skip.length() - 1));
-        return places.isEmpty() ? start + variables.length() : places.get(skip.contains("FIRST") ? 0 : places.size() - 1);
+        List<Integer> places =
+                skip.equals("PAST LAST ROW") ? List.of() : taken().placesOf(skip.charAt(skip.length() - 1));
+        return places.isEmpty()
+                ? start + variables.length()
+                : places.get(skip.contains("FIRST") ? 0 : places.size() - 1);
     }
 
     /** Whether the search is over: the shape and then the rest fit, or that cannot be known. */
@@ -103,13 +110,17 @@ public final class SerialPattern {
         } else if (shape instanceof PatternSpec.Or either) {
             return fits(either.first(), rest) || fits(either.second(), rest);
         }
-        return shape instanceof Times times ? fitsAgain(times, 0, rest) : takes(((PatternSpec.One) shape).variable(), rest);
+        return shape instanceof Times times
+                ? fitsAgain(times, 0, rest)
+                : takes(((PatternSpec.One) shape).variable(), rest);
     }
 
     private boolean fitsAgain(Times times, int done, BooleanSupplier rest) {
         BooleanSupplier more = () -> done < times.most() && fits(times.each(), () -> fitsAgain(times, done + 1, rest));
         BooleanSupplier enough = () -> done >= times.least() && rest.getAsBoolean();
-        return times.isReluctant() ? enough.getAsBoolean() || more.getAsBoolean() : more.getAsBoolean() || enough.getAsBoolean();
+        return times.isReluctant()
+                ? enough.getAsBoolean() || more.getAsBoolean()
+                : more.getAsBoolean() || enough.getAsBoolean();
     }
 
     private boolean takes(char variable, BooleanSupplier rest) {

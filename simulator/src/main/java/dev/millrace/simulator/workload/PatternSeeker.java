@@ -42,11 +42,15 @@ final class PatternSeeker {
         StreamSpec stream = dice.oneOf(history.streams);
         int leastK = dice.between(0, 1);
         JoinSpec join = hasTable && dice.chance(0.3) ? dice.oneOf(List.of(JoinSpec.values())) : JoinSpec.NONE;
-        List<PatternRun> runs = Stream.generate(() -> new PatternRun("pattern" + made++, PatternMaker.draw(dice), stream, leastK, join, 0, new History()))
+        List<PatternRun> runs = Stream.generate(() -> new PatternRun(
+                        "pattern" + made++, PatternMaker.draw(dice), stream, leastK, join, 0, new History()))
                 .limit(dice.anyScale(1, MOST_PATTERNS))
                 .toList();
         String sql = runs.stream().map(PatternRun::sql).collect(Collectors.joining(";\n"));
-        definer.define(runs.get(0).name(), sql, reply -> runs.forEach(run -> follow(run.startingAt(Objects.requireNonNull(reply.startsAt())))));
+        definer.define(
+                runs.get(0).name(),
+                sql,
+                reply -> runs.forEach(run -> follow(run.startingAt(Objects.requireNonNull(reply.startsAt())))));
     }
 
     /** The others that read its rows must go on as before. */
@@ -57,12 +61,16 @@ final class PatternSeeker {
                 .toList();
         if (!live.isEmpty()) {
             String name = dice.oneOf(live);
-            definer.define(name, "DROP QUERY " + name, reply -> history.patternEnds.put(name, Objects.requireNonNull(reply.endsAt())));
+            definer.define(
+                    name,
+                    "DROP QUERY " + name,
+                    reply -> history.patternEnds.put(name, Objects.requireNonNull(reply.endsAt())));
         }
     }
 
     private void follow(PatternRun run) {
         history.patterns.add(run);
-        followers.add(new Follower(fleet, run.heard(), List.of(run.name()), new Follower.Habits(false, false, dice.chance(0.5), null)));
+        followers.add(new Follower(
+                fleet, run.heard(), List.of(run.name()), new Follower.Habits(false, false, dice.chance(0.5), null)));
     }
 }

@@ -21,8 +21,7 @@ public final class Workload {
     public static final long FIRST_WIDER_SEED = 1_000_000;
 
     /** Only seeds from this on, and before the next, draw patterns. */
-public static final long FIRST_PATTERN_SEED = 4_000_000;
-
+    public static final long FIRST_PATTERN_SEED = 4_000_000;
 
     /** Only seeds from this on replace queries that others read. */
     public static final long FIRST_REVISING_SEED = 5_000_000;
@@ -41,7 +40,7 @@ public static final long FIRST_PATTERN_SEED = 4_000_000;
     private final SinkKeeper sinks;
     private final RaisedCounter counter;
     private final PatternSeeker patterns;
-private final boolean hasTable;
+    private final boolean hasTable;
     private final AlarmWatcher alarms;
     private final List<Producer> producers = new ArrayList<>();
     private final List<Follower> followers = new ArrayList<>();
@@ -64,7 +63,7 @@ private final boolean hasTable;
         sinks = new SinkKeeper(fleet, history, definer);
         counter = new RaisedCounter(fleet, history, definer);
         patterns = new PatternSeeker(fleet, history, definer);
-logReader = new LogReader(fleet, history, codec);
+        logReader = new LogReader(fleet, history, codec);
         alarms = new AlarmWatcher(fleet, history);
         boolean expires = dice.chance(0.4);
         for (int i = dice.between(1, 2); i > 0; i--) {
@@ -93,7 +92,7 @@ logReader = new LogReader(fleet, history, codec);
     public void stopFollowing() {
         layerer.stopFollowing();
         counter.followers().forEach(Follower::stop);
-patterns.followers().forEach(Follower::stop);
+        patterns.followers().forEach(Follower::stop);
         followers.forEach(Follower::stop);
     }
 
@@ -117,7 +116,8 @@ patterns.followers().forEach(Follower::stop);
         if (readsUnderWay > 0) {
             behind.add("a read of the log");
         }
-        Stream.of(followers, counter.followers(), patterns.followers()).flatMap(List::stream)
+        Stream.of(followers, counter.followers(), patterns.followers())
+                .flatMap(List::stream)
                 .filter(follower -> !follower.hasReached(time))
                 .forEach(follower -> behind.add(follower.toString()));
         behind.addAll(layerer.behind(time));
@@ -209,10 +209,10 @@ patterns.followers().forEach(Follower::stop);
             sinks.troubleReceiversWhile(() -> changingQueries);
             repeat(dice.anyScale(300, 4000), () -> changingQueries, () -> sinks.changeOne(lastingNames));
         }
-if (world.seed() >= FIRST_PATTERN_SEED && world.seed() < FIRST_REVISING_SEED) {
-repeat(dice.anyScale(300, 4000), () -> changingQueries, () -> patterns.addSome(hasTable));
-repeat(dice.anyScale(3000, 15_000), () -> changingQueries, patterns::dropOne);
-}
+        if (world.seed() >= FIRST_PATTERN_SEED && world.seed() < FIRST_REVISING_SEED) {
+            repeat(dice.anyScale(300, 4000), () -> changingQueries, () -> patterns.addSome(hasTable));
+            repeat(dice.anyScale(3000, 15_000), () -> changingQueries, patterns::dropOne);
+        }
         if (world.seed() >= FIRST_REVISING_SEED) {
             repeat(dice.anyScale(500, 4000), () -> changingQueries, layerer::addOne);
             repeat(dice.anyScale(300, 4000), () -> changingQueries, layerer::reviseOne);

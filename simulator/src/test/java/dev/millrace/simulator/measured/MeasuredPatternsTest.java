@@ -1,6 +1,5 @@
 package dev.millrace.simulator.measured;
 
-import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.records.ProducerNumber;
@@ -22,6 +21,7 @@ import dev.millrace.simulator.patterns.PatternSpec.Event;
 import dev.millrace.simulator.patterns.SerialPattern;
 import dev.millrace.simulator.world.World;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -64,7 +64,8 @@ final class MeasuredPatternsTest {
     @Test
     void whileTheyAreSplitByKey() {
         run(1, dice -> new Shape(5, 0, 16, Shape.ofNodes(5).memoryBytes(), 1));
-        assertThat(shardEvents.counts().get(ShardEvents.Kind.SLICES_OF_PATTERNS)).isPositive();
+        assertThat(shardEvents.counts().get(ShardEvents.Kind.SLICES_OF_PATTERNS))
+                .isPositive();
     }
 
     private void run(long seed, Function<Dice, Shape> shape) {
@@ -72,26 +73,37 @@ final class MeasuredPatternsTest {
         fleet = new Fleet(world, shape.apply(new Dice(world.random())), line -> {});
         HoldLog holds = new HoldLog(fleet);
         TickWatcher.start(fleet, tick -> tick.changes().forEach(shardEvents::take));
-        List<Feed> feeds = List.of(new Feed(fleet, "live", false).numberingRows(), new Feed(fleet, "replay", true).numberingRows());
+        List<Feed> feeds = List.of(
+                new Feed(fleet, "live", false).numberingRows(), new Feed(fleet, "replay", true).numberingRows());
         define(feeds.get(0).sql() + feeds.get(1).sql(), statements++, startsAt -> {});
         await(() -> answered == statements);
         Nemesis nemesis = new Nemesis(fleet, new Operator(fleet), new History());
         world.every(80, () -> feeds.stream().filter(feed -> !stopped).forEach(Feed::sendSome));
         for (int number = 0; number < PATTERNS; number++) {
             String name = "p" + number;
-            world.after(fleet.dice().anyScale(1, 10_000), () -> create(name, fleet.dice().oneOf(feeds)));
+            world.after(
+                    fleet.dice().anyScale(1, 10_000),
+                    () -> create(name, fleet.dice().oneOf(feeds)));
         }
         world.runFor(fleet.dice().between(15_000, 25_000));
         nemesis.heal();
         world.runFor(100);
         stopped = true;
-        await(() -> nemesis.isMended() && answered == statements && feeds.stream().allMatch(Feed::isAnswered));
+        await(() ->
+                nemesis.isMended() && answered == statements && feeds.stream().allMatch(Feed::isAnswered));
         watchers.add(new Watcher(fleet, seekers.stream().map(Seeker::name).toList(), false));
-        long quiet = feeds.get(0).sent.stream().mapToLong(sent -> sent.ack().acceptedAt()).reduce(world.wallMs(), Math::max) + 10_000;
+        long quiet = feeds.get(0).sent.stream()
+                        .mapToLong(sent -> sent.ack().acceptedAt())
+                        .reduce(world.wallMs(), Math::max)
+                + 10_000;
         await(() -> holds.hasReached(quiet));
         long closed = holds.of(0).values().stream().reduce(quiet, Math::max);
-        await(() -> holds.hasReached(closed) && watchers.stream().allMatch(watcher -> Math.min(watcher.logTime, watcher.noticeTime) >= closed));
-        seekers.forEach(seeker -> check(seeker, new SerialRun(seeker.feed.followsData, seeker.feed.sent, holds.of(feeds.indexOf(seeker.feed))), closed));
+        await(() -> holds.hasReached(closed)
+                && watchers.stream().allMatch(watcher -> Math.min(watcher.logTime, watcher.noticeTime) >= closed));
+        seekers.forEach(seeker -> check(
+                seeker,
+                new SerialRun(seeker.feed.followsData, seeker.feed.sent, holds.of(feeds.indexOf(seeker.feed))),
+                closed));
         assertThat(watchers.get(watchers.size() - 1).windows.values()).anyMatch(windows -> !windows.isEmpty());
     }
 
@@ -99,34 +111,64 @@ final class MeasuredPatternsTest {
         PatternSpec spec = PatternMaker.draw(fleet.dice());
         boolean readsResults = fleet.dice().chance(0.25);
         // Equal subqueries would be shared, and would then have rows from before this query began.
-String rows = readsResults ? "TUMBLE(%s, ts, INTERVAL '200 ms') WHERE k > -%d GROUP BY window_end, v, k".formatted(feed.name, statements) : feed.name;
+        String rows = readsResults
+                ? "TUMBLE(%s, ts, INTERVAL '200 ms') WHERE k > -%d GROUP BY window_end, v, k"
+                        .formatted(feed.name, statements)
+                : feed.name;
         define(
                 "CREATE QUERY %s AS SELECT * FROM (SELECT %s k, v AS id, NULLIF(v * v %% 1009 %% 11, 10) AS x FROM %s) %s"
                         .formatted(name, readsResults ? "" : "ts,", rows, spec.sql(readsResults ? "window_end" : "ts")),
                 statements++,
                 startsAt -> {
-                    seekers.add(new Seeker(name, feed, spec, new Query(0, readsResults ? new Windows(200, 200, 0, STEPS) : STEPS, startsAt, Long.MAX_VALUE)));
+                    seekers.add(new Seeker(
+                            name,
+                            feed,
+                            spec,
+                            new Query(
+                                    0,
+                                    readsResults ? new Windows(200, 200, 0, STEPS) : STEPS,
+                                    startsAt,
+                                    Long.MAX_VALUE)));
                     watchers.add(new Watcher(fleet, List.of(name), false));
                 });
     }
 
     private void check(Seeker seeker, SerialRun serial, long now) {
         List<Event> events = new ArrayList<>();
-        serial.forEachMatch(seeker.query, (row, acceptedAt) -> serial.endsOf(row, acceptedAt, seeker.query).forEach(end -> {
-            long x = row.value() * row.value() % 1009 % 11;
-            events.add(new Event(seeker.query.windows().under() == null ? row.ts() : end - 1, row.key(), row.value(), x == 10 ? null : x));
-        }));
-        if (seeker.query.windows().under() != null) { events.sort(Comparator.comparingLong(Event::id)); }
-SerialPattern.Answer answer = SerialPattern.run(seeker.spec, events);
-        for (Watcher watcher : watchers.stream().filter(each -> each.windows.containsKey(seeker.name)).toList()) {
+        serial.forEachMatch(
+                seeker.query,
+                (row, acceptedAt) -> serial.endsOf(row, acceptedAt, seeker.query)
+                        .forEach(end -> {
+                            long x = row.value() * row.value() % 1009 % 11;
+                            events.add(new Event(
+                                    seeker.query.windows().under() == null ? row.ts() : end - 1,
+                                    row.key(),
+                                    row.value(),
+                                    x == 10 ? null : x));
+                        }));
+        if (seeker.query.windows().under() != null) {
+            events.sort(Comparator.comparingLong(Event::id));
+        }
+        SerialPattern.Answer answer = SerialPattern.run(seeker.spec, events);
+        for (Watcher watcher : watchers.stream()
+                .filter(each -> each.windows.containsKey(seeker.name))
+                .toList()) {
             Map<Long, List<@Nullable Object>> given = new TreeMap<>();
-            watcher.windows.get(seeker.name).stream().filter(window -> window.end() <= answer.knownThrough()).forEach(window -> {
-                for (ByteReader in = new ByteReader(window.rows()); in.remaining() > 0; ) {
-                    given.computeIfAbsent(window.end(), end -> new ArrayList<>()).add(ResultValues.read(in));
-                }
-            });
-            assertThat(given).as("%s: %s", seeker.query, seeker.spec.sql("ts")).containsExactlyEntriesOf(answer.valuesThrough(Math.min(answer.knownThrough(), serial.watermarkAt(now))));
-            assertThat(watcher.lateNotices.get(seeker.name)).as("the notices of %s", seeker.query).isEqualTo(serial.notices(List.of(seeker.query)));
+            watcher.windows.get(seeker.name).stream()
+                    .filter(window -> window.end() <= answer.knownThrough())
+                    .forEach(window -> {
+                        for (ByteReader in = new ByteReader(window.rows()); in.remaining() > 0; ) {
+                            given.computeIfAbsent(window.end(), end -> new ArrayList<>())
+                                    .add(ResultValues.read(in));
+                        }
+                    });
+            assertThat(given)
+                    .as("%s: %s", seeker.query, seeker.spec.sql("ts"))
+                    .containsExactlyEntriesOf(
+                            answer.valuesThrough(Math.min(answer.knownThrough(), serial.watermarkAt(now))));
+            assertThat(watcher.lateNotices.get(seeker.name))
+                    .as("the notices of %s", seeker.query)
+                    .isEqualTo(serial.notices(List.of(seeker.query)));
         }
     }
 
@@ -140,7 +182,9 @@ SerialPattern.Answer answer = SerialPattern.run(seeker.spec, events);
                     started.accept(number == 0 ? 0 : results.get(0).startsAt());
                 },
                 error -> {
-                    assertThat(error == null || error.code().retryable()).as("%s", error).isTrue();
+                    assertThat(error == null || error.code().retryable())
+                            .as("%s", error)
+                            .isTrue();
                     world.after(100, () -> define(sql, number, started));
                 });
     }

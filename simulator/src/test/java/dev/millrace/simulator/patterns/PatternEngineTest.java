@@ -80,7 +80,10 @@ final class PatternEngineTest {
     void givesWhatBacktrackingFinds(long seed) {
         dice = new Dice(new SplittableRandom(seed));
         isMeasured = dice.chance(0.5);
-        schema = ((Statement.CreateStream) compile("CREATE STREAM s (ts TIMESTAMP, k INT, id BIGINT, x INT, WATERMARK FOR ts AS accepted_at - INTERVAL '400 ms')")).schema();
+        schema = ((Statement.CreateStream)
+                        compile(
+                                "CREATE STREAM s (ts TIMESTAMP, k INT, id BIGINT, x INT, WATERMARK FOR ts AS accepted_at - INTERVAL '400 ms')"))
+                .schema();
         long startsAt = START;
         for (int left = dice.between(4, 30); left > 0; left--) {
             startsAt += dice.chance(0.7) ? 0 : dice.between(1, 500);
@@ -106,7 +109,9 @@ final class PatternEngineTest {
         for (Slice slice : slices) {
             queries.forEach(query -> slice.shard.end(query.registered.id(), END + 1));
             slice.shard.advanceTo(END + STEP_MS);
-            assertThat(slice.shard.retainedBytes()).as("what is kept once all have ended").isZero();
+            assertThat(slice.shard.retainedBytes())
+                    .as("what is kept once all have ended")
+                    .isZero();
         }
     }
 
@@ -119,8 +124,17 @@ final class PatternEngineTest {
         query.spec = PatternMaker.draw(dice);
         query.leastKey = dice.chance(0.8) ? 0 : 1;
         query.endsAt = dice.chance(0.8) ? Long.MAX_VALUE : startsAt + dice.between(1, 8_000);
-        QueryPlan plan = ((Statement.CreateQuery) compile("CREATE QUERY q AS SELECT * FROM (SELECT * FROM s WHERE k >= %d) %s".formatted(query.leastKey, sqlOf(query)))).plan();
-        query.registered = new RegisteredQuery(queries.size(), 0, Lane.of(plan), 0, startsAt, StoredPlan.bare(plan).encode());
+        QueryPlan plan = ((Statement.CreateQuery)
+                        compile("CREATE QUERY q AS SELECT * FROM (SELECT * FROM s WHERE k >= %d) %s"
+                                .formatted(query.leastKey, sqlOf(query))))
+                .plan();
+        query.registered = new RegisteredQuery(
+                queries.size(),
+                0,
+                Lane.of(plan),
+                0,
+                startsAt,
+                StoredPlan.bare(plan).encode());
         graph.add(query.registered);
         if (query.endsAt != Long.MAX_VALUE) {
             graph.end(query.registered.id(), query.endsAt);
@@ -168,7 +182,11 @@ final class PatternEngineTest {
             RowsWriter rows = new RowsWriter(schema.types());
             long firstOffset = log.size();
             for (long left = dice.anyScale(1, keys > 100 && dice.chance(0.05) ? 3_000 : 30); left > 0; left--) {
-                Event event = new Event(isMeasured ? time + 10L * dice.between(-60, 30) : time, dice.between(0, keys), log.size(), dice.chance(0.05) ? null : (Long) (long) dice.between(0, 9));
+                Event event = new Event(
+                        isMeasured ? time + 10L * dice.between(-60, 30) : time,
+                        dice.between(0, keys),
+                        log.size(),
+                        dice.chance(0.05) ? null : (Long) (long) dice.between(0, 9));
                 log.add(new Arrival(time, event));
                 rows.putLong(0, event.time());
                 rows.putLong(1, event.key());
@@ -178,7 +196,9 @@ final class PatternEngineTest {
                 }
                 rows.endRow();
             }
-            graph.fold(new LoggedRows(0, schema, time, firstOffset, rows.finish().bytes(), new int[0], time - DELAY_MS), List.of(fold));
+            graph.fold(
+                    new LoggedRows(0, schema, time, firstOffset, rows.finish().bytes(), new int[0], time - DELAY_MS),
+                    List.of(fold));
             if (dice.chance(0.5)) {
                 partials.addAll(fold.finish());
                 fold = graph.open(LANE, end);
@@ -192,11 +212,14 @@ final class PatternEngineTest {
         for (int window = 0; window < block.windowCount(); window++) {
             long id = block.queryIds()[window];
             if (Twin.isTwin(id)) {
-                queries.get((int) Twin.queryOf(id)).toldLate += LateRows.read(block.rowsOf(window)).count();
+                queries.get((int) Twin.queryOf(id)).toldLate +=
+                        LateRows.read(block.rowsOf(window)).count();
                 continue;
             }
             assertThat(block.describe(window, STEP_MS).gap()).isFalse();
-            List<@Nullable Object> values = queries.get((int) id).given.computeIfAbsent(block.describe(window, STEP_MS).end(), end -> new ArrayList<>());
+            List<@Nullable Object> values = queries.get((int) id)
+                    .given
+                    .computeIfAbsent(block.describe(window, STEP_MS).end(), end -> new ArrayList<>());
             for (ByteReader in = new ByteReader(block.rowsOf(window)); in.remaining() > 0; ) {
                 values.add(ResultValues.read(in));
             }
@@ -205,7 +228,9 @@ final class PatternEngineTest {
 
     private void check(Query query) {
         List<Arrival> seen = log.stream()
-                .filter(row -> row.acceptedAt >= query.registered.startsAt() && row.acceptedAt < query.endsAt && row.event.key() >= query.leastKey)
+                .filter(row -> row.acceptedAt >= query.registered.startsAt()
+                        && row.acceptedAt < query.endsAt
+                        && row.event.key() >= query.leastKey)
                 .toList();
         List<Event> counted = seen.stream()
                 .filter(row -> row.event.time() >= (row.acceptedAt - DELAY_MS) / STEP_MS * STEP_MS)
@@ -215,6 +240,7 @@ final class PatternEngineTest {
         SerialPattern.Answer answer = SerialPattern.run(query.spec, counted);
         assertThat(query.given.headMap(answer.knownThrough(), true))
                 .as(sqlOf(query))
-                .containsExactlyEntriesOf(answer.valuesThrough(Math.min(answer.knownThrough(), query.endsAt - (isMeasured ? DELAY_MS : 0))));
+                .containsExactlyEntriesOf(answer.valuesThrough(
+                        Math.min(answer.knownThrough(), query.endsAt - (isMeasured ? DELAY_MS : 0))));
     }
 }

@@ -52,8 +52,8 @@ public record Aggregate(Kind kind, Expr argument, ColumnType type, Expr.@Nullabl
         AVG_DISTINCT,
         /** The sum of all doubles but the one that FIRST_VALUE gives. Only TIME_WEIGHTED_AVG is made of it. */
         LATER_SUM,
-/** The window's rows themselves, with its keys for their columns. Only a pattern's source has it. The argument counts the pattern's keys. */
-ROWS;
+        /** The window's rows themselves, with its keys for their columns. Only a pattern's source has it. The argument counts the pattern's keys. */
+        ROWS;
 
         public boolean isCount() {
             return this == COUNT || this == COUNT_DISTINCT;

@@ -13,7 +13,12 @@ import org.jspecify.annotations.Nullable;
  * Queries that differ only in their names have equal plans.
  */
 public sealed interface QueryPlan
-        permits QueryPlan.Windowed, QueryPlan.Alert, QueryPlan.Alarm, QueryPlan.Sequence, QueryPlan.Latest, QueryPlan.Matches {
+        permits QueryPlan.Windowed,
+                QueryPlan.Alert,
+                QueryPlan.Alarm,
+                QueryPlan.Sequence,
+                QueryPlan.Latest,
+                QueryPlan.Matches {
     /** Over a record row. A query with no WHERE has the literal TRUE. */
     Expr filter();
 
@@ -348,7 +353,8 @@ public sealed interface QueryPlan
      *     rows with equal times
      * @param condition over the pattern row of a whole match, as the columns are. Only the matches that meet it are given
      */
-    record Matches(Windowed source, int keyCount, RowPattern pattern, Expr condition, List<Expr> columns) implements QueryPlan {
+    record Matches(Windowed source, int keyCount, RowPattern pattern, Expr condition, List<Expr> columns)
+            implements QueryPlan {
         @Override
         public Expr filter() {
             return source.filter();
@@ -361,7 +367,10 @@ public sealed interface QueryPlan
 
         /** Those of the pattern row before its lags. */
         public List<ColumnType> recordTypes() {
-            return source.keys().stream().limit(source.keys().size() - 1L).map(Expr::type).toList();
+            return source.keys().stream()
+                    .limit(source.keys().size() - 1L)
+                    .map(Expr::type)
+                    .toList();
         }
     }
 }

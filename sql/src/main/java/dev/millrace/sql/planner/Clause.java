@@ -12,8 +12,8 @@ enum Clause {
     HAVING("HAVING"),
     ORDER_BY("ORDER BY"),
     PER("PER"),
-PARTITION_BY("PARTITION BY"),
-PATTERN("MATCH_RECOGNIZE"),
+    PARTITION_BY("PARTITION BY"),
+    PATTERN("MATCH_RECOGNIZE"),
     LAG_ARGUMENT("another LAG"),
     AGGREGATE_ARGUMENT("an aggregate's argument");
 

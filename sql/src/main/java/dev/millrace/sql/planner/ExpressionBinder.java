@@ -275,8 +275,10 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
 
     @Override
     public Expr visitCall(SqlParser.CallContext call) {
-Expr own = scope.ownCall(call, this::bind);
-if (own != null) { return own; }
+        Expr own = scope.ownCall(call, this::bind);
+        if (own != null) {
+            return own;
+        }
         String function = Tokens.keyword(call.start);
         Aggregates.checkClauses(function, call);
         if (call.over() != null) {

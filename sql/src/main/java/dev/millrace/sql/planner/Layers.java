@@ -157,14 +157,17 @@ final class Layers {
     }
 
     /** @param select the one that reads the matches in place, or null for all their columns */
-private Planned matches(RelationContext relation, @Nullable SelectContext select) {
-Origin rows = searchedIn(relation);
-Name qualifier = qualifierOf(relation, select == null ? null : select.alias);
-return new MatchPlanner(relation.recognize(), rows, budget).plan(select, Objects.requireNonNullElse(qualifier, rows.qualifier()));
-}
+    private Planned matches(RelationContext relation, @Nullable SelectContext select) {
+        Origin rows = searchedIn(relation);
+        Name qualifier = qualifierOf(relation, select == null ? null : select.alias);
+        return new MatchPlanner(relation.recognize(), rows, budget)
+                .plan(select, Objects.requireNonNullElse(qualifier, rows.qualifier()));
+    }
 
-private Planned plan(SelectContext select) {
-if (MatchColumns.canBeReadInPlace(select)) { return matches(select.source().relation(), select); }
+    private Planned plan(SelectContext select) {
+        if (MatchColumns.canBeReadInPlace(select)) {
+            return matches(select.source().relation(), select);
+        }
         Origin origin = originOf(select.source(), select.alias, select.join());
         boolean lagsByStamp = hasOwnTime(origin)
                 && MergedSubquery.onlyFilters(select)
@@ -368,20 +371,24 @@ if (MatchColumns.canBeReadInPlace(select)) { return matches(select.source().rela
     }
 
     private Origin ofStream(NameContext stream, @Nullable NameContext alias, List<JoinContext> joins) {
-StreamColumns columns = streams.columnsOf(stream);
-return new Origin(streams.loggedIn(stream), Tokens.name(alias != null ? alias : stream), columns, joins, null);
-}
+        StreamColumns columns = streams.columnsOf(stream);
+        return new Origin(streams.loggedIn(stream), Tokens.name(alias != null ? alias : stream), columns, joins, null);
+    }
 
-/** The rows that stand before a MATCH_RECOGNIZE. */
-private Origin searchedIn(RelationContext relation) {
-if (!namesResults(relation)) { return ofStream(relation.name(), null, List.of()); }
-List<Branch> branches = resultsNamedBy(relation);
-Name qualifier = qualifierOf(relation, null);
-Origin merged = branches.size() > 1 ? null : merged(branches.get(0), qualifier, List.of());
-return merged != null ? merged : new Derivations(branches, qualifier, budget).origin(List.of(), false, relation.start);
-}
+    /** The rows that stand before a MATCH_RECOGNIZE. */
+    private Origin searchedIn(RelationContext relation) {
+        if (!namesResults(relation)) {
+            return ofStream(relation.name(), null, List.of());
+        }
+        List<Branch> branches = resultsNamedBy(relation);
+        Name qualifier = qualifierOf(relation, null);
+        Origin merged = branches.size() > 1 ? null : merged(branches.get(0), qualifier, List.of());
+        return merged != null
+                ? merged
+                : new Derivations(branches, qualifier, budget).origin(List.of(), false, relation.start);
+    }
 
-private static @Nullable Origin merged(Branch subquery, @Nullable Name qualifier, List<JoinContext> tableJoins) {
+    private static @Nullable Origin merged(Branch subquery, @Nullable Name qualifier, List<JoinContext> tableJoins) {
         Planned direct = subquery.onStream().get();
         return direct == null
                 ? null
@@ -403,10 +410,12 @@ private static @Nullable Origin merged(Branch subquery, @Nullable Name qualifier
         return union.size() == 1 ? union.get(0) : subquery(everythingIn(union, place), place);
     }
 
-    private boolean isResults(RelationContext relation) { return relation.recognize() != null || namesResults(relation); }
+    private boolean isResults(RelationContext relation) {
+        return relation.recognize() != null || namesResults(relation);
+    }
 
-/** A name from WITH goes before a stream or a table, and those go before a query. */
-private boolean namesResults(RelationContext relation) {
+    /** A name from WITH goes before a stream or a table, and those go before a query. */
+    private boolean namesResults(RelationContext relation) {
         if (relation.name() == null) {
             return true;
         }
@@ -415,9 +424,12 @@ private boolean namesResults(RelationContext relation) {
     }
 
     private List<Branch> resultsOf(RelationContext relation) {
-return relation.recognize() == null ? resultsNamedBy(relation) : List.of(subquery(matches(relation, null), relation.start)); }
+        return relation.recognize() == null
+                ? resultsNamedBy(relation)
+                : List.of(subquery(matches(relation, null), relation.start));
+    }
 
-private List<Branch> resultsNamedBy(RelationContext relation) {
+    private List<Branch> resultsNamedBy(RelationContext relation) {
         if (relation.name() == null) {
             return within(relation.selects(), () -> branchesOf(relation.selects()));
         }

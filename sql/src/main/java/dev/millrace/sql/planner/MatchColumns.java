@@ -82,8 +82,13 @@ final class MatchColumns implements Resolver {
     public Expr resolve(ReferenceContext reference, Clause clause) {
         Name name = Tokens.name(reference.columnName);
         Expr value = Sources.Starred.find(columns, name);
-        if (value == null || (reference.qualifier != null && !Tokens.name(reference.qualifier).key().equals(qualifier.key()))) {
-            throw SqlErrors.bad(reference.start, "unknown column " + SqlErrors.quote(reference.getText()) + "; a match has only the columns of PARTITION BY and MEASURES");
+        if (value == null
+                || (reference.qualifier != null
+                        && !Tokens.name(reference.qualifier).key().equals(qualifier.key()))) {
+            throw SqlErrors.bad(
+                    reference.start,
+                    "unknown column " + SqlErrors.quote(reference.getText())
+                            + "; a match has only the columns of PARTITION BY and MEASURES");
         }
         return budget.charge(value, reference.start);
     }

@@ -40,7 +40,7 @@ final class MatchPlanner {
     private final FromClause from;
     private final PlanBudget budget;
     private final List<Expr> key;
-private final List<Expr> keyOfMatch = new ArrayList<>();
+    private final List<Expr> keyOfMatch = new ArrayList<>();
     private final @Nullable Watermark watermark;
     private final PatternParts parts;
     private final PatternRow row;
@@ -51,9 +51,12 @@ private final List<Expr> keyOfMatch = new ArrayList<>();
         this.origin = origin;
         this.budget = budget;
         from = new FromClause(origin.qualifier(), origin.columns(), budget);
-        key = recognize.keys.stream().map(each -> from.bind(each, Clause.PARTITION_BY)).toList();
+        key = recognize.keys.stream()
+                .map(each -> from.bind(each, Clause.PARTITION_BY))
+                .toList();
         watermark = watermarkOfOrder();
-        if (recognize.rowsPerMatch() != null && !recognize.rowsPerMatch().getText().equalsIgnoreCase("OneRowPerMatch")) {
+        if (recognize.rowsPerMatch() != null
+                && !recognize.rowsPerMatch().getText().equalsIgnoreCase("OneRowPerMatch")) {
             throw SqlErrors.bad(recognize.rowsPerMatch().start, "only ONE ROW PER MATCH is supported");
         }
         parts = new PatternParts(recognize);
@@ -66,11 +69,13 @@ private final List<Expr> keyOfMatch = new ArrayList<>();
         MatchColumns columns = measures(qualifier);
         List<Expr> conditions = conditions();
         row.settle(conditions);
-RequestPlanner.checkCount(row.read.size(), Limits.PATTERN_COLUMNS, "columns that a pattern reads", recognize.start);
+        RequestPlanner.checkCount(
+                row.read.size(), Limits.PATTERN_COLUMNS, "columns that a pattern reads", recognize.start);
         RowPattern pattern = new RowPattern(
                 parts.whole,
                 IntStream.range(0, conditions.size())
-                        .mapToObj(at -> new RowPattern.Variable(classifierOf(parts.variables.get(at)), row.place(conditions.get(at))))
+                        .mapToObj(at -> new RowPattern.Variable(
+                                classifierOf(parts.variables.get(at)), row.place(conditions.get(at))))
                         .toList(),
                 withinMs(),
                 parts.skip(recognize.skip),
@@ -79,7 +84,8 @@ RequestPlanner.checkCount(row.read.size(), Limits.PATTERN_COLUMNS, "columns that
                 row.place(ofFirstRow(conditions, PatternRow::needsNoMatch)));
         List<Sources.Starred> selected = columns.selectedBy(select);
         Expr where = columns.conditionOf(select);
-QueryPlan plan = new QueryPlan.Matches(source(wantedKeys(conditions, where)),
+        QueryPlan plan = new QueryPlan.Matches(
+                source(wantedKeys(conditions, where)),
                 key.size(),
                 pattern,
                 row.place(where),
@@ -89,22 +95,33 @@ QueryPlan plan = new QueryPlan.Matches(source(wantedKeys(conditions, where)),
                 from.sources.tables(),
                 plan,
                 selected.stream().map(column -> column.name().written()).toList(),
-                selected.stream().map(column -> columns.flavours().toStore(column.value())).toList());
+                selected.stream()
+                        .map(column -> columns.flavours().toStore(column.value()))
+                        .toList());
     }
 
     private MatchColumns measures(Name qualifier) {
         MatchColumns columns = new MatchColumns(qualifier, from.scope.flavours(), budget);
         for (int at = 0; at < key.size(); at++) {
             ConditionContext written = recognize.keys.get(at);
-            Expr kept = row.tallied(new RowPattern.Edge(RowPattern.ALL_VARIABLES, key.get(at), false, 0), written.start);
+            Expr kept =
+                    row.tallied(new RowPattern.Edge(RowPattern.ALL_VARIABLES, key.get(at), false, 0), written.start);
             keyOfMatch.add(kept);
-columns.add(FromClause.impliedName(written), columns.flavours().likeAll(kept, List.of(key.get(at))), written.start);
+            columns.add(
+                    FromClause.impliedName(written),
+                    columns.flavours().likeAll(kept, List.of(key.get(at))),
+                    written.start);
         }
         for (MeasureContext measure : recognize.measure()) {
-            columns.add(Tokens.name(measure.name()), bind(measure.condition(), PatternScope.NO_VARIABLE), measure.name().start);
+            columns.add(
+                    Tokens.name(measure.name()),
+                    bind(measure.condition(), PatternScope.NO_VARIABLE),
+                    measure.name().start);
         }
         if (key.isEmpty() && recognize.measure().isEmpty()) {
-            throw SqlErrors.bad(recognize.start, "MATCH_RECOGNIZE needs MEASURES or PARTITION BY, or its matches would have no columns");
+            throw SqlErrors.bad(
+                    recognize.start,
+                    "MATCH_RECOGNIZE needs MEASURES or PARTITION BY, or its matches would have no columns");
         }
         return columns;
     }
@@ -117,17 +134,23 @@ columns.add(FromClause.impliedName(written), columns.flavours().likeAll(kept, Li
         for (DefinitionContext definition : recognize.definition()) {
             int variable = names.indexOf(Tokens.name(definition.name()).key());
             if (variable < 0 || (defined & (1L << variable)) != 0) {
-                throw SqlErrors.bad(definition.start, SqlErrors.quote(definition.name().getText()) + (variable < 0 ? " is not a variable of the PATTERN" : " is defined twice"));
+                throw SqlErrors.bad(
+                        definition.start,
+                        SqlErrors.quote(definition.name().getText())
+                                + (variable < 0 ? " is not a variable of the PATTERN" : " is defined twice"));
             }
             defined |= 1L << variable;
             Expr condition = bind(definition.condition(), 1L << variable);
-            conditions.set(variable, Types.require(condition, ColumnType.BOOLEAN, "DEFINE", definition.condition().start));
+            conditions.set(
+                    variable, Types.require(condition, ColumnType.BOOLEAN, "DEFINE", definition.condition().start));
         }
         return conditions;
     }
 
     private Expr bind(ConditionContext written, long defined) {
-        return budget.charge(new ExpressionBinder(new PatternScope(from, parts, row, defined), Clause.PATTERN).bind(written), written.start);
+        return budget.charge(
+                new ExpressionBinder(new PatternScope(from, parts, row, defined), Clause.PATTERN).bind(written),
+                written.start);
     }
 
     /** What the wanted parts of the conditions say of a match's first row. */
@@ -135,21 +158,27 @@ columns.add(FromClause.impliedName(written), columns.flavours().likeAll(kept, Li
         long first = parts.whole.firstVariables();
         List<Expr> options = IntStream.range(0, conditions.size())
                 .filter(variable -> (first & (1L << variable)) != 0)
-                .mapToObj(variable -> Join.conjunctsOf(conditions.get(variable)).stream().filter(isWanted).toList())
+                .mapToObj(variable -> Join.conjunctsOf(conditions.get(variable)).stream()
+                        .filter(isWanted)
+                        .toList())
                 .map(wanted -> wanted.isEmpty() ? Literals.TRUE : Calls.connect(Operator.AND, wanted, recognize.start))
                 .distinct()
                 .toList();
-        return options.contains(Literals.TRUE) ? Literals.TRUE : budget.charge(Calls.connect(Operator.OR, options, recognize.start), recognize.start);
+        return options.contains(Literals.TRUE)
+                ? Literals.TRUE
+                : budget.charge(Calls.connect(Operator.OR, options, recognize.start), recognize.start);
     }
 
     /** The other keys can have no match that is given, so their rows need not go to the shard. */
-private Expr wantedKeys(List<Expr> conditions, Expr where) {
-List<Expr> picks = new ArrayList<>(Join.conjunctsOf(ofFirstRow(conditions, this::picksKeys)));
-Join.conjunctsOf(where).stream()
-.map(part -> Sequences.replace(part, value -> keyOfMatch.contains(value) ? key.get(keyOfMatch.indexOf(value)) : null))
-.filter(this::picksKeys).forEach(picks::add);
-return picks.isEmpty() ? Literals.TRUE : Calls.connect(Operator.AND, picks, recognize.start);
-}
+    private Expr wantedKeys(List<Expr> conditions, Expr where) {
+        List<Expr> picks = new ArrayList<>(Join.conjunctsOf(ofFirstRow(conditions, this::picksKeys)));
+        Join.conjunctsOf(where).stream()
+                .map(part -> Sequences.replace(
+                        part, value -> keyOfMatch.contains(value) ? key.get(keyOfMatch.indexOf(value)) : null))
+                .filter(this::picksKeys)
+                .forEach(picks::add);
+        return picks.isEmpty() ? Literals.TRUE : Calls.connect(Operator.AND, picks, recognize.start);
+    }
 
     private boolean picksKeys(Expr condition) {
         return condition instanceof Expr.Call call
@@ -165,7 +194,8 @@ return picks.isEmpty() ? Literals.TRUE : Calls.connect(Operator.AND, picks, reco
                 STEP_MS,
                 STEP_MS,
                 timing,
-                Stream.concat(row.read.stream(), Stream.of(Sequences.orderAmongTies(from.columns.results() != null))).toList(),
+                Stream.concat(row.read.stream(), Stream.of(Sequences.orderAmongTies(from.columns.results() != null)))
+                        .toList(),
                 List.of(new Aggregate(Aggregate.Kind.ROWS, Scalars.integer(key.size()), ColumnType.BIGINT)),
                 Literals.TRUE,
                 List.of(),
@@ -197,7 +227,8 @@ return picks.isEmpty() ? Literals.TRUE : Calls.connect(Operator.AND, picks, reco
         if (millis <= 0) {
             throw SqlErrors.bad(recognize.interval().start, "WITHIN must be above zero");
         } else if (millis > Limits.MAX_SIZE_MS) {
-            throw SqlErrors.pastLimit(recognize.interval().start, TimeUnit.MILLISECONDS.toDays(Limits.MAX_SIZE_MS), "days in WITHIN");
+            throw SqlErrors.pastLimit(
+                    recognize.interval().start, TimeUnit.MILLISECONDS.toDays(Limits.MAX_SIZE_MS), "days in WITHIN");
         }
         return millis;
     }

@@ -43,9 +43,11 @@ final class MergedSubquery {
     }
 
     /** Whether a query gives a row for each that it reads and lets pass, whatever their windows are. */
-    static boolean onlyFilters(SelectContext select) { return keepsRowsApart(select) && !namesABound(select); }
+    static boolean onlyFilters(SelectContext select) {
+        return keepsRowsApart(select) && !namesABound(select);
+    }
 
-static boolean keepsRowsApart(SelectContext select) {
+    static boolean keepsRowsApart(SelectContext select) {
         return select.source().window() == null
                 && select.DISTINCT() == null
                 && select.keys.isEmpty()

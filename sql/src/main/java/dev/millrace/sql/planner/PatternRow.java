@@ -30,12 +30,12 @@ final class PatternRow {
 
     private final List<Expr> key;
     private final Expr time;
-private final PlanBudget budget;
+    private final PlanBudget budget;
     private final List<Lag> lags = new ArrayList<>();
     private final List<Tally> tallies = new ArrayList<>();
 
     PatternRow(List<Expr> key, Expr time, PlanBudget budget) {
-this.budget = budget;
+        this.budget = budget;
         this.key = key;
         this.time = time;
     }
@@ -49,7 +49,9 @@ this.budget = budget;
 
     /** The value that a record's expression had so many rows earlier. */
     Expr lagged(Expr value, int distance, Token place) {
-        Expr earlier = Sequences.replace(value, part -> isRead(part) ? standIn(lags, new Lag(part, distance), FIRST_LAG, part.type(), place) : null);
+        Expr earlier = Sequences.replace(
+                value,
+                part -> isRead(part) ? standIn(lags, new Lag(part, distance), FIRST_LAG, part.type(), place) : null);
         if (isRead(value)) {
             return earlier;
         }
@@ -58,7 +60,7 @@ this.budget = budget;
     }
 
     Expr tallied(Tally tally, Token place) {
-budget.charge(argumentOf(tally), place);
+        budget.charge(argumentOf(tally), place);
         return standIn(tallies, tally, NAME + 1, tally.type(), place);
     }
 
@@ -66,7 +68,10 @@ budget.charge(argumentOf(tally), place);
     void settle(List<Expr> conditions) {
         read.addAll(key);
         read.add(time);
-        Stream.of(conditions.stream(), lags.stream().map(Lag::value), tallies.stream().map(PatternRow::argumentOf))
+        Stream.of(
+                        conditions.stream(),
+                        lags.stream().map(Lag::value),
+                        tallies.stream().map(PatternRow::argumentOf))
                 .flatMap(exprs -> exprs)
                 .flatMap(this::readBy)
                 .distinct()
@@ -88,7 +93,9 @@ budget.charge(argumentOf(tally), place);
     }
 
     List<RowPattern.Lag> placedLags() {
-        return lags.stream().map(lag -> new RowPattern.Lag(read.indexOf(lag.value), lag.distance)).toList();
+        return lags.stream()
+                .map(lag -> new RowPattern.Lag(read.indexOf(lag.value), lag.distance))
+                .toList();
     }
 
     List<Tally> placedTallies() {
@@ -123,12 +130,15 @@ budget.charge(argumentOf(tally), place);
     }
 
     private static Expr argumentOf(Tally tally) {
-        return tally instanceof RowPattern.Edge edge ? edge.argument() : ((RowPattern.Total) tally).aggregate().argument();
+        return tally instanceof RowPattern.Edge edge
+                ? edge.argument()
+                : ((RowPattern.Total) tally).aggregate().argument();
     }
 
     private static <T> Expr standIn(List<T> known, T value, int first, ColumnType type, Token place) {
         Sequences.addIfNew(known, value);
-        RequestPlanner.checkCount(known.size(), Limits.PATTERN_VALUES, "values that a pattern keeps of its rows", place);
+        RequestPlanner.checkCount(
+                known.size(), Limits.PATTERN_VALUES, "values that a pattern keeps of its rows", place);
         return new Expr.Input(first + known.indexOf(value), type);
     }
 }

@@ -26,7 +26,20 @@ final class PatternScope implements Resolver {
     static final long NO_VARIABLE = 0;
 
     private static final Set<String> NAVIGATIONS = Set.of("FIRST", "LAST", "PREV");
-    private static final Set<String> AGGREGATES = Set.of("COUNT", "SUM", "AVG", "MIN", "MAX", "MIN_BY", "MAX_BY", "VARIANCE", "VAR_SAMP", "VAR_POP", "STDDEV", "STDDEV_SAMP", "STDDEV_POP");
+    private static final Set<String> AGGREGATES = Set.of(
+            "COUNT",
+            "SUM",
+            "AVG",
+            "MIN",
+            "MAX",
+            "MIN_BY",
+            "MAX_BY",
+            "VARIANCE",
+            "VAR_SAMP",
+            "VAR_POP",
+            "STDDEV",
+            "STDDEV_SAMP",
+            "STDDEV_POP");
 
     private final FromClause from;
     private final PatternParts parts;
@@ -82,7 +95,10 @@ final class PatternScope implements Resolver {
             case "LAG" -> "use PREV";
             case "MATCH_NUMBER" -> "tell matches apart by the time of their first rows";
             case "FIRST_VALUE", "LAST_VALUE" -> "use FIRST or LAST";
-            default -> Aggregates.named(function) == null ? null : "use COUNT, SUM, AVG, MIN, MAX, MIN_BY, MAX_BY, VARIANCE or STDDEV";
+            default ->
+                Aggregates.named(function) == null
+                        ? null
+                        : "use COUNT, SUM, AVG, MIN, MAX, MIN_BY, MAX_BY, VARIANCE or STDDEV";
         };
         if (remedy != null) {
             throw SqlErrors.bad(call.start, function + " is not supported in MATCH_RECOGNIZE; " + remedy);
@@ -90,15 +106,16 @@ final class PatternScope implements Resolver {
         return null;
     }
 
-    
-
     /** Outside a call, a value is that of the variable's last row. */
     private Expr ofRow(Expr value, @Nullable NameContext variable, Token place) {
         long variables = variable == null ? RowPattern.ALL_VARIABLES : parts.setOf(variable);
         if (inside == null) {
             return edge(new RowPattern.Edge(variables, value, true, 0), place);
         } else if (named != NO_VARIABLE && named != variables) {
-            throw SqlErrors.bad(place, "the columns in one " + Tokens.keyword(inside) + " must all have the same pattern variable, or all have none");
+            throw SqlErrors.bad(
+                    place,
+                    "the columns in one " + Tokens.keyword(inside)
+                            + " must all have the same pattern variable, or all have none");
         }
         named = variables;
         return value;
@@ -122,7 +139,9 @@ final class PatternScope implements Resolver {
         if (distance > 0 && !PatternRow.needsNoMatch(written)) {
             throw SqlErrors.bad(call.start, "CLASSIFIER cannot be used in PREV; write LAST(CLASSIFIER(), 1)");
         }
-        Expr value = distance == 0 ? written : flavours().likeAll(row.lagged(written, distance, call.start), List.of(written));
+        Expr value = distance == 0
+                ? written
+                : flavours().likeAll(row.lagged(written, distance, call.start), List.of(written));
         boolean isLast = edge == null || Tokens.keyword(edge.start).equals("LAST");
         return edge(new RowPattern.Edge(leave(), value, isLast, offset), call.start);
     }
@@ -140,17 +159,19 @@ final class PatternScope implements Resolver {
         enter(call);
         named = call.variable == null ? NO_VARIABLE : parts.setOf(call.variable);
         List<Expr> written = new ArrayList<>();
-        Aggregate aggregate = Aggregates.call(Objects.requireNonNull(Aggregates.named(Tokens.keyword(call.start))), call, binder.andThen(expr -> {
-            written.add(expr);
-            return expr;
-        }));
+        Aggregate aggregate = Aggregates.call(
+                Objects.requireNonNull(Aggregates.named(Tokens.keyword(call.start))), call, binder.andThen(expr -> {
+                    written.add(expr);
+                    return expr;
+                }));
         Expr total = aggregate(aggregate, call.start);
         return aggregate.kind().isCount() ? total : flavours().likeAll(total, written.subList(0, 1));
     }
 
     private void enter(CallContext call) {
         if (inside != null) {
-            throw SqlErrors.bad(call.start, Tokens.keyword(call.start) + " cannot be used inside " + Tokens.keyword(inside));
+            throw SqlErrors.bad(
+                    call.start, Tokens.keyword(call.start) + " cannot be used inside " + Tokens.keyword(inside));
         }
         inside = call.start;
         named = NO_VARIABLE;
@@ -168,8 +189,11 @@ final class PatternScope implements Resolver {
             return otherwise;
         }
         Token place = call.condition(1).start;
-        if (!(binder.apply(call.condition(1)) instanceof Expr.LongLiteral rows) || !Types.isInteger(rows.type()) || rows.value() < 0) {
-            throw SqlErrors.bad(place, "the offset of " + Tokens.keyword(call.start) + " must be a whole number from 0, such as 2");
+        if (!(binder.apply(call.condition(1)) instanceof Expr.LongLiteral rows)
+                || !Types.isInteger(rows.type())
+                || rows.value() < 0) {
+            throw SqlErrors.bad(
+                    place, "the offset of " + Tokens.keyword(call.start) + " must be a whole number from 0, such as 2");
         } else if (rows.value() > Limits.PATTERN_OFFSET) {
             throw SqlErrors.pastLimit(place, Limits.PATTERN_OFFSET, "rows in the offset of FIRST, LAST or PREV");
         }
@@ -181,7 +205,9 @@ final class PatternScope implements Resolver {
         // The name and the parentheses, then the arguments and their commas.
         if (count < fewest || count > most || call.getChildCount() != 3 + Math.max(0, 2 * count - 1)) {
             String function = Tokens.keyword(call.start);
-            throw SqlErrors.bad(call.start, "write " + function + (most == 0 ? "()" : "(value) or " + function + "(value, offset)"));
+            throw SqlErrors.bad(
+                    call.start,
+                    "write " + function + (most == 0 ? "()" : "(value) or " + function + "(value, offset)"));
         }
     }
 }

@@ -1,16 +1,16 @@
 package dev.millrace.sql.planner;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Function;
-import dev.millrace.sql.syntax.SqlParser.ConditionContext;
-import dev.millrace.sql.syntax.SqlParser.CallContext;
 import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.syntax.SqlErrors;
+import dev.millrace.sql.syntax.SqlParser.CallContext;
+import dev.millrace.sql.syntax.SqlParser.ConditionContext;
 import dev.millrace.sql.syntax.SqlParser.ReferenceContext;
 import dev.millrace.sql.syntax.Tokens;
 import java.util.List;
+import java.util.function.Function;
 import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
 
 /** Gives meaning to the parts of an expression that depend on where it stands. */
 interface Resolver {
@@ -34,11 +34,14 @@ interface Resolver {
     }
 
     /** Null unless the call has a meaning of its own here. */
-default @Nullable Expr ownCall(CallContext call, Function<ConditionContext, Expr> binder) {
-if (call.variable != null) { throw SqlErrors.bad(call.star, "a name can stand before * only in MATCH_RECOGNIZE"); }
-return null; }
+    default @Nullable Expr ownCall(CallContext call, Function<ConditionContext, Expr> binder) {
+        if (call.variable != null) {
+            throw SqlErrors.bad(call.star, "a name can stand before * only in MATCH_RECOGNIZE");
+        }
+        return null;
+    }
 
-/** For a function that looks at a key's previous record. */
+    /** For a function that looks at a key's previous record. */
     default Series series(Token function) {
         throw SqlErrors.bad(function, Tokens.keyword(function) + " works only in a standing query");
     }

@@ -127,7 +127,9 @@ final class Sequences {
     static boolean areIn(ParserRuleContext statement) {
         return Aggregates.hasPart(
                 statement,
-                part -> part instanceof SqlParser.RecognizeContext || ((part instanceof SqlParser.CallContext || part instanceof SqlParser.WindowContext) && USERS.contains(Tokens.keyword(part.start))));
+                part -> part instanceof SqlParser.RecognizeContext
+                        || ((part instanceof SqlParser.CallContext || part instanceof SqlParser.WindowContext)
+                                && USERS.contains(Tokens.keyword(part.start))));
     }
 
     static boolean hasLag(Expr expr) {
@@ -136,9 +138,11 @@ final class Sequences {
     }
 
     /** Records with one stamp go by offset, and results by their rows' numbers. */
-static Expr orderAmongTies(boolean readsResults) { return readsResults ? new Expr.Input(Derivation.ROW_NUMBER, ColumnType.BIGINT) : OFFSET; }
+    static Expr orderAmongTies(boolean readsResults) {
+        return readsResults ? new Expr.Input(Derivation.ROW_NUMBER, ColumnType.BIGINT) : OFFSET;
+    }
 
-/** Each of its windows lies within one of the reader's. */
+    /** Each of its windows lies within one of the reader's. */
     QueryPlan.Sequence sequence() {
         Expr order = orderAmongTies(watermark.isDerived());
         List<Expr> keys =

@@ -165,7 +165,8 @@ final class Sources {
         return value instanceof Expr.Call ? budget.charge(value, place) : value;
     }
 
-    @Nullable Expr find(Name name, Token place) {
+    @Nullable
+    Expr find(Name name, Token place) {
         Expr found = results == null || isOwnBound(name)
                 ? findInStream(name, place)
                 : results.columns().find(name, place);

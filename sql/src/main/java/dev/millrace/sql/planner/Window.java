@@ -1,7 +1,5 @@
 package dev.millrace.sql.planner;
 
-import dev.millrace.sql.syntax.SqlParser.NameContext;
-import java.util.function.Supplier;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
@@ -14,12 +12,14 @@ import dev.millrace.sql.plan.Timing;
 import dev.millrace.sql.plan.ZoneHistory;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlParser.IntervalContext;
+import dev.millrace.sql.syntax.SqlParser.NameContext;
 import dev.millrace.sql.syntax.SqlParser.WindowContext;
 import dev.millrace.sql.syntax.Tokens;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
@@ -101,11 +101,14 @@ final class Window {
     }
 
     private static @Nullable Watermark watermarkOf(WindowContext window, StreamColumns columns) {
-return watermarkOf("a window", window.time, () -> Tokens.name(window.relation().name()), columns); }
+        return watermarkOf(
+                "a window", window.time, () -> Tokens.name(window.relation().name()), columns);
+    }
 
-/** Null for {@code accepted_at}. */
-static @Nullable Watermark watermarkOf(String what, NameContext written, Supplier<Name> stream, StreamColumns columns) {
-Name time = Tokens.name(written);
+    /** Null for {@code accepted_at}. */
+    static @Nullable Watermark watermarkOf(
+            String what, NameContext written, Supplier<Name> stream, StreamColumns columns) {
+        Name time = Tokens.name(written);
         Watermark watermark = columns.watermark();
         if (columns.results() != null) {
             checkTimeOf(what, columns.results(), time, written.start);
@@ -117,16 +120,17 @@ Name time = Tokens.name(written);
         }
         if (watermark == null) {
             throw SqlErrors.bad(
-                    written.start, what + "'s time column must be accepted_at, or have a WATERMARK in CREATE STREAM; "
-                            + SqlErrors.quote(
-                                    stream.get().written()) + " has none");
+                    written.start,
+                    what + "'s time column must be accepted_at, or have a WATERMARK in CREATE STREAM; "
+                            + SqlErrors.quote(stream.get().written()) + " has none");
         }
         Name measured = columns.declared().get(watermark.column()).name();
         // A subquery's rows end where they were measured, even if it does not select their stamps.
         boolean isEnd = columns.subquery() != null && time.key().equals("window_end");
         if (!isEnd && (column == null || !column.equals(columns.find(measured)))) {
             throw SqlErrors.bad(
-                    written.start, what + "'s time column must be accepted_at or " + SqlErrors.quote(measured.written())
+                    written.start,
+                    what + "'s time column must be accepted_at or " + SqlErrors.quote(measured.written())
                             + ", which has the stream's WATERMARK"
                             + (columns.subquery() == null ? "" : ", and the subquery must select it as it is"));
         }

@@ -85,7 +85,7 @@ public final class StatementReader {
     private void readTokens() {
         tokens.clear();
         int nesting = 0;
-boolean hasPattern = false;
+        boolean hasPattern = false;
         for (Token token = lexer.nextToken(); token.getType() != Token.EOF; token = lexer.nextToken()) {
             if (token.getType() == SqlLexer.SEMICOLON) {
                 if (tokens.isEmpty()) {
@@ -101,9 +101,12 @@ boolean hasPattern = false;
                 case SqlLexer.OPEN -> nesting++;
                 case SqlLexer.CLOSE -> nesting--;
                 case SqlLexer.MATCH_RECOGNIZE -> hasPattern = true;
-case SqlLexer.OPEN_BRACE, SqlLexer.CLOSE_BRACE, SqlLexer.QUESTION, SqlLexer.DOLLAR -> {
-if (!hasPattern) { throw mistake(token); } }
-case SqlLexer.UNCLOSED, SqlLexer.STRAY, SqlLexer.MALFORMED_NUMBER -> throw mistake(token);
+                case SqlLexer.OPEN_BRACE, SqlLexer.CLOSE_BRACE, SqlLexer.QUESTION, SqlLexer.DOLLAR -> {
+                    if (!hasPattern) {
+                        throw mistake(token);
+                    }
+                }
+                case SqlLexer.UNCLOSED, SqlLexer.STRAY, SqlLexer.MALFORMED_NUMBER -> throw mistake(token);
                 default -> {}
             }
             if (nesting > Limits.NESTING_DEPTH) {
@@ -112,9 +115,11 @@ case SqlLexer.UNCLOSED, SqlLexer.STRAY, SqlLexer.MALFORMED_NUMBER -> throw mista
         }
     }
 
-    private MillraceException mistake(Token token) { return SyntaxErrors.isOfSink(tokens) ? SyntaxErrors.inSink(token) : SyntaxErrors.badToken(token); }
+    private MillraceException mistake(Token token) {
+        return SyntaxErrors.isOfSink(tokens) ? SyntaxErrors.inSink(token) : SyntaxErrors.badToken(token);
+    }
 
-private void checkLength() {
+    private void checkLength() {
         if (exceedsInUtf8(request, start(), end(), Limits.STATEMENT_BYTES)) {
             throw SqlErrors.pastLimit(tokens.get(0), Limits.STATEMENT_BYTES, "bytes in a statement");
         }
