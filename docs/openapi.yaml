@@ -279,7 +279,7 @@ paths:
       description: |
         Under `cluster`: `leader`, `time`, `ready`, `streams`, `queries` and `problems` as in the status; `tick_age_ms`; `behind_ms` of the
         slowest founding shard; `query_version`, which changes with any definition; `alarms` and the `newest_alarm`'s start; `delays`, as
-        `counts` by `bounds_ms` since the last overview; `nodes`, with their state, backlog and rates; and the ten `hottest` and `slowest` queries.
+        `counts` by `bounds_ms` since the last overview; `nodes`, with their state, backlog and rates; `backfills`, as in the status; and the ten `hottest` and `slowest` queries.
         Rates come with the second answer, and rankings after about 4 s. The leader makes at most one a second, and counting stops 10 s after the last.
       x-roles: [read]
       responses:
@@ -655,9 +655,13 @@ components:
           type: array
           items: {type: object}
           description: "For each `query` that had any: the `count` of overflows and divisions by zero, which gave NULL"
+        backfills:
+          type: array
+          items: {type: object}
+          description: "For each `query` whose backfill has yet to reach the present: its `shard` and `starts_at`, the time `through` which it has read, and the `percent` of the way that this is"
         left_out:
           type: object
-          description: "Those three lists have at most 100 entries each. Under each one's name, how many more there are"
+          description: "Those four lists have at most 100 entries each. Under each one's name, how many more there are"
         rejected_rows:
           type: array
           items: {type: object}

@@ -5,10 +5,10 @@ from random import Random
 from unittest import mock
 
 from ..local import ClusterError
-from . import clients, clocks, crowding, disks, guards, importing, operating, replays
+from . import backfills, clients, clocks, crowding, disks, guards, importing, operating, replays
 from .site import Site
 
-_AREAS = (operating, disks, clocks, crowding, replays, clients, importing, guards)
+_AREAS = (operating, disks, clocks, crowding, replays, clients, importing, guards, backfills)
 
 DRILLS = {drill.__name__: drill for area in _AREAS for drill in area.DRILLS}
 

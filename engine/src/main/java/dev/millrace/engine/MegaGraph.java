@@ -20,7 +20,7 @@ public interface MegaGraph {
     /** See {@link RuleChange}. It comes before anything else, and again in the log's order if the time was not yet known. */
     void changeRulesAt(Edition edition, long time);
 
-    /** Each stream's queries come in order of id. */
+    /** Each stream's queries come in order of start, and then of id. */
     void add(RegisteredQuery query);
 
     /** Records accepted at or after {@code endsAt} no longer matter to the query, and cost it nothing. The earliest end counts. */

@@ -32,7 +32,7 @@ public interface WindowShard {
     /** See {@link RuleChange}. It comes before anything else, and again in the log's order if the time was not yet known. */
     void changeRulesAt(Edition edition, long time);
 
-    /** Queries come in order of id. */
+    /** Queries come in order of start, and then of id. */
     void add(RegisteredQuery query);
 
     /** The query, which keeps latest rows and has just been added, is on a stream with this watermark. No checkpoint keeps it. */

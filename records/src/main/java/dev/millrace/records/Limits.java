@@ -121,6 +121,12 @@ public final class Limits {
     public static final long MAX_RETENTION_MS = 36_500L * 24 * 3_600_000;
     public static final long DEFAULT_RETENTION_MS = 24L * 3_600_000;
 
+    public static final long MAX_BACKFILL_MS = 3_650L * 24 * 3_600_000;
+    /** Under way at once. One serves all the queries of a request that have the same stream and lane. */
+    public static final int BACKFILLS = 256;
+    /** In a request with a backfill, since they must all be created in one tick to share it. */
+    public static final int QUERIES_BESIDE_BACKFILL = 10_000;
+
     /** Past either of these two, a new subscription gets {@link ErrorCode#OVERLOADED}, and can go to another node. */
     public static final int SUBSCRIPTIONS_PER_NODE = 10_000;
 

@@ -25,6 +25,7 @@ class SimulationTest {
                 LongStream.of(
                                 Workload.FIRST_WIDER_SEED,
                                 Simulation.FIRST_REDUCED_SEED,
+                                Workload.FIRST_BACKFILL_SEED,
                                 Workload.FIRST_PATTERN_SEED,
                                 Workload.FIRST_REVISING_SEED)
                         .flatMap(first -> LongStream.range(first, first + 10)));

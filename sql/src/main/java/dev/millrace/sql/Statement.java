@@ -36,7 +36,8 @@ public sealed interface Statement
                 Statement.CreateSink,
                 Statement.OrderSink,
                 Statement.Ownership,
-                Statement.Apply {
+                Statement.Apply,
+                Statement.SetRetention {
 
     int line();
 
@@ -50,6 +51,7 @@ public sealed interface Statement
      * @param text without any OR REPLACE
      * @param schema the stream's, as the plan reads it
      * @param flavours as in a {@link StoredPlan}, and so is {@code absentInputs}
+     * @param backfillMs how long ago it is to start, or 0
      */
     record CreateQuery(
             Name name,
@@ -64,8 +66,27 @@ public sealed interface Statement
             boolean replaces,
             @Nullable Derived derived,
             @Nullable List<Flavour> flavours,
-            List<Integer> absentInputs)
+            List<Integer> absentInputs,
+            long backfillMs)
             implements Statement {
+        public CreateQuery backfilling(long ms) {
+            return new CreateQuery(
+                    name,
+                    line,
+                    text,
+                    stream,
+                    schema,
+                    tables,
+                    plan,
+                    columnNames,
+                    retentionMs,
+                    replaces,
+                    derived,
+                    flavours,
+                    absentInputs,
+                    ms);
+        }
+
         public StoredPlan stored() {
             return new StoredPlan(plan, flavours, absentInputs);
         }
@@ -99,6 +120,9 @@ public sealed interface Statement
     record DropStream(Name name, int line, boolean cascade) implements Statement {}
 
     record AlterStream(Name name, int line, Schema before, Schema after) implements Statement {}
+
+    /** ALTER STREAM with SET. */
+    record SetRetention(Name name, int line, long retentionMs) implements Statement {}
 
     /** IF EXISTS or IF NOT EXISTS. Whoever applies the statement skips it unless the name is as it requires. */
     record Guarded(Guard guard, Statement statement) implements Statement {

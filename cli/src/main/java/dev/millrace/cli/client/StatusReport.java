@@ -31,6 +31,10 @@ record StatusReport(Map<String, Object> status, PrintWriter out) {
                         status, "heavy_queries", query -> cells(query, "query", "shard", "moving", "cost", "lag_ms")));
         tellOfTheRest("heavy_queries");
         section(
+                List.of("BACKFILLING", "DONE", "FROM", "READ THROUGH", "SHARD"),
+                Json.objects(status, "backfills", StatusReport::backfillRow));
+        tellOfTheRest("backfills");
+        section(
                 List.of("QUERY", "ARITHMETIC FAULTS"),
                 Json.objects(status, "arithmetic_faults", query -> cells(query, "query", "count")));
         tellOfTheRest("arithmetic_faults");
@@ -71,6 +75,15 @@ record StatusReport(Map<String, Object> status, PrintWriter out) {
             row.set(3, "-");
         }
         return row;
+    }
+
+    private static List<Object> backfillRow(Map<?, ?> query) {
+        return List.of(
+                Json.field(query, "query", String.class),
+                Json.field(query, "percent", Long.class) + "%",
+                Terminal.time(Json.field(query, "starts_at", Long.class)),
+                Terminal.time(Json.field(query, "through", Long.class)),
+                Json.field(query, "shard", String.class));
     }
 
     private List<List<Object>> slowestShards() {

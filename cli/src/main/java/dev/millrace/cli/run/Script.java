@@ -120,7 +120,7 @@ final class Script {
             queries.remove(drop.name().key());
         } else if (statement instanceof Statement.WriteRows write) {
             writes.add(write);
-        } else if (!(statement instanceof Statement.Ownership)) {
+        } else if (!(statement instanceof Statement.Ownership || statement instanceof Statement.SetRetention)) {
             throw new CommandFailure("line " + statement.line() + ": this statement needs a cluster");
         }
     }

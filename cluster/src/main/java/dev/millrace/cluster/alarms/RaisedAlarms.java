@@ -134,6 +134,7 @@ public final class RaisedAlarms {
                                     ticks.view(),
                                     alarms,
                                     lookup,
+                                    names.isEmpty(),
                                     lines -> succeed.accept(marking(behind, lines)),
                                     fail)
                             .start();

@@ -39,6 +39,9 @@ final class RaisedRead {
     private final ClusterView view;
     private final List<QueryInfo> alarms;
     private final @Nullable Lookup lookup;
+    /** If so, one that is being backfilled gives what it has so far, marked, and does not hide the others. */
+    private final boolean isOfAll;
+
     private final Consumer<List<ResultLine>> then;
     private final Consumer<MillraceException> otherwise;
     private final Map<Long, ResultLine> linesById = new HashMap<>();
@@ -52,6 +55,7 @@ final class RaisedRead {
             ClusterView view,
             List<QueryInfo> alarms,
             @Nullable Lookup lookup,
+            boolean isOfAll,
             Consumer<List<ResultLine>> then,
             Consumer<MillraceException> otherwise) {
         loop = environment.loop();
@@ -61,6 +65,7 @@ final class RaisedRead {
         askedAt = view.time();
         this.alarms = alarms;
         this.lookup = lookup;
+        this.isOfAll = isOfAll;
         this.then = then;
         this.otherwise = otherwise;
     }
@@ -124,7 +129,8 @@ final class RaisedRead {
 
     private final class ShardRead {
         private final List<QueryInfo> members;
-        private final AskRaised request;
+        private final long dueAt;
+        private AskRaised request;
         private int turn;
         private long timeoutMs = FIRST_TIMEOUT_MS;
         private long waitedMs;
@@ -137,16 +143,24 @@ final class RaisedRead {
                     .mapToLong(alarm -> alarm.lastClosing(askedAt))
                     .max()
                     .orElseThrow();
+            dueAt = notBefore;
             request = new AskRaised(shard, ids, notBefore, lookup);
             turn = Math.max(0, ReplicaRead.replicasOf(shard, view).indexOf(messenger.address()));
         }
 
         void ask() {
             List<String> replicas = ReplicaRead.replicasOf(request.shard(), view);
+            boolean isBackfilling = view.backfills().of(request.shard()) != null;
+            if (isBackfilling && isOfAll && waitedMs >= FIRST_TIMEOUT_MS) {
+                request = new AskRaised(request.shard(), request.queryIds(), 0, lookup);
+            }
             if (failed || waitedMs >= PATIENCE_MS || replicas.isEmpty()) {
+                String name = members.get(0).name().written();
                 fail(
                         ErrorCode.UNAVAILABLE,
-                        "no replica of " + members.get(0).name().written() + " is up to date");
+                        isBackfilling
+                                ? name + " is still being backfilled; the status shows how far it is"
+                                : "no replica of " + name + " is up to date");
                 return;
             }
             messenger.ask(
@@ -199,7 +213,8 @@ final class RaisedRead {
             answer.stops().forEach(stop -> stops.put(stop.queryId(), stop));
             for (QueryInfo alarm : members) {
                 QueryStop stop = stops.get(alarm.id());
-                RaisedNow rows = raised.getOrDefault(alarm.id(), RaisedNow.NONE);
+                RaisedNow soFar = raised.getOrDefault(alarm.id(), RaisedNow.NONE);
+                RaisedNow rows = answer.asOf() < dueAt ? soFar.withGap() : soFar;
                 if (stop != null) {
                     linesById.put(alarm.id(), new ResultLine.Stopped(alarm, stop.message()));
                 } else if (raised.containsKey(alarm.id())

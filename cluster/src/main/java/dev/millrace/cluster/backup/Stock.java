@@ -59,11 +59,7 @@ public record Stock(
         });
         List<Retention> streams = view.catalog().streams().stream()
                 .map(stream -> new Retention(
-                        stream.id(),
-                        stream.retentionMs(),
-                        view.catalog().isLive(stream)
-                                ? Math.min(cutTime, view.expiredThrough(stream.retentionMs()))
-                                : cutTime))
+                        stream.id(), stream.retentionMs(), view.retentions().expiredThrough(stream.id())))
                 .toList();
         return new Stock(
                 clusterId,
@@ -85,7 +81,7 @@ public record Stock(
     private static Need needOf(ShardId shard, ClusterView view, @Nullable String leader) {
         Fork fork = view.shardMap().fork(shard);
         boolean isFinished = view.shardMap().isFinished(shard);
-        long cutTime = view.cut().time();
+        long cutTime = view.cutOf(shard);
         long through = fork == null
                 ? cutTime
                 : Math.max(1, isFinished ? view.shardMap().lastPlaceIn(fork) : cutTime);
@@ -93,7 +89,7 @@ public record Stock(
         return new Need(
                 unit,
                 through,
-                !isFinished,
+                !isFinished && cutTime == view.cut().time(),
                 lossesKnownAt(unit, view),
                 inTurn(view.replicaMembers(shard.partition()), leader));
     }

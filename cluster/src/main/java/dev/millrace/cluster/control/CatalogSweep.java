@@ -8,6 +8,7 @@ import dev.millrace.cluster.view.QueryInfo;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Takes out of the catalog what has been dropped and is of no more use, so that nothing is used up for good. */
 final class CatalogSweep {
@@ -59,9 +60,18 @@ final class CatalogSweep {
     /** Readers may have yet to take the last windows of a query that has been replaced. */
     private boolean isNeeded(QueryInfo dropped) {
         return view.twinRetentions().keepsFromExpiry(dropped)
+                || isBackfilling(dropped)
                 || (dropped.ending() == QueryInfo.Ending.REPLACED
                         && dropped.clock().endAt(dropped.endsAt(), view)
                                 > view.derived().readThrough(dropped));
+    }
+
+    /** Its shard may be far behind the cut. A name's later lives would take it with them. */
+    private boolean isBackfilling(QueryInfo query) {
+        return !view.backfills().all().isEmpty()
+                && Stream.concat(Stream.of(query), view.catalog().lives(query.name()).stream())
+                        .anyMatch(life ->
+                                life.id() <= query.id() && view.backfills().of(life.shard()) != null);
     }
 
     private boolean hasManyDropped() {
@@ -83,7 +93,8 @@ final class CatalogSweep {
                 .filter(query -> !catalog.hasExpired(query)
                         && query.ending() != QueryInfo.Ending.MOVED
                         && query.endsAt() <= view.purges().through(query.id())
-                        && !view.twinRetentions().isNeededAbove(query))
+                        && !view.twinRetentions().isNeededAbove(query)
+                        && !isBackfilling(query))
                 .limit(MOST_AT_ONCE)
                 .mapToLong(QueryInfo::id)
                 .toArray();

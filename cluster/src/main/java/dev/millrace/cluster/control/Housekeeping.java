@@ -3,16 +3,20 @@ package dev.millrace.cluster.control;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.sequencer.Decision;
 import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.view.Backfill;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Fork;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.ShardMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The leader's housekeeping: who is up, how far the log may be cut, and how much input the windows can take. */
 final class Housekeeping {
@@ -52,12 +56,12 @@ final class Housekeeping {
             decide.accept(new Decision.TicksArchived(archived));
         }
         long patienceMs = isPressed() ? PRESSED_PATIENCE_MS : PATIENCE_MS;
-        // A newborn fork can start again from its parent, which saves nothing past the fork's edge meanwhile.
-        long savedThrough = view.shards().stream()
-                .filter(shard ->
-                        !view.shardMap().isNewborn(shard) && !view.shardMap().isFinished(shard))
-                .mapToLong(shard -> savedThrough(shard, patienceMs))
-                .reduce(view.shardMap().newbornsNeedLogFrom(), Math::min);
+        long savedThrough = savedThrough(null, patienceMs);
+        for (Backfill backfill : view.backfills().all()) {
+            long own = savedThrough(backfill, patienceMs);
+            review(backfill, own, decide);
+            savedThrough = view.backfills().isLevel(backfill) ? Math.min(savedThrough, own) : savedThrough;
+        }
         savedThrough = withTables(
                 Math.min(savedThrough, backups.allowedThrough(view.cut().time(), view.time() - patienceMs)));
         if (savedThrough > view.cut().time()) {
@@ -67,6 +71,28 @@ final class Housekeeping {
         long lateMs = lateness.review(view, reports);
         if (lateMs != view.shardsLateMs()) {
             decide.accept(new Decision.Make(new Change.ShardsLate(lateMs)));
+        }
+    }
+
+    /** For the shards of a backfill, or else for those of none. */
+    private long savedThrough(@Nullable Backfill backfill, long patienceMs) {
+        ShardMap map = view.shardMap();
+        // A newborn fork can start again from its parent, which saves nothing past the fork's edge meanwhile.
+        return view.shards().stream()
+                .filter(shard -> !map.isNewborn(shard)
+                        && !map.isFinished(shard)
+                        && Objects.equals(view.backfills().of(shard), backfill))
+                .mapToLong(shard -> shardSavedThrough(shard, patienceMs))
+                .reduce(Math.min(view.time(), map.newbornsNeedLogFrom(backfill)), Math::min);
+    }
+
+    /** It ends only once the view has it level, so that every cut which is decided from then on has allowed for it. */
+    private void review(Backfill backfill, long savedThrough, Consumer<Decision> decide) {
+        Fork fork = view.shardMap().fork(backfill.shard());
+        if (view.backfills().isLevel(backfill) && (fork == null || view.cut().time() >= fork.splitAt())) {
+            decide.accept(new Decision.Make(new Change.BackfillEnded(backfill.shard())));
+        } else if (savedThrough > backfill.savedThrough()) {
+            decide.accept(new Decision.Make(new Change.BackfillSaved(backfill.shard(), savedThrough)));
         }
     }
 
@@ -113,26 +139,29 @@ final class Housekeeping {
                         || accounts.isOverHalfFull(MemoryUse.CATALOG));
     }
 
-    private long savedThrough(ShardId shard, long patienceMs) {
+    private long shardSavedThrough(ShardId shard, long patienceMs) {
+        long cutTime = view.cutOf(shard);
         List<Member> replicas = view.replicaMembers(shard.partition());
         // With no node to take its place, losing the other two would take the log back to its own end, and the cut with
         // it.
         if (view.topology().active().size() > ClusterView.COPIES
-                && view.time() - view.cut().time() < patienceMs
+                && view.time() - cutTime < patienceMs
                 && replicas.stream().anyMatch(member -> mayHaveAnUntoldCheckpoint(member, shard))) {
-            return view.cut().time();
+            return cutTime;
         }
         List<Member> up = replicas.stream().filter(Member::up).toList();
-        if (view.time() - view.cut().time() < patienceMs
-                && up.stream().anyMatch(member -> isCatchingUp(member, shard))) {
-            return view.cut().time();
+        if (view.time() - cutTime < patienceMs && up.stream().anyMatch(member -> isCatchingUp(member, shard))) {
+            return cutTime;
         }
+        // In the distant past, a replica that is a moment behind the others is hours behind by the log's time.
+        boolean isFarBack =
+                view.backfills().of(shard) != null && view.shardMap().floorOf(shard) < view.time() - patienceMs;
         return safeThrough(
                 Math.min(2, view.topology().active().size()),
                 reports.of(shard, replicas).stream().mapToLong(NodeReport.ShardProgress::savedThrough),
                 reports.of(shard, up).stream().mapToLong(NodeReport.ShardProgress::savedThrough),
-                view.cut().time(),
-                view.time() - patienceMs);
+                cutTime,
+                isFarBack ? 0 : view.time() - patienceMs);
     }
 
     /** It has to fetch a checkpoint, which would be useless if the cut passed it on its way. */
@@ -142,7 +171,7 @@ final class Housekeeping {
         return report != null
                 && !report.health().ready()
                 && progress != null
-                && progress.savedThrough() < view.cut().time();
+                && progress.savedThrough() < view.cutOf(shard);
     }
 
     /** It is down, or has yet to read its disk. Until it is back or replaced, its checkpoint may become the only one. */

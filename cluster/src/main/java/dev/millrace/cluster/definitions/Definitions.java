@@ -3,6 +3,7 @@ package dev.millrace.cluster.definitions;
 import dev.millrace.cluster.view.ApplyPlan;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;
+import dev.millrace.cluster.view.Footing;
 import dev.millrace.engine.Engine;
 import dev.millrace.engine.Lane;
 import dev.millrace.records.Name;
@@ -14,7 +15,9 @@ import dev.millrace.sql.plan.Timing;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,8 @@ final class Definitions {
 
     /** The derived streams that have been defined, with their subqueries, since anything could have dropped them. */
     private final Set<Name> derived = new HashSet<>();
+    /** For each {@link Definition.OfBackfill}, in order. */
+    private final List<BackfillStarts.Wish> backfills = new ArrayList<>();
 
     private final @Nullable ApplyPlan applied;
 
@@ -43,6 +48,20 @@ final class Definitions {
 
     List<Definition> all() {
         return all;
+    }
+
+    List<BackfillStarts.Wish> backfills() {
+        return backfills;
+    }
+
+    /** The same definitions, where each backfill has its start. */
+    List<Definition> startingAt(Map<BackfillStarts.Wish, Definition.OfBackfill> starts) {
+        Iterator<BackfillStarts.Wish> wishes = backfills.iterator();
+        return all.stream()
+                .map(each -> each instanceof Definition.OfBackfill
+                        ? Objects.requireNonNull(starts.get(wishes.next()))
+                        : each)
+                .toList();
     }
 
     private void add(Statement statement) {
@@ -65,6 +84,8 @@ final class Definitions {
             return new Definition.OfStream(stream);
         } else if (statement instanceof Statement.AlterStream alter) {
             return new Definition.OfAlteration(alter);
+        } else if (statement instanceof Statement.SetRetention set) {
+            return new Definition.OfRetention(set);
         } else if (statement instanceof Statement.DropStream drop) {
             return new Definition.OfStreamDrop(drop);
         } else if (statement instanceof Statement.WriteRows write) {
@@ -101,6 +122,10 @@ final class Definitions {
         }
         for (Statement.JoinedTable table : query.tables()) {
             all.add(new Definition.OfJoin(query.line(), query.stream(), table.name(), checksumOf(table.schema())));
+        }
+        if (query.backfillMs() > 0) {
+            backfills.add(new BackfillStarts.Wish(query.stream(), query.backfillMs()));
+            all.add(new Definition.OfBackfill(0, -1, Footing.NONE));
         }
         QueryPlan plan = query.plan();
         all.add(new Definition.OfQuery(

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param beforeMoves the first registration of each of the queries that has moved, by its present id
  * @param forkedIds of the queries that have left their founding shards
  * @param shadowed the queries' names of which {@link Catalog#isShadowed} is true
+ * @param alteredRetentions the ids of the streams whose retention may not be the one that they were created with
  */
 record Inventory(
         NavigableMap<Integer, StreamInfo> streams,
@@ -45,6 +46,7 @@ record Inventory(
         Map<Long, QueryInfo> beforeMoves,
         Set<Long> forkedIds,
         Set<Name> shadowed,
+        Set<Integer> alteredRetentions,
         List<ListedSink> sinks,
         Owners owners) {
     static Inventory of(ClusterView view) {
@@ -90,6 +92,7 @@ record Inventory(
                 beforeMoves,
                 forkedIds,
                 shadowed,
+                streams.keySet().stream().filter(view.retentions()::wasAltered).collect(Collectors.toSet()),
                 ListedSink.allIn(view),
                 view.owners().copy());
     }

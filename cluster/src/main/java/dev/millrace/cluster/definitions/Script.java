@@ -175,7 +175,14 @@ final class Script {
         if (!addedStreams.contains(key)) {
             readersOfHidden.getOrDefault(key, List.of()).forEach(this::add);
             if (addedStreams.add(key)) {
-                lines.add(new Line(new Inquiry.Subject(Inquiry.Kind.STREAM, stream.name()), null));
+                Inquiry.Subject subject = new Inquiry.Subject(Inquiry.Kind.STREAM, stream.name());
+                lines.add(new Line(subject, null));
+                if (inventory.alteredRetentions().contains(stream.id())) {
+                    lines.add(new Line(
+                            subject,
+                            "ALTER STREAM " + stream.name().sql() + " SET (retention = '" + stream.retentionMs()
+                                    + " ms')"));
+                }
             }
         }
     }

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.definitions;
 
+import dev.millrace.cluster.log.TickHistory;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryAccount;
@@ -35,6 +36,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles SQL on the node that received it, so that it is parsed once, and has the sequencer apply it. */
@@ -55,6 +57,7 @@ public final class SqlRequests {
             CompletableFuture<List<StatementResult>> reply) {}
 
     private final Ticks ticks;
+    private final TickHistory history;
     private final MemoryAccount.Share tables;
     private final Inquiries inquiries;
     private final Applications applications;
@@ -69,7 +72,8 @@ public final class SqlRequests {
     private long diskFullUntilMs = Long.MIN_VALUE;
     private long compilations;
 
-    public SqlRequests(Environment environment, Ticks ticks, DefinitionTexts texts) {
+    public SqlRequests(Environment environment, Ticks ticks, TickHistory history, DefinitionTexts texts) {
+        this.history = history;
         this.ticks = ticks;
         clock = environment.clock();
         address = environment.address();
@@ -108,8 +112,7 @@ public final class SqlRequests {
         long id = compilations++;
         Known known = new Known(ticks.view(), address + " " + ticks.view().time() + " " + id);
         waitingChars += request.text().length();
-        WorkQueue queue = request.text().length() <= SHORT_REQUEST_CHARS ? shortRequests : longRequests;
-        queue.submit(() -> tryToCompile(request, id, known, viewIsFresh), rest -> {
+        queueOf(request).submit(() -> tryToCompile(request, id, known, viewIsFresh), rest -> {
             waitingChars -= request.text().length();
             if (known.gaveCohorts() && !viewIsFresh) {
                 ticks.afterFreshTick(
@@ -169,22 +172,42 @@ public final class SqlRequests {
             return () -> inquiries.answer(asked, request.reply());
         }
         List<Definition> definitions = defined.all();
-        Submission.Definitions submission = asSubmission(request, Instalments.of(definitions));
-        List<Submission.Definitions> pieces = Pieces.of(submission, id, definitions.size());
         long bytes = meter.bytesOf(definitions);
         List<NewQuery> newQueries = newQueriesIn(statements);
         WrittenRows rows = WrittenRows.of(statements);
-        Runnable submit = () -> submit(
-                request, ticks.view().follows(Edition.SEVENTH) ? pieces : List.of(submission), bytes, rows, outcome -> {
-                    if (!viewIsFresh
-                            && outcome instanceof Outcome.Refused refused
-                            && refused.code().retryable()) {
-                        compile(request, true);
-                    } else {
-                        reply(request, outcome, newQueries);
-                    }
-                });
-        return new ClosedWindows(ticks, statements, request.reply()::completeExceptionally).before(submit);
+        Function<List<Definition>, Runnable> prepare = all -> {
+            Submission.Definitions submission = asSubmission(request, Instalments.of(all));
+            List<Submission.Definitions> pieces = Pieces.of(submission, id, all.size());
+            return () -> submit(
+                    request,
+                    ticks.view().follows(Edition.SEVENTH) ? pieces : List.of(submission),
+                    bytes,
+                    rows,
+                    outcome -> {
+                        if (!viewIsFresh
+                                && outcome instanceof Outcome.Refused refused
+                                && refused.code().retryable()) {
+                            compile(request, true);
+                        } else {
+                            reply(request, outcome, newQueries);
+                        }
+                    });
+        };
+        Consumer<MillraceException> fail = request.reply()::completeExceptionally;
+        Runnable submit = defined.backfills().isEmpty()
+                ? prepare.apply(definitions)
+                : new BackfillStarts(
+                        ticks,
+                        history,
+                        defined.backfills(),
+                        starts ->
+                                queueOf(request).submit(() -> prepare.apply(defined.startingAt(starts)), Runnable::run),
+                        fail)::find;
+        return new ClosedWindows(ticks, statements, fail).before(submit);
+    }
+
+    private WorkQueue queueOf(Request request) {
+        return request.text().length() <= SHORT_REQUEST_CHARS ? shortRequests : longRequests;
     }
 
     private Consumer<Statement> whileThereIsRoom(Request request, Definitions defined) {

@@ -10,6 +10,7 @@ import dev.millrace.sql.syntax.Rule;
 import dev.millrace.sql.syntax.RuleSet;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a {@link Difference} that is about streams and tables. They hold records, so none is ever dropped to change it. */
@@ -26,6 +28,7 @@ final class StreamDifference {
 
     private final Deployed deployed;
     private final Map<String, Wanted> wanted = new LinkedHashMap<>();
+    private final Set<String> setRetentions = new HashSet<>();
 
     StreamDifference(RuleSet all, Deployed deployed) {
         this.deployed = deployed;
@@ -40,9 +43,11 @@ final class StreamDifference {
             Wanted before = wanted.get(key);
             List<Rule> own = before == null ? new ArrayList<>() : before.rules;
             own.add(rule);
-            wanted.put(
-                    key,
-                    new Wanted(own, after(meanings.next(), before == null ? deployed.stream(key) : before.stream)));
+            Statement meaning = meanings.next();
+            if (meaning instanceof Statement.SetRetention) {
+                setRetentions.add(key);
+            }
+            wanted.put(key, new Wanted(own, after(meaning, before == null ? deployed.stream(key) : before.stream)));
         }
     }
 
@@ -60,6 +65,15 @@ final class StreamDifference {
                 edits.report(ApplyPlan.Action.CREATED, first, null);
                 return;
             }
+            if (each.stream.retentionMs() < live.retentionMs()
+                    && !live.schema().isTable()
+                    && !setRetentions.contains(key)) {
+                // A file that is out of date must not delete records.
+                throw first.refusal(
+                        ErrorCode.NAME_IN_USE,
+                        live.name().written()
+                                + " already exists, and its retention is longer; to shorten it and delete records, add ALTER STREAM ... SET (retention)");
+            }
             List<String> changes = changesOf(live, each.stream, first);
             changes.forEach(change -> edits.add("ALTER STREAM " + live.name().sql() + " " + change, first));
             if (changes.isEmpty()) {
@@ -73,6 +87,9 @@ final class StreamDifference {
     private static StreamInfo after(Statement statement, @Nullable StreamInfo before) {
         if (statement instanceof Statement.CreateStream create) {
             return new StreamInfo(0, create.name(), create.schema(), 0, create.retentionMs(), create.priority());
+        }
+        if (statement instanceof Statement.SetRetention set) {
+            return Objects.requireNonNull(before).withRetention(set.retentionMs());
         }
         return Objects.requireNonNull(before).withSchema(((Statement.AlterStream) statement).after());
     }
@@ -89,10 +106,13 @@ final class StreamDifference {
                             + " first");
         }
         List<String> present = shapesOf(live.schema());
-        return wanted.schema().columns().stream()
+        Stream<String> columns = wanted.schema().columns().stream()
                 .filter(column -> !present.contains(shapeOf(column)))
-                .map(column -> "ADD COLUMN " + column.name().sql() + " " + column.type())
-                .toList();
+                .map(column -> "ADD COLUMN " + column.name().sql() + " " + column.type());
+        String retention = live.retentionMs() == wanted.retentionMs()
+                ? null
+                : "SET (retention = '" + wanted.retentionMs() + " ms')";
+        return Stream.concat(columns, Stream.ofNullable(retention)).toList();
     }
 
     private static @Nullable String fixedDifference(StreamInfo live, StreamInfo wanted) {
@@ -106,7 +126,7 @@ final class StreamDifference {
             return "watermark";
         } else if (before.ignoresUnknownFields() != after.ignoresUnknownFields()) {
             return "unknown_fields";
-        } else if (live.retentionMs() != wanted.retentionMs()) {
+        } else if (before.isTable() && live.retentionMs() != wanted.retentionMs()) {
             return "retention";
         }
         return live.priority() == wanted.priority() ? null : "priority";

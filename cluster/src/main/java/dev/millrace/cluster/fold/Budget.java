@@ -218,7 +218,7 @@ final class Budget {
 
     /** Slices that overflow together are not at their limit, since each is rerun alone. */
     private void grant(Leeway leeway, FoldTask.Outgrew outgrew, FoldTask.Orders orders) {
-        granted.headMap(ticks.view().cut().time()).clear();
+        granted.headMap(ticks.view().backfills().earliestCut()).clear();
         granted.merge(
                 Lane.WHOLE_SECONDS.epochEnd(outgrew.acceptedAt()),
                 orders.scope().slices().size() == 1 ? leeway : Leeway.ALL_ROOM,

@@ -231,7 +231,7 @@ final class Family {
                 .filter(Objects::nonNull)
                 .map(query -> query.registration().inPartition(0))
                 .toList();
-        Map<Edition, Long> editions = view.editions();
+        Map<Edition, Long> editions = view.editionsOf(shards.get(0));
         FoldWorker made = new FoldWorker(queue, 1, () -> 0, node.environment());
         made.change(graph -> {
             graph.pauseWith(this::pause);

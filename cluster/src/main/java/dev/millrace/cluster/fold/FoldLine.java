@@ -85,7 +85,7 @@ final class FoldLine {
     FoldTask taskFor(@Nullable FoldJob job, long closedThrough) {
         List<FoldTask.Input> inputs = new ArrayList<>();
         if (job != null && queue.canFold(job)) {
-            job.batches().forEach(batch -> inputs.add(inputOf(batch)));
+            job.batches().forEach(batch -> inputs.add(inputOf(batch, job)));
         } else if (job != null && !job.spare()) {
             job.batches().forEach(batch -> unsentLanes.remove(batch.ref().key()));
         }
@@ -132,11 +132,11 @@ final class FoldLine {
         job.done().run();
     }
 
-    private FoldTask.Input inputOf(LoadedBatch batch) {
+    private FoldTask.Input inputOf(LoadedBatch batch, FoldJob job) {
         return new FoldTask.Input(
                 batch.ref(),
                 batch.toLoggedRows(view.catalog()),
-                Objects.requireNonNull(node.tables().joinedTo(batch.ref())));
+                Objects.requireNonNull(queue.tablesOf(batch.ref(), job)));
     }
 
     private void markUnsent(LoadedBatch batch) {

@@ -1,7 +1,10 @@
 package dev.millrace.cluster.fold;
 
+import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.view.Backfill;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.engine.table.Tables;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Comparator;
@@ -123,11 +126,17 @@ final class FoldQueue {
     }
 
     private boolean isBeforeCut(FoldJob job) {
-        return job.first().acceptedAt() < view.cut().time();
+        return job.first().acceptedAt() < view.cutOf(job.scope().firstShard());
     }
 
     private boolean hasTablesOf(FoldJob job) {
-        return job.batches().stream().allMatch(batch -> tables.joinedTo(batch.ref()) != null);
+        return job.batches().stream().allMatch(batch -> tablesOf(batch.ref(), job) != null);
+    }
+
+    @Nullable
+    Tables tablesOf(BatchRef batch, FoldJob job) {
+        Backfill backfill = view.backfills().of(job.scope().firstShard());
+        return backfill == null ? tables.joinedTo(batch) : tables.joinedTo(batch, backfill);
     }
 
     private void requeue(Predicate<FoldJob> chosen) {

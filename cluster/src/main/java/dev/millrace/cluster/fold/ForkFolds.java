@@ -226,7 +226,7 @@ final class ForkFolds {
                 .sorted(Comparator.comparing(shard -> map.keysOf(shard).from(), KeyRange::compare))
                 .toList();
         for (ShardId shard : inOrderOfKey) {
-            List<Family.Tenure> tenures = map.queriesOf(shard).stream()
+            List<Family.Tenure> tenures = map.queriesByStartOf(shard).stream()
                     .map(query -> new Family.Tenure(
                             query.id(), view.catalog().tookOverAt(query), map.foldsUntil(shard, query)))
                     .toList();

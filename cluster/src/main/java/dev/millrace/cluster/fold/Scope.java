@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
  * @param slices the keys of each partition, rising, or else one range of all keys for partitions that hold different queries
  */
 record Scope(int laneMask, List<Integer> partitions, List<KeyRange> slices) {
+    private static final List<Lane> LANES = List.of(Lane.values());
+
     static final Scope FOUNDING = new Scope(
             TickBatch.ORDINARY_LANES,
             IntStream.range(0, ClusterView.PARTITIONS).boxed().toList(),
@@ -26,6 +28,11 @@ record Scope(int laneMask, List<Integer> partitions, List<KeyRange> slices) {
                 TickBatch.bitOf(forks.get(0).lane()),
                 forks.stream().map(ShardId::partition).toList(),
                 forks.stream().map(map::keysOf).toList());
+    }
+
+    /** They all have the same cut as this one. */
+    ShardId firstShard() {
+        return new ShardId(LANES.get(Integer.numberOfTrailingZeros(laneMask)), partitions.get(0));
     }
 
     Scope in(int lanes) {

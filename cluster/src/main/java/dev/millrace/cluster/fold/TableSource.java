@@ -1,6 +1,7 @@
 package dev.millrace.cluster.fold;
 
 import dev.millrace.cluster.coverage.BatchRef;
+import dev.millrace.cluster.view.Backfill;
 import dev.millrace.engine.table.Tables;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,10 @@ public interface TableSource {
     /** Null while any table that the batch may be joined to lacks a change that the batch sees. */
     @Nullable
     Tables joinedTo(BatchRef batch);
+
+    /** The same for a backfill, which needs only its own tables. One that is younger than the batch reads as empty. */
+    @Nullable
+    Tables joinedTo(BatchRef batch, Backfill backfill);
 
     /** The listener runs whenever a table has moved on between two ticks. */
     void onProgress(Runnable listener);

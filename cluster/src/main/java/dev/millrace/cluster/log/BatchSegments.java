@@ -22,6 +22,7 @@ import java.util.function.ToLongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,7 @@ final class BatchSegments {
     /** Whether copies have been lost since {@link #takeDamage} last said so. */
     private final AtomicBoolean damaged = new AtomicBoolean();
 
+    private volatile boolean areAllOpen;
     private long scrubbedRetentionMs;
 
     BatchSegments(Disk disk) {
@@ -106,6 +108,20 @@ final class BatchSegments {
 
     /** The streams' retentions name the segments, some of which may not have been opened since the start. */
     void deleteExpired(Horizon horizon, Map<Long, Long> inUseSince) {
+        openAll();
+        byRetention.forEach((retentionMs, shelf) -> {
+            long since = inUseSince.getOrDefault(retentionMs, Long.MAX_VALUE);
+            // What is older than every live stream of its shelf belongs to dropped ones.
+            ToLongFunction<Label> keptMs = label -> label.latestTime() < since ? 0 : retentionMs;
+            shelf.sealIfFirst(
+                    label -> horizon.hasPassed(label.latestTime(), keptMs.applyAsLong(label) / SEGMENTS_IN_RETENTION));
+            // The compactor sees to a segment with records that linger.
+            shelf.deleteSegments(label -> horizon.hasPassed(label.latestTime(), keptMs.applyAsLong(label))
+                    && !horizon.mayLinger(Compactor.streamsIn(label), label.latestTime()));
+        });
+    }
+
+    private void openAll() {
         for (String folder : disk.folders("batches")) {
             Matcher shelf = SHELF.matcher(folder);
             if (shelf.matches()
@@ -114,22 +130,26 @@ final class BatchSegments {
                 shelfFor(Long.parseLong(shelf.group(1)));
             }
         }
-        byRetention.forEach((retentionMs, shelf) -> {
-            long since = inUseSince.getOrDefault(retentionMs, Long.MAX_VALUE);
-            // What is older than every live stream of its shelf belongs to dropped ones.
-            ToLongFunction<Label> keptMs = label -> label.latestTime() < since ? 0 : retentionMs;
-            shelf.sealIfFirst(
-                    label -> horizon.hasPassed(label.latestTime(), keptMs.applyAsLong(label) / SEGMENTS_IN_RETENTION));
-            shelf.deleteSegments(label -> horizon.hasPassed(label.latestTime(), keptMs.applyAsLong(label)));
-        });
+        areAllOpen = true;
+    }
+
+    /** The shelves of these retentions, and then the others, since a batch stays where it was when its stream's retention changes. */
+    private Set<LabelledLog> shelvesToSearch(LongStream retentionsMs) {
+        if (!areAllOpen) {
+            openAll();
+        }
+        Set<LabelledLog> shelves = new LinkedHashSet<>();
+        retentionsMs.forEach(retentionMs -> shelves.add(shelfFor(retentionMs)));
+        shelves.addAll(byRetention.values());
+        return shelves;
     }
 
     /** One {@link Compactor#step}, on the first shelf that has use for it. Returns whether any had. */
-    boolean compact(Horizon horizon, int[] liveIds, DiskAccount account) {
+    boolean compact(Horizon horizon, DiskAccount account) {
         for (Map.Entry<Long, LabelledLog> shelf : byRetention.entrySet()) {
             if (compactors
                     .computeIfAbsent(shelf.getKey(), absent -> new Compactor(shelf.getValue()))
-                    .step(horizon, liveIds, account)) {
+                    .step(horizon, account)) {
                 return true;
             }
         }
@@ -138,12 +158,15 @@ final class BatchSegments {
 
     @Nullable
     Bytes read(BatchId id, long retentionMs) {
-        LabelledLog shelf = shelfFor(retentionMs);
         Bytes[] rows = {null};
-        shelf.search(label -> label.overlaps(id.incarnation(), id.number(), id.number()), entry -> {
-            rows[0] = shelf.read(entry);
-            return rows[0] == null;
-        });
+        for (LabelledLog shelf : shelvesToSearch(LongStream.of(retentionMs))) {
+            if (rows[0] == null) {
+                shelf.search(label -> label.overlaps(id.incarnation(), id.number(), id.number()), entry -> {
+                    rows[0] = shelf.read(entry);
+                    return rows[0] == null;
+                });
+            }
+        }
         return rows[0];
     }
 
@@ -152,9 +175,9 @@ final class BatchSegments {
         Map<Label.Span, Duty> lacking = new LinkedHashMap<>();
         duties.forEach(duty -> lacking.put(spanOf(duty.batch().id()), duty));
         Label wanted = Label.around(lacking.keySet().stream(), 0);
-        for (long retentionMs :
-                duties.stream().mapToLong(Duty::retentionMs).distinct().toArray()) {
-            shelfFor(retentionMs).search(wanted::overlaps, entry -> {
+        for (LabelledLog shelf :
+                shelvesToSearch(duties.stream().mapToLong(Duty::retentionMs).distinct())) {
+            shelf.search(label -> !lacking.isEmpty() && wanted.overlaps(label), entry -> {
                 lacking.remove(entry.label().firstSpan());
                 return !lacking.isEmpty();
             });
@@ -198,7 +221,7 @@ final class BatchSegments {
     }
 
     /** To four significant bits, which bounds the number of segments and keeps records at most an eighth longer. */
-    private static long roundUp(long retentionMs) {
+    static long roundUp(long retentionMs) {
         long bounded = Math.max(1, Math.min(retentionMs, 1L << 62));
         long step = Math.max(1, Long.highestOneBit(bounded) >> 3);
         return (bounded + step - 1) / step * step;

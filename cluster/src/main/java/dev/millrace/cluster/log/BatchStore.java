@@ -11,7 +11,6 @@ import dev.millrace.cluster.runtime.Reminder;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.view.BatchId;
 import dev.millrace.cluster.view.ClusterView;
-import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -133,7 +132,7 @@ final class BatchStore {
 
     void doChores(ClusterView view) {
         if (writer.size() <= 1) {
-            Horizon horizon = Horizon.of(view);
+            Horizon horizon = new Horizon(view);
             Map<Long, Long> inUseSince = BatchSegments.inUseSince(view.catalog().liveStreams());
             changeDisk(() -> segments.deleteExpired(horizon, inUseSince), () -> {});
         }
@@ -146,15 +145,12 @@ final class BatchStore {
     /** Goes on until there is nothing to do. It rests after each step for longer than that took, so it gives way on a busy disk. */
     private void compact(ClusterView view) {
         compacting = true;
-        Horizon horizon = Horizon.of(view);
-        int[] liveIds = view.catalog().liveStreams().stream()
-                .mapToInt(StreamInfo::id)
-                .sorted()
-                .toArray();
+        Horizon horizon = new Horizon(view);
+
         long beganMs = clock.steadyMs();
         writer.submit(
                 () -> {
-                    boolean didAny = segments.compact(horizon, liveIds, account);
+                    boolean didAny = segments.compact(horizon, account);
                     account.measureFree();
                     return didAny;
                 },

@@ -1,16 +1,16 @@
 package dev.millrace.cluster.log;
 
 import dev.millrace.cluster.runtime.DiskAccount;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Frees the room that dropped streams take on one shelf, by writing again the segments that they share with live ones. It belongs to the
+ * Frees the room of records that expire before the others on their shelf, as after a DROP or a change of retention, by writing their segments again. It belongs to the
  * shelf's writer, and its calls block.
  */
 final class Compactor {
@@ -23,8 +23,8 @@ final class Compactor {
 
     private static final long PIECE_BYTES = 1 << 20;
 
-    /** It holds until another stream in the segment's range is dropped. */
-    private record Finding(int liveStreams, LabelledLog.Share share) {}
+    /** It holds until another stream in the segment's range has no more use for it. */
+    private record Finding(long liveStreams, LabelledLog.Share share) {}
 
     private record Job(LabelledLog.Rewrite rewrite, long bytes) {}
 
@@ -40,30 +40,32 @@ final class Compactor {
         return new Label.Span(STREAM_KEY, streamId, streamId);
     }
 
-    /**
-     * Does a little, since copies wait meanwhile. Returns whether it found anything to do.
-     *
-     * @param liveIds in rising order
-     */
-    boolean step(Horizon horizon, int[] liveIds, DiskAccount account) {
-        Predicate<Label> isDropped = label -> mayHaveDropped(label, horizon, liveIds);
+    static Label.@Nullable Span streamsIn(Label label) {
+        return label.span(STREAM_KEY);
+    }
+
+    /** Does a little, since copies wait meanwhile. Returns whether it found anything to do. */
+    boolean step(Horizon horizon, DiskAccount account) {
+        Predicate<Label> hasExpired = label -> mayHaveExpired(label, horizon);
         if (job != null) {
-            return goOn(job, isDropped, account);
+            return goOn(job, hasExpired, account);
         }
-        LabelledLog.Share active = shelf.shareOfActive(isDropped);
+        LabelledLog.Share active = shelf.shareOfActive(hasExpired);
         if (active.matchingBytes() >= LEAST_ACTIVE_BYTES && isWorthIt(active)) {
             shelf.sealIfFirst(first -> true);
         }
         List<LabelledLog.Summary> mixed = shelf.sealedSegments().stream()
-                .filter(summary -> isDropped.test(summary.label()))
+                .filter(summary -> hasExpired.test(summary.label()))
                 .toList();
         findings.keySet()
                 .retainAll(mixed.stream().map(LabelledLog.Summary::segment).collect(Collectors.toSet()));
         for (LabelledLog.Summary summary : mixed) {
-            int live = countIn(summary.label(), liveIds);
+            long live = horizon.countKeeping(
+                    Objects.requireNonNull(streamsIn(summary.label())),
+                    summary.label().latestTime());
             Finding finding = findings.get(summary.segment());
             if (finding == null || finding.liveStreams() != live) {
-                findings.put(summary.segment(), new Finding(live, shelf.shareOf(summary, isDropped)));
+                findings.put(summary.segment(), new Finding(live, shelf.shareOf(summary, hasExpired)));
                 return true;
             }
             long keptBytes = finding.share().otherBytes();
@@ -79,13 +81,13 @@ final class Compactor {
     }
 
     /** It gives back what it has written if others take the room for the rest. */
-    private boolean goOn(Job current, Predicate<Label> isDropped, DiskAccount account) {
+    private boolean goOn(Job current, Predicate<Label> hasExpired, DiskAccount account) {
         LabelledLog.Rewrite rewrite = current.rewrite();
         boolean fits = account.hasRoomToSave(current.bytes() - rewrite.copiedBytes());
         if (!fits) {
             rewrite.abandon();
         }
-        if (!fits || rewrite.step(PIECE_BYTES, isDropped)) {
+        if (!fits || rewrite.step(PIECE_BYTES, hasExpired)) {
             job = null;
         }
         return fits;
@@ -96,20 +98,10 @@ final class Compactor {
     }
 
     /** Exact for one record. A stream that the view has yet to hear of has none before the cut. Before data format 5 a record named no stream. */
-    private static boolean mayHaveDropped(Label label, Horizon horizon, int[] liveIds) {
-        Label.Span streams = label.span(STREAM_KEY);
+    private static boolean mayHaveExpired(Label label, Horizon horizon) {
+        Label.Span streams = streamsIn(label);
         return streams != null
                 && horizon.hasPassed(label.latestTime(), 0)
-                && countIn(label, liveIds) <= streams.last() - streams.first();
-    }
-
-    private static int countIn(Label label, int[] ids) {
-        Label.Span streams = label.span(STREAM_KEY);
-        return streams == null ? 0 : countBelow(streams.last() + 1, ids) - countBelow(streams.first(), ids);
-    }
-
-    private static int countBelow(long id, int[] ids) {
-        int found = Arrays.binarySearch(ids, Math.toIntExact(id));
-        return found < 0 ? -found - 1 : found;
+                && horizon.countKeeping(streams, label.latestTime()) <= streams.last() - streams.first();
     }
 }

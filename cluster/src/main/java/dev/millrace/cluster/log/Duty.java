@@ -11,7 +11,6 @@ record Duty(long tickIndex, long tickTime, TickBatch batch, long retentionMs) {
     }
 
     boolean isOver(ClusterView view) {
-        boolean isDropped = !view.catalog().isLive(view.catalog().stream(batch.streamId()));
-        return Horizon.of(view).hasPassed(tickTime, isDropped ? 0 : retentionMs);
+        return tickTime <= view.retentions().expiredThrough(batch.streamId());
     }
 }

@@ -120,7 +120,7 @@ final class PageReader {
         }
 
         private void collect(Tick tick) {
-            if (tick.index() > endTick || Horizon.of(view).hasPassed(tick.time(), stream.retentionMs())) {
+            if (tick.index() > endTick || tick.time() <= view.retentions().expiredThrough(stream.id())) {
                 return;
             }
             for (TickBatch batch : tick.batches()) {
@@ -162,7 +162,7 @@ final class PageReader {
                     fetchNext();
                 } else if (!fetched.isEmpty()) {
                     finish();
-                } else if (Horizon.of(view).hasPassed(next.acceptedAt() + 1, stream.retentionMs())) {
+                } else if (next.acceptedAt() < view.retentions().expiredThrough(stream.id())) {
                     toFetch.clear();
                     start();
                 } else if (result instanceof BatchSource.Fetched.Gone) {

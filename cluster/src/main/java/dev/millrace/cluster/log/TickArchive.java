@@ -1,6 +1,7 @@
 package dev.millrace.cluster.log;
 
 import dev.millrace.cluster.runtime.Disk;
+import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.NamedLosses;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Tick;
@@ -38,7 +39,11 @@ final class TickArchive {
                         batch.streamId(), batch.firstOffset(), batch.firstOffset() + batch.rowCount() - 1));
         Label.Span indexes = new Label.Span(TICKS, ticks.get(0).index(), last.index());
         archive.append(
-                Label.around(Stream.concat(Stream.of(indexes), offsets), last.time()),
+                Label.around(
+                        Stream.concat(
+                                Stream.of(indexes),
+                                Stream.concat(offsets, ticks.stream().flatMap(TickArchive::footingMovesIn))),
+                        last.time()),
                 PAGES.encode(new TickPage(ticks)));
         archive.commit();
         archive.sealIfFull();
@@ -90,16 +95,30 @@ final class TickArchive {
     }
 
     /** A tick at or shortly before the stream's first batch that has not expired and ends after the offset. */
-    long findTick(StreamInfo stream, long offset, Horizon horizon, long firstKeptTick) {
+    long findTick(StreamInfo stream, long offset, long expiredThrough, long firstKeptTick) {
+        return findPage(
+                label -> label.overlaps(stream.id(), offset, Long.MAX_VALUE) && label.latestTime() > expiredThrough,
+                firstKeptTick,
+                firstKeptTick);
+    }
+
+    /** See {@link TickHistory#findFootingMove}. */
+    long findFootingMove(int streamId, long afterTime, long fromIndex, long firstKeptTick) {
+        return Math.max(
+                fromIndex,
+                findPage(
+                        label -> label.overlaps(footingKeyOf(streamId), afterTime + 1, Long.MAX_VALUE),
+                        fromIndex,
+                        firstKeptTick));
+    }
+
+    /** The first tick of the earliest page that matches and reaches the index, or else the first that this disk lacks. */
+    private long findPage(Predicate<Label> matches, long fromIndex, long firstKeptTick) {
         long[] earliest = {contiguousThrough(firstKeptTick) + 1};
-        archive.search(
-                label -> label.overlaps(TICKS, firstKeptTick, earliest[0] - 1)
-                        && label.overlaps(stream.id(), offset, Long.MAX_VALUE)
-                        && !horizon.hasPassed(label.latestTime(), stream.retentionMs()),
-                entry -> {
-                    earliest[0] = entry.label().firstSpan().first();
-                    return true;
-                });
+        archive.search(label -> label.overlaps(TICKS, fromIndex, earliest[0] - 1) && matches.test(label), entry -> {
+            earliest[0] = entry.label().firstSpan().first();
+            return true;
+        });
         return Math.min(earliest[0], contiguousThrough(firstKeptTick) + 1);
     }
 
@@ -111,6 +130,18 @@ final class TickArchive {
 
     boolean scrub(int bytes) {
         return archive.scrub(bytes);
+    }
+
+    private static Stream<Label.Span> footingMovesIn(Tick tick) {
+        return tick.changes().stream()
+                .flatMap(change -> change instanceof Change.FootingMoved moved
+                        ? Stream.of(new Label.Span(footingKeyOf(moved.streamId()), tick.time(), tick.time()))
+                        : Stream.empty());
+    }
+
+    /** The key of the times at which a stream's footing moved. These count down from the top, as streams count up. */
+    private static int footingKeyOf(int streamId) {
+        return Integer.MAX_VALUE - streamId;
     }
 
     private static boolean hasTick(Label label, long index) {

@@ -9,6 +9,9 @@ public interface TickHistory {
     /** Gives some consecutive ticks from this index, on a later turn of the loop. None if no node gave them in time. */
     void read(long fromIndex, Consumer<List<Tick>> then);
 
+    /** Gives an index, from this one on, before which no tick that is later than the time has moved the stream's footing. */
+    void findFootingMove(int streamId, long afterTime, long fromIndex, Consumer<Long> then);
+
     /** This disk has synced every tick from the first kept one through this index. */
     long syncedThrough();
 

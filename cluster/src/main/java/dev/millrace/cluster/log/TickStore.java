@@ -102,9 +102,17 @@ final class TickStore implements TickHistory {
     /** Gives a tick to start from, in search of the stream's first kept batch that ends after the offset. */
     void findTick(StreamInfo stream, long offset, Consumer<Long> then) {
 
-        Horizon horizon = Horizon.of(view);
+        long expiredThrough = view.retentions().expiredThrough(stream.id());
         long firstKeptTick = view.cut().firstKeptTick();
-        io.submit(() -> archive.findTick(stream, offset, horizon, firstKeptTick), then);
+        io.submit(() -> archive.findTick(stream, offset, expiredThrough, firstKeptTick), then);
+    }
+
+    @Override
+    public void findFootingMove(int streamId, long afterTime, long fromIndex, Consumer<Long> then) {
+        long firstKeptTick = view.cut().firstKeptTick();
+        io.submit(
+                () -> archive.findFootingMove(streamId, afterTime, Math.max(fromIndex, firstKeptTick), firstKeptTick),
+                then);
     }
 
     /** Stores ticks that came from an archive, before there is a view. */

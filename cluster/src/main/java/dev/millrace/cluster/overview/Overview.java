@@ -28,6 +28,7 @@ public record Overview(
         List<NodeLoad> nodes,
         List<HotQuery> hottest,
         List<SlowQuery> slowest,
+        List<ClusterStatus.BackfillProgress> backfills,
         List<String> problems) {
 
     /** The leader's overview, and the node that passed it on. */

@@ -94,7 +94,8 @@ final class Rankings {
                 quickest.merge(summary.shard(), summary, (one, other) -> delayMs(one) <= delayMs(other) ? one : other);
             }
         }
-        return quickest.values().stream();
+        // A backfill's windows are old, and not slow.
+        return quickest.values().stream().filter(summary -> view.backfills().of(summary.shard()) == null);
     }
 
     private static long delayMs(QueryTally.Summary summary) {

@@ -7,6 +7,7 @@ import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Fork;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
@@ -60,7 +61,7 @@ final class Survey {
                 .toList();
         long[] alarmStarts = view.catalog().queries().stream()
                 .filter(query -> !query.isDropped() && query.registration().isAlarm())
-                .mapToLong(QueryInfo::startsAt)
+                .mapToLong(this::createdAt)
                 .toArray();
         return new Overview(
                 cluster.leader(),
@@ -77,7 +78,13 @@ final class Survey {
                 nodes,
                 rankings.hottest(),
                 rankings.slowest(),
+                cluster.backfills(),
                 cluster.problems());
+    }
+
+    private long createdAt(QueryInfo alarm) {
+        Fork backfill = view.shardMap().fork(alarm.shard());
+        return backfill == null ? alarm.startsAt() : backfill.splitAt();
     }
 
     private Overview.NodeLoad describe(Member member, ClusterStatus.NodeStatus node) {

@@ -59,7 +59,9 @@ public final class Lookalikes {
         if (working.isEmpty() || working.size() >= MOST_WORKING_FORKS) {
             return;
         }
+        // A backfill is in a fork whatever it costs.
         Set<Grouping> costly = working.stream()
+                .filter(fork -> !fork.isBackfill())
                 .flatMap(fork -> map.foldedAfter(fork.shard(), fork.queryIds(), view.time()).stream()
                         .limit(1))
                 .flatMap(query -> Stream.ofNullable(Grouping.of(query)))

@@ -230,7 +230,7 @@ public final class PlacementController {
 
     private long disksThrough(ShardId shard, long time) {
         return evidence.standings(shard, view).stream()
-                .filter(progress -> progress.isCaughtUp(Math.max(view.cut().time(), time)))
+                .filter(progress -> progress.isCaughtUp(Math.max(view.cutOf(shard), time)))
                 .count();
     }
 
@@ -243,7 +243,7 @@ public final class PlacementController {
         long lastPlace = next == null ? query.endsAt() : next.edge();
         return lastPlace
                         <= Math.min(
-                                view.cut().time(),
+                                view.cutOf(shard),
                                 view.expiredThrough(view.twinRetentions().withTwin(query)))
                 && query.clock().endAt(lastPlace, view) <= view.derived().readThrough(query);
     }

@@ -57,6 +57,7 @@ final class ReplicaMoves {
         loads.addForks(view, working);
         view.topology().active().stream().filter(lacksRoom).forEach(member -> loads.add(member, NodeLoads.AVOIDED));
         working.stream()
+                .filter(fork -> view.backfills().of(fork.shard()) == null)
                 .flatMap(this::trailingReplicas)
                 .distinct()
                 .forEach(member -> loads.add(member, NodeLoads.BACKLOGGED));
@@ -179,7 +180,7 @@ final class ReplicaMoves {
         return member.up()
                 && shards.stream().allMatch(shard -> {
                     NodeReport.ShardProgress progress = evidence.progressOf(member, shard);
-                    return progress != null && progress.isCaughtUp(view.cut().time());
+                    return progress != null && progress.isCaughtUp(view.cutOf(progress.shard()));
                 });
     }
 }

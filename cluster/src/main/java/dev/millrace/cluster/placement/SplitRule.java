@@ -219,8 +219,7 @@ public final class SplitRule {
     }
 
     private void fork(List<Child> children, Consumer<Change> make) {
-        NodeLoads loads = new NodeLoads(view);
-        loads.addForks(view, map.workingForks());
+        NodeLoads loads = loadsIn(view);
         long edge = map.floorOf(parent);
         for (Child child : children) {
             ShardId shard = new ShardId(parent.lane(), map.nextPartition());
@@ -232,9 +231,24 @@ public final class SplitRule {
             int streamId = child.queries().get(0).registration().streamId();
             make.accept(new Change.ShardSplit(
                     new Fork(shard, parent, streamId, queryIds, child.keys(), edge, view.time())));
-            List<Member> replicas = ReplicaMoves.fill(view, List.of(), loads, NodeLoads.REPLICA);
-            make.accept(new Change.ReplicasChanged(
-                    shard.partition(), replicas.stream().map(Member::id).toList()));
+            make.accept(seat(shard, view, loads));
         }
+    }
+
+    /** Chooses the replicas of a new fork. */
+    public static Change.ReplicasChanged seat(ShardId fork, ClusterView view) {
+        return seat(fork, view, loadsIn(view));
+    }
+
+    private static Change.ReplicasChanged seat(ShardId fork, ClusterView view, NodeLoads loads) {
+        List<Member> replicas = ReplicaMoves.fill(view, List.of(), loads, NodeLoads.REPLICA);
+        return new Change.ReplicasChanged(
+                fork.partition(), replicas.stream().map(Member::id).toList());
+    }
+
+    private static NodeLoads loadsIn(ClusterView view) {
+        NodeLoads loads = new NodeLoads(view);
+        loads.addForks(view, view.shardMap().workingForks());
+        return loads;
     }
 }

@@ -403,7 +403,7 @@ public final class ResultStore {
         boolean knowsAllStops = loaded;
         List<QueryStop> knownStops = List.copyOf(stops.values());
         long now = view.time();
-        long cutTime = view.cut().time();
+        long cutTime = view.cutOf(copying.shard());
         RunningTime running = view.running();
         Map<Long, Long> readThroughs = unread.readThroughs();
         long knownAt = knownAt();

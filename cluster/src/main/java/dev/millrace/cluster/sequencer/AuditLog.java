@@ -214,6 +214,9 @@ public final class AuditLog {
         } else if (change instanceof Change.StreamAltered altered) {
             return new Deed(
                     "alter_stream", view.catalog().stream(altered.streamId()).name());
+        } else if (change instanceof Change.RetentionChanged changed) {
+            return new Deed(
+                    "alter_stream", view.catalog().stream(changed.streamId()).name());
         } else if (change instanceof Change.StreamDropped dropped) {
             return new Deed(
                     "drop_stream", view.catalog().stream(dropped.streamId()).name());

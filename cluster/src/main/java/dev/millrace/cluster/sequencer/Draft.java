@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class Draft {
     static final String EXISTS_ALREADY = "it exists already, and is left as it is";
     static final String DOES_NOT_EXIST = "it does not exist, so nothing was dropped";
+    private static final String NAME_WAS_IN_USE =
+            "it gives no results from before the DROP of the last query with its name; for those, use a new name";
 
     /** A change, and the statement that asks for it. */
     record Step(Change change, String text) {}
@@ -51,10 +53,13 @@ final class Draft {
     private final SinkDrafts sinks;
     private final OwnerDrafts owners;
     private final Registry registry;
+    private final BackfillDrafts backfills;
     private final boolean dropsOrphans;
     private final LateStarts lateStarts;
     /** How many more definitions belong to a statement that its guard has stopped. */
     private int skipping;
+    /** For the query that comes next. */
+    private Definition.@Nullable OfBackfill past;
 
     private @Nullable ApplyPlan plan;
 
@@ -64,7 +69,8 @@ final class Draft {
         endings = new Arrears(view, time);
         streams = new StreamDrafts(view, registry, time, steps::add);
         derived = new DerivedDrafts(view, streams, steps::add);
-        queries = new QueryDrafts(view, registry, streams, derived, time, steps::add);
+        backfills = new BackfillDrafts(view, registry.keeper(), streams);
+        queries = new QueryDrafts(view, registry, streams, derived, backfills, time, steps::add);
         sinks = new SinkDrafts(view, queries, steps::add);
         owners = new OwnerDrafts(view, queries, steps::add);
         this.registry = registry;
@@ -88,12 +94,19 @@ final class Draft {
             results.add(tables.write(rows));
         } else if (definition instanceof Definition.OfAlteration alteration) {
             results.add(resultOf(streams.alter(alteration.statement())));
+        } else if (definition instanceof Definition.OfRetention set) {
+            results.add(resultOf(streams.setRetention(set.statement())));
+        } else if (definition instanceof Definition.OfBackfill backfill) {
+            past = backfill;
         } else if (definition instanceof Definition.OfStreamDrop drop) {
             results.add(dropStream(drop.statement()));
         } else if (definition instanceof Definition.OfQuery query) {
-            QueryInfo created = queries.create(lateStarts.told(query));
+            QueryInfo created = queries.create(lateStarts.told(query), past);
+            boolean isCutShort =
+                    past != null && created.id() >= registry.nextQueryId() && created.startsAt() > past.startsAt();
+            past = null;
             if (!query.name().isInternal()) {
-                results.add(resultOf(created));
+                results.add(resultOf(created).withNotice(isCutShort ? NAME_WAS_IN_USE : null));
             }
         } else if (definition instanceof Definition.OfDerived stream) {
             lateStarts.note(stream);
@@ -126,6 +139,11 @@ final class Draft {
 
     List<Step> steps() {
         return steps;
+    }
+
+    /** What follows the steps of the last statement. Nothing in it can be refused. */
+    List<Change> lastChanges() {
+        return backfills.changes();
     }
 
     /** The last check of a whole request. A dry run that passes it is refused all the same. */

@@ -83,7 +83,7 @@ final class LossRule {
 
     private void name(Submission.GiveUp request) {
         ShardId shard = request.shard();
-        if (request.after() >= view.cut().time()
+        if (request.after() >= view.cutOf(shard)
                 && request.floor() == view.shardMap().floorOf(shard)
                 && view.losses().soundThrough(shard, request.knownAt()) == Long.MAX_VALUE) {
             make.accept(
@@ -94,9 +94,9 @@ final class LossRule {
     private void restart(Submission.RestartShard request) {
         ShardId shard = request.shard();
         Change.ShardRestarted earlier = view.losses().restartOf(shard);
-        if (request.cutTime() != view.cut().time()
+        if (request.cutTime() != view.cutOf(shard)
                 || !view.losses().isAcceptedSince(view.cut())
-                || (earlier != null && earlier.time() >= view.cut().time())
+                || (earlier != null && earlier.time() >= view.cutOf(shard))
                 || !view.shards().contains(shard)) {
             return;
         }

@@ -63,6 +63,7 @@ final class QueryDrafts {
     private final Registry registry;
     private final StreamDrafts streams;
     private final DerivedDrafts derived;
+    private final BackfillDrafts backfills;
     private final long time;
     private final Consumer<Step> steps;
     private final Map<String, Standing> touched = new HashMap<>();
@@ -79,8 +80,10 @@ final class QueryDrafts {
             Registry registry,
             StreamDrafts streams,
             DerivedDrafts derived,
+            BackfillDrafts backfills,
             long time,
             Consumer<Step> steps) {
+        this.backfills = backfills;
         this.derived = derived;
         this.view = view;
         catalog = view.catalog();
@@ -92,7 +95,8 @@ final class QueryDrafts {
         liveCount = catalog.liveQueryCount();
     }
 
-    QueryInfo create(Definition.OfQuery create) {
+    /** With a {@code past}, any registration that it makes starts then. */
+    QueryInfo create(Definition.OfQuery create, Definition.@Nullable OfBackfill past) {
         String what = "query " + create.name().written();
         Standing existing = find(create.name());
         if (existing != null
@@ -109,14 +113,14 @@ final class QueryDrafts {
         }
         if (existing != null && existing.isLive()) {
             return create.replaces()
-                    ? replace(existing, create)
+                    ? replace(existing, create, past)
                     : existing.newestDefinition().repeatedBy(create.text(), create.line(), what);
         }
         if (existing != null && existing.life().definition().startsAt() == time) {
             throw Draft.refusal(
                     ErrorCode.BAD_SQL, create.line(), what + " is created twice at once; send this in a later request");
         }
-        QueryInfo query = define(create, streamOf(create), existing);
+        QueryInfo query = define(create, past, streamOf(create), existing);
         if (++liveCount > Limits.QUERIES) {
             throw Draft.refusal(
                     ErrorCode.LIMIT_EXCEEDED, create.line(), "past the limit of " + Limits.QUERIES + " queries");
@@ -296,7 +300,7 @@ final class QueryDrafts {
     }
 
     /** The new definition starts as an understudy, in place of any other. See {@link Succession} for the rest. */
-    private QueryInfo replace(Standing existing, Definition.OfQuery create) {
+    private QueryInfo replace(Standing existing, Definition.OfQuery create, Definition.@Nullable OfBackfill past) {
         StreamInfo stream = streamOf(create);
         if (isSame(existing.newestDefinition(), create, stream) && !isStopped(existing.newestDefinition())) {
             return existing.newestDefinition().definition();
@@ -321,7 +325,7 @@ final class QueryDrafts {
             touch(create.name().key(), new Standing(existing.life(), null));
             return existing.life().definition();
         }
-        QueryInfo heir = define(create, stream, existing).asReplacement();
+        QueryInfo heir = define(create, past, stream, existing).asReplacement();
         String obstacle = Succession.obstacle(
                 existing.life().definition(),
                 heir.clock(),
@@ -359,7 +363,11 @@ final class QueryDrafts {
         return streams.asPlanned(create.stream(), create.schemaChecksum(), create.line());
     }
 
-    private QueryInfo define(Definition.OfQuery create, StreamInfo stream, @Nullable Standing existing) {
+    private QueryInfo define(
+            Definition.OfQuery create,
+            Definition.@Nullable OfBackfill past,
+            StreamInfo stream,
+            @Nullable Standing existing) {
         boolean replaces = existing != null && existing.isLive();
         boolean readsResults = stream.schema().isDerived();
         long completeFrom = readsResults
@@ -381,6 +389,10 @@ final class QueryDrafts {
                 create.sizeMs(),
                 create.retentionMs(),
                 QueryInfo.NOT_DROPPED);
+        if (past != null) {
+            query = backfills.backdate(
+                    query, create, past, replaces ? null : lastLifeOf(create.name(), existing), replaces);
+        }
         if (!create.onMeasuredTime()) {
             return query;
         }
@@ -398,6 +410,7 @@ final class QueryDrafts {
                     "the dropped query " + create.name().written() + " was on another clock, so these windows could not"
                             + " follow its own; use another name until its results expire");
         }
+        measured = Objects.requireNonNullElse(query.measured(), measured);
         if (previous != null && previous.clock() instanceof WindowClock.OfData && view.follows(Edition.FIFTH)) {
             measured = setApart(measured, registration);
         }
@@ -419,7 +432,7 @@ final class QueryDrafts {
     }
 
     /** Nobody is given an alarm's results that end by then, so it must take those windows for partial ones, which change nothing. */
-    private static QueryInfo judgingAfter(long end, QueryInfo alarm) {
+    static QueryInfo judgingAfter(long end, QueryInfo alarm) {
         RegisteredQuery registered = alarm.registration();
         WindowGrid grid = WindowGrid.of(registered.plan());
         long completeFrom = Math.max(registered.completeFrom(), grid.startOf(grid.lastEndAtOrBefore(end)) + 1);
@@ -430,6 +443,12 @@ final class QueryDrafts {
                 alarm.sizeMs(),
                 alarm.retentionMs(),
                 QueryInfo.NOT_DROPPED);
+    }
+
+    /** A cursor may still lead to one that has expired. */
+    private @Nullable QueryInfo lastLifeOf(Name name, @Nullable Standing existing) {
+        List<QueryInfo> lives = catalog.rememberedLives(name);
+        return existing != null ? existing.life().definition() : lives.isEmpty() ? null : lives.get(lives.size() - 1);
     }
 
     private RegisteredQuery register(Definition.OfQuery create, StreamInfo stream, ShardId shard, long completeFrom) {

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.sequencer;
 
+import dev.millrace.cluster.placement.SplitRule;
 import dev.millrace.cluster.view.ApplyPlan;
 import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Change;
@@ -54,6 +55,7 @@ final class Registry {
             List<Ownership> owners) {}
 
     private final ClusterView view;
+    private final TickKeeper keeper;
 
     /** Of the live streams. Never iterated, like the lanes. */
     private final Map<Integer, String> streamTexts = new HashMap<>();
@@ -72,7 +74,8 @@ final class Registry {
     /** When an APPLY or an instalment last changed anything. A plan from before then may rest on half of a request. */
     private long settledAt;
 
-    Registry(ClusterView view) {
+    Registry(ClusterView view, TickKeeper keeper) {
+        this.keeper = keeper;
         this.view = view;
         watermarks = new Watermarks(view);
     }
@@ -106,6 +109,7 @@ final class Registry {
             return new Outcome.Refused(refusal.code(), refusal.getMessage());
         }
         draft.steps().forEach(step -> enact(step.change(), step.text(), make));
+        draft.lastChanges().forEach(change -> enact(change, "", make));
         // Earlier ticks named no owners, and must be made again as they were.
         rights.consequences().forEach(view.follows(Edition.SEVENTH) ? make : view::apply);
         if ((isInstalment || draft.isOfApply()) && !draft.steps().isEmpty()) {
@@ -233,7 +237,7 @@ final class Registry {
         }
     }
 
-    /** Lets each understudy take over whose {@link Succession} is due, unless it has stopped. */
+    /** Lets each understudy take over whose {@link Succession} is due, unless it has stopped or is still being backfilled. */
     void finishMoves(long lastTime, Consumer<Change> make) {
         long time = view.time();
         for (QueryInfo understudy : List.copyOf(view.catalog().understudies())) {
@@ -241,7 +245,9 @@ final class Registry {
                     understudy.id(), id -> Succession.of(newestLife(understudy.name()), understudy));
             OptionalLong overshot =
                     view.follows(Edition.THIRD) ? succession.overshotEnd(lastTime, view) : OptionalLong.empty();
-            if ((overshot.isPresent() || succession.isDue(view)) && !isStopped(understudy.id())) {
+            if ((overshot.isPresent() || succession.isDue(view))
+                    && !isStopped(understudy.id())
+                    && view.backfills().of(understudy.shard()) == null) {
                 QueryInfo query = newestLife(understudy.name());
                 successions.remove(understudy.id());
                 make.accept(new Change.QueryHandedOver(query.id(), understudy.id(), time));
@@ -250,6 +256,10 @@ final class Registry {
                 enact(new Change.QueryDropped(query.id(), query.shard(), time), "", make);
             }
         }
+    }
+
+    TickKeeper keeper() {
+        return keeper;
     }
 
     Watermarks watermarks() {
@@ -345,6 +355,8 @@ final class Registry {
             if (!isStopped(dropped.queryId())) {
                 release(dropped.queryId());
             }
+        } else if (change instanceof Change.BackfillBegun begun) {
+            make.accept(SplitRule.seat(begun.backfill().shard(), view));
         } else if (change instanceof Change.StreamDropped dropped) {
             putStreamText(dropped.streamId(), "");
         } else if (change instanceof Change.StreamCreated created) {

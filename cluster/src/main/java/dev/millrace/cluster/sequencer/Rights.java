@@ -146,6 +146,12 @@ final class Rights {
         } else if (change instanceof Change.QueriesLimited limited) {
             caller.require(Role.ADMIN);
             newLimits.add(limited);
+        } else if (change instanceof Change.RetentionChanged set) {
+            // A shorter retention deletes records, as a DROP STREAM does.
+            if (set.streamId() < catalog.nextStreamId()
+                    && set.retentionMs() < catalog.stream(set.streamId()).retentionMs()) {
+                caller.require(Role.ADMIN);
+            }
         } else if (change instanceof Change.TeamChanged) {
             caller.require(Role.ADMIN);
         }

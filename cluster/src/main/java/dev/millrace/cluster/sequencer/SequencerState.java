@@ -69,8 +69,8 @@ public final class SequencerState {
     private final ProducerTable producers = new ProducerTable();
     private final RecentPoints points = new RecentPoints();
     private final Conditions conditions = new Conditions(points);
-    private final Registry registry = new Registry(view);
     private final TickKeeper keeper = new TickKeeper();
+    private final Registry registry = new Registry(view, keeper);
     private final Instalments instalments = new Instalments();
     private final Gathering gathering = new Gathering();
     private final AuditLog audit = new AuditLog();
@@ -389,6 +389,8 @@ public final class SequencerState {
             return view.sinks().move(move, this::make);
         } else if (submission instanceof Submission.FailSink failure) {
             view.sinks().fail(failure, this::make);
+        } else if (submission instanceof Submission.CutTableHistory cut) {
+            view.retentions().cutHistory(cut, this::make);
         } else if (submission instanceof Submission.Recall recall) {
             return judge.recall(recall, view.time());
         } else if (submission instanceof Submission.SyncedBatch) {
@@ -573,7 +575,9 @@ public final class SequencerState {
 
     private void cut(Decision.ShardsSaved saved) {
         // A fork that is newer than the decision still needs the log from its parent's checkpoints on.
-        long time = Math.min(saved.time(), view.shardMap().newbornsNeedLogFrom());
+        long time = Math.min(
+                Math.min(saved.time(), view.backfills().allowCutThrough()),
+                view.shardMap().newbornsNeedLogFrom(null));
         if (time > view.cut().time()) {
             make(keeper.cutAt(time, audit.filed().expire(view), view));
         }
@@ -598,6 +602,7 @@ public final class SequencerState {
                 // Until now only the voters have known the owners.
                 view.owners().toChanges().forEach(this::make);
             }
+            registry.watermarks().onNewRules(this::make);
         } else if (change instanceof Change.StreamsForgotten forgotten) {
             Arrays.stream(forgotten.streamIds())
                     .filter(id -> view.catalog().stream(id).schema().watermark() == null)

@@ -6,6 +6,7 @@ import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;
+import dev.millrace.cluster.view.Retentions;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.records.ErrorCode;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** The streams as they would be after a {@link Draft}'s statements so far. */
 final class StreamDrafts {
     private final Catalog catalog;
+    private final Retentions retentions;
     private final Registry registry;
     private final long time;
     private final Consumer<Step> steps;
@@ -40,6 +42,7 @@ final class StreamDrafts {
 
     StreamDrafts(ClusterView view, Registry registry, long time, Consumer<Step> steps) {
         catalog = view.catalog();
+        retentions = view.retentions();
         this.registry = registry;
         this.time = time;
         this.steps = steps;
@@ -73,6 +76,23 @@ final class StreamDrafts {
             String text = Objects.requireNonNull(find(alter.name())).text();
             touched.put(alter.name().key(), Optional.of(new Written<>(stream.withSchema(alter.after()), text)));
             steps.accept(new Step(new Change.StreamAltered(stream.id(), alter.after()), ""));
+        }
+        return stream;
+    }
+
+    StreamInfo setRetention(Statement.SetRetention set) {
+        StreamInfo stream = live(set.name(), set.line());
+        if (stream.schema().isDerived() || stream.schema().isTable()) {
+            throw Draft.refusal(
+                    ErrorCode.UNKNOWN_STREAM,
+                    set.line(),
+                    "no such stream: " + set.name().written());
+        }
+        if (set.retentionMs() != stream.retentionMs()) {
+            String text = Objects.requireNonNull(find(set.name())).text();
+            touched.put(set.name().key(), Optional.of(new Written<>(stream.withRetention(set.retentionMs()), text)));
+            long outlived = stream.id() < catalog.nextStreamId() ? retentions.outlivedThrough(stream.id()) : 0;
+            steps.accept(new Step(new Change.RetentionChanged(stream.id(), set.retentionMs(), outlived), ""));
         }
         return stream;
     }

@@ -39,7 +39,8 @@ final class TickKeeper {
 
     /** Ticks are needed to redo the windows after {@code savedTime}, to find the records within retention, and for the audit record. */
     Change.Cut cutAt(long savedTime, long auditFrom, ClusterView view) {
-        long neededFrom = Math.min(savedTime, auditFrom);
+        long neededFrom =
+                Math.min(Math.min(savedTime, auditFrom), view.backfills().needTicksFrom());
         for (StreamInfo stream : view.catalog().streams()) {
             neededFrom = Math.min(neededFrom, Math.max(stream.createdAt(), view.expiredThrough(stream.retentionMs())));
         }
@@ -48,6 +49,14 @@ final class TickKeeper {
             firstKeptTick = marks.remove().index();
         }
         return new Change.Cut(savedTime, firstKeptTick);
+    }
+
+    /** The index of a kept tick at or shortly before this time, or else of the first that is kept. */
+    long tickBy(long time, ClusterView view) {
+        return marks.stream()
+                .takeWhile(mark -> mark.time() <= time)
+                .mapToLong(Mark::index)
+                .reduce(view.cut().firstKeptTick(), Math::max);
     }
 
     Saved snapshot() {

@@ -2,6 +2,7 @@ package dev.millrace.cluster.sequencer;
 
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Footing;
 import dev.millrace.cluster.view.Measured;
 import dev.millrace.cluster.view.MissedRows;
 import dev.millrace.cluster.view.QueryInfo;
@@ -156,6 +157,7 @@ final class Watermarks {
             outdated.forEach(streamId -> renew(streamId, time, make));
             outdated.clear();
         }
+        Map<Integer, Footing> footings = footingsOf(restless);
         Map<Integer, Long> givenUp = sources.giveUpSilent(lastTime, time, id -> recovery.isStalled(id, time));
         for (Iterator<Integer> streamIds = restless.iterator(); streamIds.hasNext(); ) {
             int streamId = streamIds.next();
@@ -191,6 +193,30 @@ final class Watermarks {
         }
         ahead.forEach((streamId, runs) -> tellOfUnbelieved(streamId, runs, time, make));
         ahead.clear();
+        tellOfMoves(footings, make);
+    }
+
+    /** The view has had no word of the footings under earlier rules. */
+    void onNewRules(Consumer<Change> make) {
+        tellOfMoves(footingsOf(clocks.keySet()), make);
+    }
+
+    private Map<Integer, Footing> footingsOf(Set<Integer> streamIds) {
+        Map<Integer, Footing> footings = new TreeMap<>();
+        if (view.follows(Edition.SEVENTH)) {
+            streamIds.forEach(id -> footings.put(id, view.footingOf(id)));
+        }
+        return footings;
+    }
+
+    private void tellOfMoves(Map<Integer, Footing> earlier, Consumer<Change> make) {
+        earlier.forEach((streamId, before) -> {
+            long completeFrom = clockOf(streamId).completeFrom();
+            if (completeFrom != before.completeFrom()
+                    || !view.footingOf(streamId).equals(before)) {
+                make.accept(new Change.FootingMoved(streamId, before, completeFrom));
+            }
+        });
     }
 
     /** Marks outlast a stall, for the sake of its backlog. No request is held up meanwhile. */
@@ -268,11 +294,13 @@ final class Watermarks {
      */
     long completeFrom(StreamInfo stream, boolean replaces) {
         Watermark rule = Objects.requireNonNull(stream.schema().watermark());
-        if (!rule.followsData()) {
-            return view.time() + (replaces ? rule.maxAheadMs() : 0);
-        }
         DataClock clock = clocks.get(stream.id());
-        return clock == null ? 0 : clock.completeFrom();
+        return completeFrom(rule, view.time(), clock == null ? 0 : clock.completeFrom(), replaces);
+    }
+
+    /** The same for one that starts at any time, given the answer for a watermark that follows the data. */
+    static long completeFrom(Watermark rule, long startsAt, long byData, boolean replaces) {
+        return rule.followsData() ? byData : startsAt + (replaces ? rule.maxAheadMs() : 0);
     }
 
     /** Nobody is waited for on a dropped stream. */

@@ -20,7 +20,8 @@ final class CatchUp {
         caughtUp = shards.stream()
                 .filter(shard -> !shard.shard().isForked()
                         || (!caughtUp && (shard.savedThrough() > 0 || isEstablished(shard, view))))
-                .allMatch(shard -> shard.isCaughtUp(requiredCutTime) && (caughtUp || isLevel(shard)));
+                .allMatch(shard -> shard.isCaughtUp(Math.min(requiredCutTime, view.cutOf(shard.shard())))
+                        && (caughtUp || isLevel(shard)));
         return caughtUp;
     }
 

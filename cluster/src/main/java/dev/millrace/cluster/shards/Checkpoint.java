@@ -1,10 +1,11 @@
 package dev.millrace.cluster.shards;
 
+import dev.millrace.cluster.view.Backfill;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Fork;
 import dev.millrace.cluster.view.HeavyLane;
 import dev.millrace.cluster.view.NamedLosses;
 import dev.millrace.cluster.view.ShardId;
-import dev.millrace.engine.Lane;
 import dev.millrace.records.wire.Appended;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
@@ -58,9 +59,18 @@ record Checkpoint(
         return new Bytes[] {head.view(), state, full.slice(stateAt + 1, full.length() - stateAt - 1)};
     }
 
-    /** Where a shard of this lane starts from nothing. It holds no records, so no loss makes it void. */
-    static Checkpoint beginning(Lane lane, ClusterView view) {
-        HeavyLane heavy = view.heavyLane(lane);
+    /** Where the shard starts from nothing. It holds no records, so no loss makes it void. */
+    static Checkpoint beginning(ShardId shard, ClusterView view) {
+        Backfill backfill = view.backfills().of(shard);
+        Fork first = view.shardMap().firstAncestorOf(shard);
+        if (backfill != null && first != null) {
+            return new Checkpoint(
+                    first.edge(),
+                    backfill.firstTick(),
+                    Bytes.EMPTY,
+                    view.losses().latestAt());
+        }
+        HeavyLane heavy = view.heavyLane(shard.lane());
         return heavy == null
                 ? new Checkpoint(0, 1, Bytes.EMPTY)
                 : new Checkpoint(

@@ -69,7 +69,7 @@ final class CheckpointSaver {
         ClusterView view = ticks.view();
         if (!askingForLoaded
                 && checkpointedThrough > view.shardMap().floorOf(shard)
-                && checkpointedThrough >= view.cut().time()
+                && checkpointedThrough >= view.cutOf(shard)
                 && view.shardMap().mayRaiseFloor(shard, checkpointedThrough)) {
             askingForLoaded = true;
             ticks.submit(new Submission.RaiseFloor(shard, checkpointedThrough), outcome -> askingForLoaded = false);

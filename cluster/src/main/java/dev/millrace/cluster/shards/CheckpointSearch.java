@@ -150,8 +150,8 @@ final class CheckpointSearch {
 
     /** A lane that has only just opened has no state worth fetching, and a silent replica is slow to ask. */
     private boolean hasJustOpened() {
-        long openedAt = Checkpoint.beginning(shard.lane(), view).time();
-        return openedAt >= view.cut().time() && view.time() - openedAt < WORTH_A_JUMP_MS;
+        long openedAt = Checkpoint.beginning(shard, view).time();
+        return openedAt >= view.cutOf(shard) && view.time() - openedAt < WORTH_A_JUMP_MS;
     }
 
     private void search() {
@@ -165,9 +165,10 @@ final class CheckpointSearch {
             context.environment().loop().schedule(OWN_START_AFTER_MS, this::startOwnMeanwhile);
         }
         if (fork != null
+                && !fork.isBackfill()
                 && !isRunning()
-                && (own == null || own.time() < view.cut().time())
-                && fork.edge() >= view.cut().time()) {
+                && (own == null || own.time() < view.cutOf(shard))
+                && fork.edge() >= view.cutOf(shard)) {
             searchParent(fork);
         } else {
             searchOthers(true);
@@ -184,7 +185,7 @@ final class CheckpointSearch {
 
     private Situation situation() {
         return new Situation(
-                view.cut().time(),
+                view.cutOf(shard),
                 view.layoutVersion(),
                 fork == null ? null : view.shardMap().stageOf(fork));
     }
@@ -206,7 +207,7 @@ final class CheckpointSearch {
     private Checkpoint beginning() {
         Change.ShardRestarted restarted = view.losses().restartOf(shard);
         return restarted == null
-                ? Checkpoint.beginning(shard.lane(), view)
+                ? Checkpoint.beginning(shard, view)
                 : new Checkpoint(restarted.time(), restarted.tickIndex() + 1, Bytes.EMPTY, restarted.time());
     }
 
@@ -215,7 +216,7 @@ final class CheckpointSearch {
         List<Member> replicas = otherReplicas(born.parent());
         List<String> up =
                 replicas.stream().filter(Member::up).map(Member::address).toList();
-        context.transfer().searchParent(up, shard, born.parent(), view.cut().time(), born.edge(), outcome -> {
+        context.transfer().searchParent(up, shard, born.parent(), view.cutOf(shard), born.edge(), outcome -> {
             Checkpoint theirs =
                     outcome instanceof Transfers.Search.Found found ? Checkpoint.CODEC.decode(found.value()) : null;
             if (theirs != null && theirs.isSoundFor(born.parent(), view) && theirs.isSoundFor(shard, view)) {
@@ -231,9 +232,7 @@ final class CheckpointSearch {
         long have = run != null ? run.advancedTo() : own != null ? own.time() : 0;
         boolean wouldGiveUp = givingUp.isPrepared();
         long worthMs = wouldGiveUp ? 0 : worthAJumpMs();
-        long laterThan = have >= view.cut().time() && have > 0
-                ? have + worthMs
-                : Math.max(have, view.cut().time() - 1);
+        long laterThan = have >= view.cutOf(shard) && have > 0 ? have + worthMs : Math.max(have, view.cutOf(shard) - 1);
         List<Member> others = otherReplicas(shard);
         List<String> up =
                 others.stream().filter(Member::up).map(Member::address).toList();
@@ -285,8 +284,8 @@ final class CheckpointSearch {
         if (!loaded) {
             return;
         }
-        Checkpoint start = own != null && own.time() >= view.cut().time() ? own : beginning();
-        if (start.time() >= view.cut().time()) {
+        Checkpoint start = own != null && own.time() >= view.cutOf(shard) ? own : beginning();
+        if (start.time() >= view.cutOf(shard)) {
             whenViewReaches(start, () -> startFrom(start, false));
         } else if (nobodyHasOne) {
             reportLossIfStillSo();
@@ -318,10 +317,7 @@ final class CheckpointSearch {
 
     /** Until the log is cut past a lane's beginning, that takes no checkpoint. */
     private boolean couldCarryOnAlone() {
-        return Math.max(
-                        saver.savedThrough(),
-                        Checkpoint.beginning(shard.lane(), view).time())
-                >= view.cut().time();
+        return Math.max(saver.savedThrough(), Checkpoint.beginning(shard, view).time()) >= view.cutOf(shard);
     }
 
     /** The catalog must be as new as the checkpoint. */
@@ -340,7 +336,7 @@ final class CheckpointSearch {
         ShardRun run = host.run();
         if (closed
                 || context.dropped().holds(shard)
-                || start.time() < view.cut().time()
+                || start.time() < view.cutOf(shard)
                 || !start.isSoundFor(shard, view)
                 || (run != null && start.time() <= run.advancedTo())) {
             return;

@@ -153,7 +153,7 @@ final class DroppedWork {
     private List<ShardId> owing(QueryInfo query, Map<ShardId, Replica> replicas) {
         Change.QueryStopped stopped = view.catalog().stop(query.id());
         long end = stopped == null ? query.endsAt() : stopped.stop().at() - 1;
-        if (end <= view.cut().time() || (stopped != null && end <= query.startsAt())) {
+        if (end <= view.cutOf(query.shard()) || (stopped != null && end <= query.startsAt())) {
             return List.of();
         }
         return map.at(query, Stay.STILL_THERE).stream()

@@ -41,6 +41,9 @@ final class Inbox {
     /** A turn that brings nothing for this long goes to another fork. */
     private static final long LONGEST_IDLE_TURN_MS = 3000;
 
+    /** A backfill's turn allows for so many times what the last one brought, and is at most so many times as long. */
+    private static final int MARGIN = 4;
+
     private final ShardId shard;
     private final ClusterView view;
     private final MemoryAccount memory;
@@ -62,6 +65,12 @@ final class Inbox {
     private long turnThrough;
     private long turnUsedAt;
     private long awaitedTurnBytes;
+    /** The most that the last turn could have brought, and what has been merged since it began. */
+    private long turnMostBytes;
+
+    private long turnMergedBytes;
+    /** Of the most that they could. Only a backfill learns it, since turns that allow for the worst would take it days. */
+    private double expectedShare = 1;
 
     Inbox(ShardId shard, ClusterView view, MemoryAccount memory, ByteQuota pulls) {
         this.shard = shard;
@@ -119,6 +128,10 @@ final class Inbox {
     /** The turn lasts until the results are out, since all that it brought is in memory until then. */
     void onResultsThrough(long time) {
         if (time >= turnThrough) {
+            if (turn.isHeld() && turnMostBytes > 0 && view.backfills().of(shard) != null) {
+                expectedShare = Math.min(
+                        1, Math.max(expectedShare / MARGIN, (double) MARGIN * turnMergedBytes / turnMostBytes));
+            }
             turn.release();
         }
     }
@@ -191,7 +204,9 @@ final class Inbox {
     /** See {@link Epoch#drainAccepted}. The bytes are no longer charged here. */
     void drain(long end, long nextTickIndex, Consumer<Bytes> merge) {
         Epoch epoch = epoch(end);
+        long before = epoch.heldBytes();
         epoch.drainAccepted(nextTickIndex, merge);
+        turnMergedBytes += before - epoch.heldBytes();
         recount(end, epoch);
     }
 
@@ -266,6 +281,7 @@ final class Inbox {
         }
         awaitedTurnBytes = 0;
         turnUsedAt = view.time();
+        turnMergedBytes = 0;
         return turn.tryHold(planTurn(firstEnd));
     }
 
@@ -273,12 +289,16 @@ final class Inbox {
     private long planTurn(long firstEnd) {
         long bytes = 0;
         int epochs = 0;
+        turnMostBytes = 0;
+        expectedShare = view.backfills().of(shard) == null ? 1 : expectedShare;
         for (Map.Entry<Long, Epoch> epoch : epochsByEnd.tailMap(firstEnd, true).entrySet()) {
-            bytes += BatchRef.rowsIn(epoch.getValue().expected()) * BYTES_PER_ROW * queryCount;
+            long mostBytes = BatchRef.rowsIn(epoch.getValue().expected()) * BYTES_PER_ROW * queryCount;
+            bytes += (long) (expectedShare * mostBytes);
             if (epochs > 0 && (bytes > memory.pieceBytes() || epochs == MOST_EPOCHS_IN_TURN)) {
                 break;
             }
             epochs++;
+            turnMostBytes += mostBytes;
             turnThrough = epoch.getKey();
         }
         return Math.max(1, Math.min(bytes, memory.pieceBytes()));

@@ -113,7 +113,7 @@ final class Replica {
             return;
         }
         if (run != null
-                && run.advancedTo() < view.cut().time()
+                && run.advancedTo() < view.cutOf(shard)
                 && view.shardMap().isNewborn(shard)) {
             // It began from an old checkpoint of its parent, and no other replica need have a better one.
             search.forgetOwn();
@@ -129,7 +129,7 @@ final class Replica {
     }
 
     void chase(RerunRequests reruns) {
-        if (run != null && run.chase(reruns) && run.advancedTo() >= view.cut().time()) {
+        if (run != null && run.chase(reruns) && run.advancedTo() >= view.cutOf(shard)) {
             report(
                     "every copy of some records accepted after " + run.advancedTo() + " is gone",
                     "restore a backup, or run 'millrace accept-loss' to go on without them");
@@ -296,7 +296,7 @@ final class Replica {
 
     private void startFrom(Checkpoint start, boolean isParents) {
         if (!restoring.admits(start, isParents, run == null ? 0 : run.retainedBytes())) {
-            if (run == null || run.advancedTo() < view.cut().time()) {
+            if (run == null || run.advancedTo() < view.cutOf(shard)) {
                 restart();
             } else {
                 restoring.cancel();
@@ -316,8 +316,10 @@ final class Replica {
         run = started;
         context.dropped().onRun();
         copiesUnderWay = 1;
-        // A lane that has just opened cannot split until it has a checkpoint.
-        if (isParents || (shard.lane().opensOnDemand() && start.state().length() == 0)) {
+        // A backfill, or a lane that has just opened, cannot split until it has a checkpoint.
+        if (isParents
+                || ((shard.lane().opensOnDemand() || view.backfills().of(shard) != null)
+                        && start.state().length() == 0)) {
             started.checkpointStart();
         } else {
             if (saver.hasNone() && start.state().length() > 0) {
@@ -377,8 +379,7 @@ final class Replica {
                     "every copy of the windows of shard " + shard + " is gone",
                     "restore a backup, or run 'millrace accept-loss' to stop its queries and go on");
             if (view.losses().isAcceptedSince(view.cut())) {
-                context.ticks()
-                        .submit(new Submission.RestartShard(shard, view.cut().time()), outcome -> {});
+                context.ticks().submit(new Submission.RestartShard(shard, view.cutOf(shard)), outcome -> {});
             }
         }
     }

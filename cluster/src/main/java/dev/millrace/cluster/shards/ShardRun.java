@@ -413,7 +413,7 @@ final class ShardRun {
         boolean isAtEdge =
                 fork != null && startedAt < fork.needsLogFrom() && advancedTo < fork.edge() && fork.edge() <= time;
         // One that asked only as it stepped might never find a turn free, and would hold the log's cut.
-        boolean mustSave = isAtEdge || (fork != null && checkpoints.isOverdue(time) && maySaveAt(time));
+        boolean mustSave = isAtEdge || (fork != null && checkpoints.isOverdue(pacedAt(time)) && maySaveAt(time));
         if (mustSave && !host.admitCheckpoint(windows.retainedBytes())) {
             return false;
         }
@@ -422,11 +422,11 @@ final class ShardRun {
         long cutTime = ticks.view().cut().time();
         Long checkpointTickIndex = null;
         if (mustSave
-                || (checkpoints.isDue(time, cutTime)
+                || (checkpoints.isDue(pacedAt(time), cutTime)
                         && maySaveAt(time)
                         && host.admitCheckpoint(windows.retainedBytes()))) {
             Invariants.check(mergedThrough <= time, "a checkpoint has no record that is later than itself");
-            checkpoints.onTaken(time);
+            checkpoints.onTaken(pacedAt(time));
             checkpointTickIndex = reader.firstOpenTickIndex();
         }
         long from = advancedTo;
@@ -434,6 +434,12 @@ final class ShardRun {
         inbox.closeThrough(time);
         windows.advance(from, time, alarmGrowth(0), checkpointTickIndex);
         return true;
+    }
+
+    /** A backfill passes hours of the log in seconds, so it saves by the present time. */
+    private long pacedAt(long time) {
+        ClusterView view = ticks.view();
+        return view.backfills().isFarBehind(shard, time) ? view.time() : time;
     }
 
     private boolean maySaveAt(long time) {

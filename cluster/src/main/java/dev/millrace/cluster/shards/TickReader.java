@@ -3,6 +3,7 @@ package dev.millrace.cluster.shards;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.log.TickHistory;
 import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.Backfill;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Fork;
 import dev.millrace.cluster.view.QueryInfo;
@@ -19,9 +20,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,10 @@ final class TickReader {
     private final ExpectedTables tables;
     private final ShardMap map;
     private final @Nullable Fork fork;
+    /** Only in a backfill. */
+    private final @Nullable PastTicks past;
+
+    private final Set<Edition> editions;
     private final Runnable onHistoryRead;
     /** The times of the ticks that have been read and are later than {@code advancedTo}. */
     private final Deque<Long> openTickTimes = new ArrayDeque<>();
@@ -80,17 +87,23 @@ final class TickReader {
         awaitsSeal = shard.lane().hasWindows();
         nextTickIndex = start.nextTickIndex();
         readThrough = sealedThrough = advancedTo = start.time();
-        ticks.view().editions().forEach(windows::changeRulesAt);
+        Map<Edition, Long> editionStarts = ticks.view().editionsOf(shard);
+        editionStarts.forEach(windows::changeRulesAt);
+        editions = editionStarts.keySet();
+        Backfill backfill = ticks.view().backfills().of(shard);
+        past = backfill == null ? null : new PastTicks(shard, backfill, start.time(), ticks.view(), windows);
         for (StreamInfo stream : ticks.view().catalog().streams()) {
             ticks.view().spells(stream.id()).holds().all().stream()
                     .filter(hold -> hold.until() >= start.time())
                     .forEach(hold -> windows.hold(stream.id(), hold));
             ticks.view().spells(stream.id()).markedTimers().forEach(spell -> windows.markTimers(stream.id(), spell));
         }
-        for (QueryInfo query : map.queriesOf(shard)) {
+        for (QueryInfo query : map.queriesByStartOf(shard)) {
             if (query.registration().startsAt() <= start.time() && start.time() < namedUntil(query)) {
                 add(query, ticks.view().catalog().replacedRules().asOf(query.registration(), start.time()));
-                tables.add(query.registration(), start.nextTickIndex() - 1);
+                tables.add(
+                        query.registration(),
+                        Math.max(start.nextTickIndex() - 1, past == null ? 0 : past.createdByTick()));
             }
         }
         ticks.view().catalog().stops().stream()
@@ -184,8 +197,9 @@ final class TickReader {
     }
 
     private boolean hasTablesFor(Tick tick) {
+        startBackfilled(tick.time());
         for (Change change : tick.changes()) {
-            if (change instanceof Change.QueryCreated created && map.hasHad(shard, created.query())) {
+            if (change instanceof Change.QueryCreated created && startsHere(created.query(), tick)) {
                 tables.add(created.query().registration(), tick.index());
             }
         }
@@ -193,9 +207,32 @@ final class TickReader {
         return !awaitsTable;
     }
 
+    private boolean startsHere(QueryInfo query, Tick creation) {
+        return map.hasHad(shard, query) && query.registration().startsAt() == creation.time();
+    }
+
+    private void startBackfilled(long through) {
+        if (past != null) {
+            long createdByTick = past.createdByTick();
+            past.startThrough(through, query -> {
+                add(query, query.registration());
+                departures.check(query.id());
+                tables.add(query.registration(), createdByTick);
+            });
+        }
+    }
+
     private void read(Tick tick) {
+        if (past != null) {
+            past.markEarlierStalls(tick, tick.time() <= readThrough);
+            if (tick.time() <= readThrough) {
+                nextTickIndex++;
+                return;
+            }
+        }
         for (int position = 0; position < tick.batches().size(); position++) {
-            TickBatch batch = tick.batches().get(position);
+            TickBatch logged = tick.batches().get(position);
+            TickBatch batch = past == null ? logged : past.asLogged(logged, tick);
             if (map.needs(shard, batch)) {
                 inbox.expect(new BatchRef(tick.index(), position, tick.acceptedAt(), batch));
             }
@@ -203,7 +240,7 @@ final class TickReader {
         List<Long> ended = new ArrayList<>(0);
         long sealed = tick.time();
         for (Change change : tick.changes()) {
-            if (change instanceof Change.QueryCreated created && map.hasHad(shard, created.query())) {
+            if (change instanceof Change.QueryCreated created && startsHere(created.query(), tick)) {
                 add(created.query(), created.query().registration());
                 departures.check(created.query().id());
             } else if (change instanceof Change.ShardSplit split
@@ -219,7 +256,7 @@ final class TickReader {
                     twinEnds.add(dropped.endsAt());
                 }
                 ended.add(dropped.queryId());
-            } else if (change instanceof Change.NewRules changed) {
+            } else if (change instanceof Change.NewRules changed && editions.contains(changed.edition())) {
                 windows.changeRulesAt(changed.edition(), changed.time());
             } else if (change instanceof Change.QueryStopped stop && isOurs(stop.queryId(), stop.shard())) {
                 windows.stop(stop);
@@ -243,7 +280,8 @@ final class TickReader {
             } else if (change instanceof Change.Unsealed unsealed) {
                 sealed = unsealed.sealedThrough();
             } else if (change instanceof Change.TailLost lost) {
-                inbox.expectNothingFor(new Gap(lost.since(), tick.time()));
+                Gap missing = new Gap(lost.since(), tick.time());
+                inbox.expectNothingFor(past == null ? missing : past.fromFirstStart(missing));
             } else if (change instanceof Change.WatermarkHeld held) {
                 windows.hold(held.streamId(), held.hold());
             } else if (change instanceof Change.WindowsMarked marked) {

@@ -24,14 +24,16 @@ public record ClusterStatus(
         List<NodeStatus> nodes,
         List<ShardStatus> shards,
         List<HeavyQuery> heavyQueries,
+
         List<QueryFaults> arithmeticFaults,
         List<StoppedQuery> stoppedQueries,
         List<Rejected> rejectedRows,
+        List<BackfillProgress> backfills,
         List<String> problems,
         LeftOut leftOut) {
 
     /** How many further entries each list of queries would have, if it had no limit. */
-    public record LeftOut(int heavyQueries, int arithmeticFaults, int stoppedQueries) {}
+    public record LeftOut(int heavyQueries, int arithmeticFaults, int stoppedQueries, int backfills) {}
 
     /**
      * One node of the cluster.
@@ -82,6 +84,14 @@ public record ClusterStatus(
 
     /** A stream of rejected rows, and how many it has taken since it was created. */
     public record Rejected(String stream, long count) {}
+
+    /**
+     * A query that is still working through the past.
+     *
+     * @param through it has read the records that were accepted before this
+     * @param percent of the time from its start until now
+     */
+    public record BackfillProgress(String query, String shard, long startsAt, long through, int percent) {}
 
     public record QueryFaults(String query, long count) {}
 }

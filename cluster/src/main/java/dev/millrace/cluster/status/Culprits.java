@@ -32,7 +32,7 @@ final class Culprits {
     /** The costliest first. */
     List<ClusterStatus.HeavyQuery> heavyQueries() {
         return view.shards().stream()
-                .filter(ShardId::isForked)
+                .filter(shard -> shard.isForked() && !isBackfilling(shard))
                 .flatMap(shard -> describeQueries(shard).stream())
                 .sorted(Comparator.comparingLong(ClusterStatus.HeavyQuery::cost).reversed())
                 .toList();
@@ -49,7 +49,7 @@ final class Culprits {
         }
         for (ShardId shard : view.shards()) {
             long lagMs = lagMs(shard);
-            if (lagMs > (shard.isForked() ? BEHIND_MS : HOLDING_BACK_MS)) {
+            if (lagMs > (shard.isForked() ? BEHIND_MS : HOLDING_BACK_MS) && !isBackfilling(shard)) {
                 String names = describeQueries(shard).stream()
                         .sorted(Comparator.comparingLong(ClusterStatus.HeavyQuery::cost)
                                 .reversed())
@@ -74,6 +74,11 @@ final class Culprits {
                                 + ". If their logs say that memory or disk is short, give the nodes more. Or drop any of those queries that is"
                                 + " live, and then run 'millrace accept-loss' to go on without their last windows, which may have been delivered.")
                 .toList();
+    }
+
+    /** It is meant to be behind, and is listed by itself. */
+    private boolean isBackfilling(ShardId shard) {
+        return view.backfills().of(shard) != null;
     }
 
     private static String namesOf(Stream<QueryInfo> queries) {

@@ -41,7 +41,7 @@ final class ForkCopies {
                 .toList();
         List<NodeReport.ShardProgress> standings = reports.of(shard, working);
         return standings.stream()
-                .filter(progress -> progress.isCaughtUp(view.cut().time() - SAVES_WITHIN_MS))
+                .filter(progress -> progress.isCaughtUp(view.cutOf(shard) - SAVES_WITHIN_MS))
                 .count();
     }
 }

@@ -111,6 +111,7 @@ public final class StatusService {
         problems.addAll(UnreadyNodes.problems(view, control.reports()));
         addIf(nodesReady && !settled, "The cluster is not ready while shards or votes move between nodes.", problems);
         List<ClusterStatus.HeavyQuery> heavy = culprits.heavyQueries();
+        List<ClusterStatus.BackfillProgress> backfills = BackfillingQueries.list(view, control.reports());
         List<ClusterStatus.QueryFaults> faults = arithmeticFaults();
         List<ClusterStatus.StoppedQuery> stopped = StoppedQueries.list(view.catalog());
         return new ClusterStatus(
@@ -127,8 +128,9 @@ public final class StatusService {
                 listed(faults),
                 listed(stopped),
                 listed(RejectedStreams.list(view)),
+                listed(backfills),
                 problems,
-                new ClusterStatus.LeftOut(leftOut(heavy), leftOut(faults), leftOut(stopped)));
+                new ClusterStatus.LeftOut(leftOut(heavy), leftOut(faults), leftOut(stopped), leftOut(backfills)));
     }
 
     private static <T> List<T> listed(List<T> all) {

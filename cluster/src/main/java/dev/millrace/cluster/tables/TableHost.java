@@ -11,6 +11,7 @@ import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.Piece;
 import dev.millrace.cluster.storage.SealedFile;
 import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.Backfill;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.TableInfo;
@@ -27,6 +28,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** This node's tables. It must hear each tick before the parts that read them do. Every method is called on the loop. */
@@ -124,14 +126,25 @@ public final class TableHost implements Ticks.Listener, TableSource {
 
     @Override
     public @Nullable Tables joinedTo(BatchRef batch) {
+        return joinedTo(
+                batch,
+                info -> info.createdByTick() < batch.tickIndex()
+                        && info.joinedBy().contains(batch.batch().streamId()));
+    }
+
+    @Override
+    public @Nullable Tables joinedTo(BatchRef batch, Backfill backfill) {
+        return joinedTo(batch, info -> backfill.tableIds().contains(info.id()));
+    }
+
+    private @Nullable Tables joinedTo(BatchRef batch, Predicate<TableInfo> isJoined) {
         if (view.catalog().tables().isEmpty()) {
             return Tables.NONE;
         }
         Map<String, Table> byName = new HashMap<>();
         boolean lacksRows = false;
         for (TableInfo info : view.catalog().tables()) {
-            if (info.createdByTick() < batch.tickIndex()
-                    && info.joinedBy().contains(batch.batch().streamId())) {
+            if (isJoined.test(info)) {
                 Table table = asOf(info.id(), batch.tickIndex() - 1, batch.acceptedAt());
                 if (table == null) {
                     return null;

@@ -16,7 +16,6 @@ import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.TableInfo;
 import dev.millrace.cluster.view.Tick;
-import dev.millrace.engine.table.JoinTimes;
 import dev.millrace.engine.table.Table;
 import dev.millrace.engine.table.TableChange;
 import dev.millrace.engine.table.TableSizes;
@@ -63,6 +62,7 @@ final class TableReplica {
     private final ClusterView view;
     private final StreamInfo stream;
     private final TableSaver saver;
+    private final TableHistory history;
     private final WorkQueue writer;
     private final long rowBytes;
     private final Position beginning;
@@ -95,6 +95,7 @@ final class TableReplica {
         table = Table.empty(stream.schema());
         through = beginning = new Position(info.createdByTick() - 1, stream.createdAt() - 1);
         saver = new TableSaver(node.environment(), info.id(), through.time());
+        history = new TableHistory(node.ticks(), stream);
         writer = node.environment().newCpuQueue();
         movedAtMs = nowMs();
         rowBytes = TableSizes.rowBytes(stream.schema());
@@ -273,8 +274,8 @@ final class TableReplica {
                 step.add(tick);
             }
         }
-        long horizon = Math.min(view.cut().time(), through.time()) - (isJoinedToResults() ? JoinTimes.MOST_LAG_MS : 0);
-        boolean frees = table.wouldShrinkFrom(horizon) || (isPressed() && table.couldShrinkFrom(horizon));
+        long horizon = history.horizonOf(table, through.time(), isPressed());
+        boolean frees = history.frees(table, horizon, isPressed());
         if (step.isEmpty() && !frees && !isBrokenOff) {
             moveTo(step.through());
             return;
@@ -333,13 +334,6 @@ final class TableReplica {
             moveTo(loaded.through());
             resume();
         });
-    }
-
-    private boolean isJoinedToResults() {
-        TableInfo info = view.catalog().table(stream.id());
-        return info != null
-                && info.joinedBy().stream()
-                        .anyMatch(id -> view.catalog().stream(id).schema().isDerived());
     }
 
     private static Table applied(Table before, List<TableChange> changes) {

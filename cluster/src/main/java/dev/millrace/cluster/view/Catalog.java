@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -325,6 +326,15 @@ public final class Catalog {
         streamsByKey.put(stream.name().key(), stream);
     }
 
+    /** In a snapshot, it may be of a stream that has been dropped since. */
+    void alter(Change.RetentionChanged change) {
+        StreamInfo stream = streams.get(change.streamId()).withRetention(change.retentionMs());
+        streams.put(stream.id(), stream);
+        if (isLive(stream)) {
+            streamsByKey.put(stream.name().key(), stream);
+        }
+    }
+
     void dropStream(int id) {
         String key = streams.get(id).name().key();
         streamsByKey.remove(key);
@@ -461,8 +471,8 @@ public final class Catalog {
                 expired.all().stream().mapToLong(QueryInfo::id).toArray());
     }
 
-    void forgetTablesDroppedBy(long time) {
-        tables.values().removeIf(table -> table.droppedAt() <= time);
+    void forgetTablesDroppedBy(IntToLongFunction cutOfTable) {
+        tables.values().removeIf(table -> table.droppedAt() <= cutOfTable.applyAsLong(table.id()));
     }
 
     /** A registration that moved stays as long as its heir, so that a reader can learn what was deleted. */

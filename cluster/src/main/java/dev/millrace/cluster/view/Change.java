@@ -92,7 +92,13 @@ public sealed interface Change
                 Change.SinkFailed,
                 Change.OwnerChanged,
                 Change.TeamChanged,
-                Change.QueriesLimited {
+                Change.QueriesLimited,
+                Change.RetentionChanged,
+                Change.TableHistoryCut,
+                Change.FootingMoved,
+                Change.BackfillBegun,
+                Change.BackfillSaved,
+                Change.BackfillEnded {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -357,4 +363,22 @@ public sealed interface Change
     record SinkMoved(Name sink, Sink.Progress progress) implements Change {}
 
     record SinkFailed(Name sink, long time, String cause) implements Change {}
+
+    /** The records in the ticks through {@code expiredThrough} had outlived an earlier retention, and stay expired. */
+    record RetentionChanged(int streamId, long retentionMs, long expiredThrough) implements Change {}
+
+    /** Nodes may forget what the table held before this time. */
+    record TableHistoryCut(int tableId, long time) implements Change {}
+
+    /** This tick has changed the stream's {@link Footing}. Its other changes say what the rest of that has become. */
+    record FootingMoved(int streamId, Footing before, long completeFrom) implements Change {}
+
+    /** It follows the creation of its queries and of its fork, in the same tick. */
+    record BackfillBegun(Backfill backfill) implements Change {}
+
+    /** What {@link Cut} says of all other shards, for those of the backfill that began in this one. */
+    record BackfillSaved(ShardId shard, long time) implements Change {}
+
+    /** Its shards are ordinary forks from now on. */
+    record BackfillEnded(ShardId shard) implements Change {}
 }

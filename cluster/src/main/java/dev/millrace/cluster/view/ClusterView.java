@@ -39,7 +39,7 @@ public final class ClusterView {
 
     private final LogPart log = new LogPart();
     private final PacePart pace = new PacePart();
-    private final LossPart losses = new LossPart();
+    private final LossPart losses = new LossPart(this);
     private final MemberPart members = new MemberPart(this);
     private final DefinitionPart definitions = new DefinitionPart(this);
     private final ShardPart shards = new ShardPart(this);
@@ -48,13 +48,27 @@ public final class ClusterView {
     private final ReducerPlans reducers = new ReducerPlans(this);
     private final Sinks sinks = new Sinks(this);
     private final Owners owners = new Owners();
+    private final Retentions retentions = new Retentions(this);
+    private final Backfills backfills = new Backfills(this);
 
     /**
      * Changes are applied, and snapshots are written, in this order. So a part may read those before it, and a snapshot's accepted
      * loss does not touch the tables that were dropped since.
      */
-    private final List<ViewPart> parts =
-            List.of(log, pace, losses, members, definitions, shards, times, shortfalls, reducers, sinks, owners);
+    private final List<ViewPart> parts = List.of(
+            log,
+            backfills,
+            pace,
+            losses,
+            members,
+            definitions,
+            shards,
+            times,
+            shortfalls,
+            reducers,
+            sinks,
+            owners,
+            retentions);
 
     private final Cases<Change> changes = Cases.of(Change.class, cases -> {
         LAYOUT.forEach(kind -> cases.on(kind, change -> onLayoutChanged()));
@@ -123,6 +137,14 @@ public final class ClusterView {
         return owners;
     }
 
+    public Retentions retentions() {
+        return retentions;
+    }
+
+    public Backfills backfills() {
+        return backfills;
+    }
+
     public Tokens tokens() {
         return definitions.tokens;
     }
@@ -134,6 +156,11 @@ public final class ClusterView {
     /** For a stream whose watermark follows its data. */
     public WatermarkTrail watermarks(int streamId) {
         return Objects.requireNonNullElseGet(times.trails.get(streamId), WatermarkTrail::new);
+    }
+
+    /** As of this tick. Only the log knows the earlier ones, by {@link Change.FootingMoved}. */
+    public Footing footingOf(int streamId) {
+        return times.footingOf(streamId);
     }
 
     public Spells spells(int streamId) {
@@ -253,6 +280,12 @@ public final class ClusterView {
         return log.cut;
     }
 
+    /** The time of the cut for one shard, which is earlier in a {@link Backfill}. Its replicas can go on from any checkpoint as new. */
+    public long cutOf(ShardId shard) {
+        Backfill backfill = backfills.of(shard);
+        return backfill == null ? log.cut.time() : Math.min(log.cut.time(), backfill.savedThrough());
+    }
+
     /** Whether the shards are so far behind that there is no credit. */
     public boolean isOverloaded() {
         return pace.shardsLateMs >= OVERLOADED_MS;
@@ -316,6 +349,18 @@ public final class ClusterView {
         return all;
     }
 
+    /** The same for one shard. A backfill may start before its cluster did, and today's rules hold there too. */
+    public Map<Edition, Long> editionsOf(ShardId shard) {
+        Map<Edition, Long> all = editions();
+        Fork first = shards.map.firstAncestorOf(shard);
+        if (first != null && first.isBackfill()) {
+            all.values()
+                    .removeIf(begunAt ->
+                            begunAt <= catalog().stream(first.streamId()).createdAt());
+        }
+        return all;
+    }
+
     /** Rises whenever members, replicas, voters or the set of shards change, so that what is derived from them can be cached. */
     public long layoutVersion() {
         return layoutVersion;
@@ -358,6 +403,7 @@ public final class ClusterView {
         nextOffsets.remove(streamId);
         times.forget(streamId);
         shortfalls.forget(streamId);
+        retentions.forget(streamId);
     }
 
     public Snapshot snapshot() {

@@ -30,7 +30,9 @@ public sealed interface Definition
                 Definition.OfSinkOrder,
                 Definition.OfPiece,
                 Definition.OfOwnership,
-                Definition.OfPlan {
+                Definition.OfPlan,
+                Definition.OfRetention,
+                Definition.OfBackfill {
     static int checksumOf(Schema schema) {
         return Codec.of(Schema.class).encode(schema).checksum();
     }
@@ -117,4 +119,13 @@ public sealed interface Definition
             return index == count - 1;
         }
     }
+
+    record OfRetention(Statement.SetRetention statement) implements Definition {}
+
+    /**
+     * Comes just before a query that starts in the past, and has no result of its own.
+     *
+     * @param streamId the stream whose footing at that time this is, or -1 if the sender knew of none by its name
+     */
+    record OfBackfill(long startsAt, int streamId, Footing footing) implements Definition {}
 }

@@ -71,7 +71,7 @@ final class DefinitionPart implements ViewPart {
         changes.on(Change.Cut.class, cut -> {
             forgetBefore(cut);
             purges.forgetOthers(catalog);
-            catalog.replacedRules().forgetBefore(cut.time(), catalog);
+            catalog.replacedRules().forgetBefore(view.backfills().earliestCut(), catalog);
         });
         changes.on(Change.StreamsForgotten.class, forgotten -> {
             for (int id : forgotten.streamIds()) {
@@ -95,7 +95,7 @@ final class DefinitionPart implements ViewPart {
 
     /** In the log of release 0.1.0 it is the cut that expires queries, and no change names them. */
     void forgetBefore(Change.Cut cut) {
-        catalog.forgetTablesDroppedBy(cut.time());
+        catalog.forgetTablesDroppedBy(view.backfills()::cutOfStream);
         if (!view.follows(Edition.SECOND)) {
             catalog.expire(catalog.dueToExpireBy(cut.time(), query -> false, Integer.MAX_VALUE));
         }

@@ -15,6 +15,7 @@ import java.util.Arrays;
 public record Fork(
         ShardId shard, ShardId parent, int streamId, long[] queryIds, KeyRange keys, long edge, long splitAt) {
     private static final long LOG_KEPT_BEFORE_EDGE_MS = 30_000;
+    private static final int NO_PARENT = -1;
 
     /** Stored by position, so new ones go last. */
     public enum Stage {
@@ -26,6 +27,15 @@ public record Fork(
         RETIRED,
         /** Comes before retiring. Its queries have all left, and their results are on two disks, so its replicas only keep those. */
         FINISHED
+    }
+
+    /** The shard of a {@link Backfill}. It has no parent, and starts from nothing at an edge in the past. */
+    public static Fork ofBackfill(ShardId shard, int streamId, long[] queryIds, long edge, long createdAt) {
+        return new Fork(shard, new ShardId(shard.lane(), NO_PARENT), streamId, queryIds, KeyRange.ALL, edge, createdAt);
+    }
+
+    public boolean isBackfill() {
+        return parent.partition() == NO_PARENT;
     }
 
     public boolean has(long queryId) {

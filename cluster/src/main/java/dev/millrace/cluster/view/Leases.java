@@ -93,10 +93,7 @@ public final class Leases {
 
     /** 0 for a shard that came from no split. */
     private long leftFoundingShardAt(ShardId shard) {
-        long leftAt = 0;
-        for (Fork fork = map.fork(shard); fork != null; fork = map.fork(fork.parent())) {
-            leftAt = fork.splitAt();
-        }
-        return leftAt;
+        Fork first = map.firstAncestorOf(shard);
+        return first == null || first.isBackfill() ? 0 : first.splitAt();
     }
 }

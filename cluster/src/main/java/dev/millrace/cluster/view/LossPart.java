@@ -4,8 +4,13 @@ import java.util.List;
 
 /** The losses that the log has gone on without. */
 final class LossPart implements ViewPart {
+    private final ClusterView view;
     NamedLosses named = new NamedLosses();
     long acceptedThrough;
+
+    LossPart(ClusterView view) {
+        this.view = view;
+    }
 
     @Override
     public void declare(Cases<Change> changes) {
@@ -14,7 +19,9 @@ final class LossPart implements ViewPart {
         changes.on(Change.ShardRestarted.class, restarted -> named.add(restarted));
         changes.on(Change.LossNamed.class, loss -> named.add(loss));
         changes.on(Change.LossToldFrom.class, told -> named.add(told));
-        changes.on(Change.Cut.class, cut -> named.forgetBatchesNamedBy(cut.time()));
+        changes.on(
+                Change.Cut.class,
+                cut -> named.forgetBatchesNamedBy(view.backfills().earliestCut()));
         changes.ignore(Change.WindowsLost.class);
         changes.ignore(Change.TailLost.class);
     }

@@ -32,6 +32,10 @@ public final class MissedRows {
                 .anyMatch(known -> known.first <= stamps.first && stamps.last <= known.last);
     }
 
+    List<Stretch> unbelievedIn(int streamId) {
+        return unbelieved.getOrDefault(streamId, List.of());
+    }
+
     public List<Stretch> of(QueryInfo query) {
         return byQuery.getOrDefault(query.id(), List.of());
     }
@@ -95,7 +99,11 @@ public final class MissedRows {
     }
 
     private List<Stretch> from(long stamp, int streamId) {
-        List<Stretch> all = unbelieved.getOrDefault(streamId, List.of());
+        return from(stamp, unbelievedIn(streamId));
+    }
+
+    /** Those that reach the stamp. */
+    public static List<Stretch> from(long stamp, List<Stretch> all) {
         return all.isEmpty() || all.get(0).last >= stamp
                 ? all
                 : all.stream().filter(stretch -> stretch.last >= stamp).toList();

@@ -120,6 +120,12 @@ public record QueryInfo(
                 measured);
     }
 
+    /** For a backfill under a name that another query had until this time. Its first windows are whole all the same. */
+    public QueryInfo shownFrom(long time) {
+        return new QueryInfo(
+                name, registration, columnNames, sizeMs, retentionMs, time, time, endsAt, ending, measured);
+    }
+
     public QueryInfo onMeasuredTime(Measured where) {
         return new QueryInfo(
                 name, registration, columnNames, sizeMs, retentionMs, startsAt, givesAfter, endsAt, ending, where);
@@ -153,7 +159,7 @@ public record QueryInfo(
 
     /** A window that starts before this is partial. */
     public long completeFrom() {
-        return measured == null ? startsAt : registration.completeFrom();
+        return measured == null ? Math.min(startsAt, registration.completeFrom()) : registration.completeFrom();
     }
 
     /** Whether it is on measured time, so that it may leave rows out. */

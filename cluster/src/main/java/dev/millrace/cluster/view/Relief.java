@@ -31,6 +31,9 @@ public enum Relief {
             frees = isLive(drop.statement().name(), view);
         } else if (statement instanceof Definition.OfStreamDrop drop) {
             frees = view.catalog().stream(drop.statement().name()) != null;
+        } else if (statement instanceof Definition.OfRetention set) {
+            StreamInfo stream = view.catalog().stream(set.statement().name());
+            frees = stream != null && set.statement().retentionMs() < stream.retentionMs();
         } else if (statement instanceof Definition.OfPurge purge) {
             frees = view.catalog().lives(purge.statement().name()).stream()
                     .anyMatch(life ->

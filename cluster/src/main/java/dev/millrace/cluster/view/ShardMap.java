@@ -105,6 +105,15 @@ public final class ShardMap {
         return forks.get(shard.partition());
     }
 
+    /** The fork that the shard descends from and that came from no other, which may be its own. Null for a founding shard. */
+    public @Nullable Fork firstAncestorOf(ShardId shard) {
+        Fork first = null;
+        for (Fork fork = fork(shard); fork != null; fork = fork(fork.parent())) {
+            first = fork;
+        }
+        return first;
+    }
+
     public Fork.Stage stageOf(Fork fork) {
         return stages.getOrDefault(fork.shard().partition(), Fork.Stage.RETIRED);
     }
@@ -190,7 +199,7 @@ public final class ShardMap {
     public boolean hasCheckpoints(ShardId shard) {
         Fork fork = fork(shard);
         return (fork == null || stageOf(fork) == Fork.Stage.ESTABLISHED)
-                && floorOf(shard) >= Math.max(1, view.cut().time());
+                && floorOf(shard) >= Math.max(1, view.cutOf(shard));
     }
 
     public boolean isNewborn(ShardId shard) {
@@ -219,10 +228,11 @@ public final class ShardMap {
         return last;
     }
 
-    /** How far the newborn forks let the log be cut. */
-    public long newbornsNeedLogFrom() {
+    /** How far the newborn forks of a backfill, or else those of none, let their cut go. */
+    public long newbornsNeedLogFrom(@Nullable Backfill backfill) {
         return forks().stream()
-                .filter(fork -> stageOf(fork) == Fork.Stage.NEWBORN)
+                .filter(fork -> stageOf(fork) == Fork.Stage.NEWBORN
+                        && Objects.equals(view.backfills().of(fork.shard()), backfill))
                 .mapToLong(Fork::needsLogFrom)
                 .reduce(Long.MAX_VALUE, Math::min);
     }
@@ -233,7 +243,7 @@ public final class ShardMap {
                 .noneMatch(child -> stageOf(child) == Fork.Stage.NEWBORN && child.edge() < time);
     }
 
-    /** The query's whole history, in order of place and then of key. The first stay is in its founding shard. */
+    /** The query's whole history, in order of place and then of key. The first stay is in the shard that its registration names. */
     public List<Stay> stays(QueryInfo query) {
         return unsortedStays(query)
                 .sorted(Comparator.comparingLong(Stay::after).thenComparing(BY_KEY))
@@ -279,6 +289,13 @@ public final class ShardMap {
                         .filter(Objects::nonNull)
                         .filter(query -> !catalog.hasExpired(query));
         return queries.toList();
+    }
+
+    /** The same in the order in which an engine must be given them. Only in a backfill is that another. */
+    public List<QueryInfo> queriesByStartOf(ShardId shard) {
+        return queriesOf(shard).stream()
+                .sorted(Comparator.comparingLong(query -> query.registration().startsAt()))
+                .toList();
     }
 
     /**
@@ -429,12 +446,12 @@ public final class ShardMap {
         Stay first =
                 new Stay(query.shard(), KeyRange.ALL, 0, edges.getOrDefault(query.shard(), Stay.STILL_THERE), false);
         return Stream.concat(
-                Stream.of(first),
+                fork(query.shard()) == null ? Stream.of(first) : Stream.empty(),
                 all.stream()
                         .map(fork -> new Stay(
                                 fork.shard(),
                                 fork.keys(),
-                                fork.edge(),
+                                fork.isBackfill() ? 0 : fork.edge(),
                                 edges.getOrDefault(fork.shard(), Stay.STILL_THERE),
                                 stageOf(fork) == Fork.Stage.RETIRED)));
     }

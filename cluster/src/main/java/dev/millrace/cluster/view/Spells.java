@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The spells in which the cluster held up one stream's rows: where they stopped its clock, and how far they are marked. */
 public final class Spells {
     /**
-     * Shards need each hold since the cut. Older ones only turn a slow subscriber's place into progress, which may err
+     * Shards need each hold since the cut. Older ones serve backfills, and turn a slow subscriber's place into progress, which may err
      * towards reading more.
      */
     private static final int KEPT_HOLDS = 256;
@@ -35,6 +35,14 @@ public final class Spells {
     /** The stretches of {@link Change.WindowsMarked} and {@link Change.TimersMarked}. */
     public List<Holds.Hold> markedTimers() {
         return Stream.concat(marks.all().stream(), timerMarks.all().stream()).toList();
+    }
+
+    /** Earlier spells may have been joined, so a backfill could not tell them apart. */
+    public long exactFrom() {
+        return Stream.of(holds.all(), marks.all(), timerMarks.all())
+                .filter(all -> all.size() >= KEPT_HOLDS)
+                .mapToLong(all -> all.get(0).until())
+                .reduce(0, Math::max);
     }
 
     public long timersMarkedBefore() {
@@ -98,12 +106,12 @@ public final class Spells {
 
     void apply(Change.WindowsMarked marked, long cutTime) {
         marks.add(marked.spell());
-        marks.forgetBefore(cutTime);
+        marks.joinOldest(cutTime, KEPT_HOLDS);
     }
 
     void apply(Change.TimersMarked marked, long cutTime) {
         timerMarks.add(marked.spell());
-        timerMarks.forgetBefore(cutTime);
+        timerMarks.joinOldest(cutTime, KEPT_HOLDS);
     }
 
     List<Change> toChanges(int streamId) {

@@ -17,6 +17,10 @@ public record StreamInfo(int id, Name name, Schema schema, long createdAt, long 
         return new StreamInfo(id, name, newSchema, createdAt, retentionMs, priority);
     }
 
+    public StreamInfo withRetention(long ms) {
+        return new StreamInfo(id, name, schema, createdAt, ms, priority);
+    }
+
     /** For a stream that has a watermark. */
     public OnTime onTimeIn(ClusterView view) {
         Watermark rule = Objects.requireNonNull(schema.watermark());

@@ -37,7 +37,8 @@ public sealed interface Submission
                 Submission.RenewLease,
                 Submission.MoveSink,
                 Submission.FailSink,
-                Submission.FinalizeUpgrade {
+                Submission.FinalizeUpgrade,
+                Submission.CutTableHistory {
     /** Changes nothing. Its receipt is a tick that was committed after it was made. */
     record Barrier() implements Submission {}
 
@@ -218,4 +219,7 @@ public sealed interface Submission
 
     /** An attempt at the sink has failed. It is ignored if the sink has moved, or passed to another node. */
     record FailSink(Name sink, long movedAt, int turn, String cause) implements Submission {}
+
+    /** A node would free the rows of a table that had been replaced by this time. A backfill may need them for longer. */
+    record CutTableHistory(int tableId, long time) implements Submission {}
 }

@@ -30,6 +30,14 @@ public record TickBatch(
         this(id, streamId, holders, firstOffset, rowCount, skipped, laneMask, 0);
     }
 
+    /** As it would have been logged if the lane had had a query on its stream. */
+    public TickBatch alsoFor(Lane lane) {
+        return rowCount == 0 || concerns(lane)
+                ? this
+                : new TickBatch(
+                        id, streamId, holders, firstOffset, rowCount, skipped, laneMask | bitOf(lane), watermark);
+    }
+
     public boolean concerns(Lane lane) {
         return (laneMask & bitOf(lane)) != 0;
     }

@@ -13,6 +13,7 @@ final class TimePart implements ViewPart {
 
     final Map<Integer, WatermarkTrail> trails = new TreeMap<>();
     final Map<Integer, Spells> spells = new TreeMap<>();
+    private final Map<Integer, Long> completeFroms = new TreeMap<>();
     MissedRows missedRows = new MissedRows();
 
     @Nullable
@@ -37,19 +38,22 @@ final class TimePart implements ViewPart {
         changes.on(Change.Unsealed.class, latest -> unsealed = latest);
         changes.on(Change.TimeSkipped.class, skipped -> noteDistortion(skipped.gap()));
         changes.on(Change.TimeBent.class, bent -> noteDistortion(bent.span()));
+        changes.on(Change.FootingMoved.class, moved -> completeFroms.put(moved.streamId(), moved.completeFrom()));
         declareSpells(changes);
     }
 
     private void declareSpells(Cases<Change> changes) {
         changes.on(
                 Change.WatermarkHeld.class,
-                held -> spellsOf(held.streamId()).apply(held, view.cut().time()));
+                held -> spellsOf(held.streamId()).apply(held, view.backfills().earliestCut()));
         changes.on(
                 Change.WindowsMarked.class,
-                marked -> spellsOf(marked.streamId()).apply(marked, view.cut().time()));
+                marked -> spellsOf(marked.streamId())
+                        .apply(marked, view.backfills().earliestCut()));
         changes.on(
                 Change.TimersMarked.class,
-                marked -> spellsOf(marked.streamId()).apply(marked, view.cut().time()));
+                marked -> spellsOf(marked.streamId())
+                        .apply(marked, view.backfills().earliestCut()));
         changes.on(
                 Change.RowsDelayed.class,
                 delayed -> spellsOf(delayed.streamId()).apply(delayed));
@@ -75,7 +79,15 @@ final class TimePart implements ViewPart {
         return unsealed != null && unsealed.time() == view.time() ? unsealed.sealedThrough() : view.time();
     }
 
+    Footing footingOf(int streamId) {
+        return new Footing(
+                view.watermarks(streamId).at(view.time()),
+                completeFroms.getOrDefault(streamId, 0L),
+                missedRows.unbelievedIn(streamId));
+    }
+
     void forget(int streamId) {
+        completeFroms.remove(streamId);
         trails.remove(streamId);
         spells.remove(streamId);
     }
@@ -91,12 +103,14 @@ final class TimePart implements ViewPart {
         trails.forEach((streamId, trail) -> changes.addAll(trail.toChanges(streamId)));
         spells.forEach((streamId, past) -> changes.addAll(past.toChanges(streamId)));
         changes.addAll(missedRows.toChanges());
+        completeFroms.forEach((streamId, from) -> changes.add(new Change.FootingMoved(streamId, Footing.NONE, from)));
     }
 
     @Override
     public void clear() {
         trails.clear();
         spells.clear();
+        completeFroms.clear();
         missedRows = new MissedRows();
         lastDistortion = null;
         unsealed = null;

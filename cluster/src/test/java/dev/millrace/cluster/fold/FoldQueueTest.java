@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.view.Backfill;
 import dev.millrace.cluster.view.BatchId;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.TickBatch;
@@ -12,6 +13,7 @@ import dev.millrace.records.wire.Bytes;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class FoldQueueTest {
@@ -32,6 +34,11 @@ class FoldQueueTest {
             },
             new ClusterView(),
             new TableSource() {
+                @Override
+                public @Nullable Tables joinedTo(BatchRef batch, Backfill backfill) {
+                    return joinedTo(batch);
+                }
+
                 @Override
                 public Tables joinedTo(BatchRef batch) {
                     return Tables.NONE;

@@ -117,7 +117,7 @@ class PlacementControllerTest {
         review();
         map.forks().forEach(fork -> report(fork.shard(), 2500, List.of()));
         review();
-        assertThat(map.newbornsNeedLogFrom()).isEqualTo(Long.MAX_VALUE);
+        assertThat(map.newbornsNeedLogFrom(null)).isEqualTo(Long.MAX_VALUE);
         assertThat(rejoins).isEmpty();
         map.forks().forEach(fork -> report(fork.shard(), 3000, List.of()));
         review();

@@ -56,13 +56,13 @@ final class LossMarks {
         long acceptedAt = accepted.from();
         inner.markWindows(new Gap(Long.MIN_VALUE, accepted.to() + rule.maxAheadMs()));
         if (rules.appliesToRecord(Edition.FIFTH, accepted.to())) {
-            note(new LastLoss(lastLoss.streamId, acceptedAt, lastLoss.othersBefore));
+            note(new LastLoss(lastLoss.streamId, accepted.to() - 1, lastLoss.othersBefore));
         }
         // Release 0.2.0 told only of the start of a long loss.
         long lastAcceptedAt = rules.appliesToRecord(Edition.THIRD, accepted.to()) ? accepted.to() - 1 : acceptedAt;
         boolean joins = lastAcceptedAt > acceptedAt && !rule.followsData();
         tell(
-                acceptedAt,
+                accepted.to() - 1,
                 watermark,
                 joins ? rule.behind(lastAcceptedAt) : watermark,
                 lastAcceptedAt + rule.maxAheadMs());

@@ -142,6 +142,11 @@ public final class Table {
                 && endAt(time) - rowCountAt(time) > Math.max(LEAST_GARBAGE, versions.ends()[versions.newest()] / 3);
     }
 
+    /** How many changes it tells apart between its horizon and this time. */
+    public int changesBefore(long time) {
+        return time > horizon ? versionAt(time) - versionAt(horizon) : 0;
+    }
+
     /** Whether it holds any row that only earlier instants need. */
     public boolean couldShrinkFrom(long time) {
         return time > horizon && endAt(time) > rowCountAt(time);

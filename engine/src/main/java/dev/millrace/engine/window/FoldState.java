@@ -17,7 +17,7 @@ abstract class FoldState {
 
     final FoldIdentity identity;
 
-    /** In order of id. */
+    /** In order of start, and then of id. */
     final List<StandingQuery> queries = new ArrayList<>(1);
 
     /** The list's size, which is two cache misses away. */

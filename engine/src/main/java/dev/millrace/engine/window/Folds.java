@@ -75,7 +75,11 @@ final class Folds {
             projections.release(query.projection);
         }
         List<StandingQuery> sharers = query.fold.queries;
-        sharers.remove(Collections.binarySearch(sharers, query, Comparator.comparingLong(sharer -> sharer.id)));
+        sharers.remove(Collections.binarySearch(
+                sharers,
+                query,
+                Comparator.<StandingQuery>comparingLong(sharer -> sharer.startsAt)
+                        .thenComparingLong(sharer -> sharer.id)));
         query.fold.queryCount--;
         query.fold.onQueriesChanged();
         if (sharers.isEmpty()) {

@@ -161,10 +161,12 @@ public final class Shard {
         }
         markWindows(accepted);
         for (StandingQuery query : queries.values()) {
-            if (query.fold.identity.example().streamId() == streamId && query.startsAt <= accepted.from()) {
+            if (query.fold.identity.example().streamId() == streamId && query.startsAt < accepted.to()) {
                 if (accepted.to() - accepted.from() > 1
                         && results.rules.appliesToRecord(Edition.THIRD, accepted.to())) {
-                    results.losses.addJoining(query, accepted.from(), accepted.to() - 1, accepted.to() - 1);
+                    // Only a backfill starts inside a loss.
+                    results.losses.addJoining(
+                            query, Math.max(accepted.from(), query.startsAt), accepted.to() - 1, accepted.to() - 1);
                 } else {
                     results.losses.addAsOne(query, accepted);
                 }

@@ -221,8 +221,9 @@ final class FakeNode implements Session, Gate {
                 List.of(),
                 List.of(),
                 List.of(),
+                List.of(),
                 List.of("p"),
-                new ClusterStatus.LeftOut(0, 0, 0)));
+                new ClusterStatus.LeftOut(0, 0, 0, 0)));
     }
 
     @Override

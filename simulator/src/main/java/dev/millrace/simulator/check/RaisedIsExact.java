@@ -32,7 +32,10 @@ final class RaisedIsExact implements Promise {
                     told.size() == expected.size() && expected.containsAll(told),
                     () -> name + " had raised " + expected + " as of " + raised.asOf() + ", not " + told);
             checkHandling(history, reference.results(name), raised, told);
-            requireFresh(this, history, raised, read.askedAt());
+            // In a read of all alarms, one that is being backfilled gives what it has so far, and marks it.
+            if (!(raised.keys().gap() && history.shardEvents.wasBackfilling(raised.query(), read.askedAt()))) {
+                requireFresh(this, history, raised, read.askedAt());
+            }
         }
     }
 

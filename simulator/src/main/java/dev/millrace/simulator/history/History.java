@@ -44,7 +44,7 @@ public final class History {
     public record Refusal(String node, Asked asked, MillraceException error, long heardAt) {}
 
     /** Two replies to the same statement. */
-    public record Repeat(String sql, StatementResult first, StatementResult again) {}
+    public record Repeat(String sql, List<StatementResult> first, List<StatementResult> again) {}
 
     /** A span in which nothing was wrong but that this node went down and came back. */
     public record LoneFault(String node, long from, long to) {

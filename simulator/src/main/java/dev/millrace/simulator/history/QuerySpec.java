@@ -62,6 +62,15 @@ public record QuerySpec(
                 + (window.leastCount() > 1 ? " HAVING COUNT(*) >= " + window.leastCount() : "") + window.extras().tail;
     }
 
+    /** For one with the default retention. */
+    public String sqlWithBackfill(long ms) {
+        return sql().replaceFirst(name, name + " WITH (backfill = '" + ms + " ms')");
+    }
+
+    public boolean readsTable() {
+        return join != JoinSpec.NONE || (alarm != null && alarm.expectsTable());
+    }
+
     public QuerySpec with(AlarmSpec rule) {
         return new QuerySpec(name, stream, filter, join, window, rule, retentionMs);
     }

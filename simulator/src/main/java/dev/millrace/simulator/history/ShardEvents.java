@@ -4,6 +4,7 @@ import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Fork;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.ShardId;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -22,18 +23,32 @@ public final class ShardEvents {
         SLICES_OF_PATTERNS,
         FORKS_MOVED,
         REJOINS,
-        STOPS
+        STOPS,
+        BACKFILLS,
+        BACKFILLS_BEFORE_THE_CUT,
+        BACKFILLS_ENDED
     }
 
     private final Map<Kind, Long> counts = new EnumMap<>(Kind.class);
     private final Map<Long, QueryInfo> queries = new HashMap<>();
+    private final Map<ShardId, Long> backfillEnds = new HashMap<>();
+    private long cutTime;
 
     /** Takes every change of the log, in order. */
-    public void take(Change change) {
+    public void take(Change change, long time) {
         if (change instanceof Change.QueryCreated created) {
             queries.put(created.query().id(), created.query());
         } else if (change instanceof Change.ShardSplit split) {
             take(split.child());
+        } else if (change instanceof Change.Cut cut) {
+            cutTime = cut.time();
+        } else if (change instanceof Change.BackfillBegun begun) {
+            backfillEnds.put(begun.backfill().shard(), Long.MAX_VALUE);
+            countIf(true, Kind.BACKFILLS);
+            countIf(begun.backfill().savedThrough() < cutTime, Kind.BACKFILLS_BEFORE_THE_CUT);
+        } else if (change instanceof Change.BackfillEnded ended) {
+            backfillEnds.put(ended.shard(), time);
+            countIf(true, Kind.BACKFILLS_ENDED);
         } else if (change instanceof Change.ReplicasChanged changed) {
             countIf(
                     changed.partition() >= ClusterView.PARTITIONS
@@ -52,6 +67,10 @@ public final class ShardEvents {
         } else {
             countIf(change instanceof Change.QueryStopped, Kind.STOPS);
         }
+    }
+
+    public boolean wasBackfilling(QueryInfo query, long time) {
+        return time <= backfillEnds.getOrDefault(query.shard(), 0L);
     }
 
     public Map<Kind, Long> counts() {

@@ -82,7 +82,7 @@ final class AlarmWatcher {
         }
         lastTickTime = tick.time();
         for (Change change : tick.changes()) {
-            history.shardEvents.take(change);
+            history.shardEvents.take(change, tick.time());
             history.alarmOrders.take(change);
             history.revisions.take(change);
             if (change instanceof Change.ShardSplit split) {

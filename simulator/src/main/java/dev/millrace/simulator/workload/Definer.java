@@ -1,6 +1,7 @@
 package dev.millrace.simulator.workload;
 
 import dev.millrace.cluster.view.StatementResult;
+import dev.millrace.records.ErrorCode;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.simulator.fleet.Dice;
 import dev.millrace.simulator.fleet.Fleet;
@@ -13,6 +14,7 @@ import dev.millrace.simulator.history.TableWrite;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -44,21 +46,35 @@ final class Definer {
     /** It has no number, since a repeat of its text is safe. */
     void createStreams(List<StreamSpec> streams, boolean withTable, Runnable then) {
         String sql = streams.stream().map(StreamSpec::sql).collect(Collectors.joining(";\n"));
-        send(withTable ? sql + ";\n" + TableWrite.CREATE : sql, null, new ArrayList<>(), reply -> then.run());
+        send(withTable ? sql + ";\n" + TableWrite.CREATE : sql, null, false, new ArrayList<>(), reply -> then.run());
     }
 
     void create(QuerySpec spec, Runnable then) {
         define(spec.name(), spec.sql(), reply -> {
-            Life life = new Life(
-                    spec,
-                    Objects.requireNonNull(reply.startsAt()),
-                    fleet.world().wallMs(),
-                    Life.NOT_DROPPED);
-            history.lives
-                    .computeIfAbsent(spec.name(), name -> new ArrayList<>())
-                    .add(life);
+            addLife(spec, reply);
             then.run();
         });
+    }
+
+    /** All of them or, if the past of one is gone, none. */
+    void createInPast(Map<QuerySpec, Long> backfillsMs, Consumer<String> onEach) {
+        List<QuerySpec> specs = List.copyOf(backfillsMs.keySet());
+        String sql = backfillsMs.entrySet().stream()
+                .map(each -> each.getKey().sqlWithBackfill(each.getValue()))
+                .collect(Collectors.joining(";\n"));
+        boolean mayBeGone = specs.stream().anyMatch(spec -> spec.stream().expires() || spec.readsTable());
+        defineAll(specs.get(0).name(), sql, mayBeGone, replies -> {
+            for (int index = 0; index < replies.size(); index++) {
+                addLife(specs.get(index), replies.get(index));
+                onEach.accept(specs.get(index).name());
+            }
+        });
+    }
+
+    private void addLife(QuerySpec spec, StatementResult reply) {
+        Life life = new Life(
+                spec, Objects.requireNonNull(reply.startsAt()), fleet.world().wallMs(), Life.NOT_DROPPED);
+        history.lives.computeIfAbsent(spec.name(), name -> new ArrayList<>()).add(life);
     }
 
     void drop(String name) {
@@ -69,8 +85,13 @@ final class Definer {
     }
 
     void define(String name, String sql, Consumer<StatementResult> then) {
+        defineAll(name, sql, false, replies -> then.accept(replies.get(0)));
+    }
+
+    /** With {@code mayBeGone}, a refusal for a past that is gone counts as a reply with no results. */
+    private void defineAll(String name, String sql, boolean mayBeGone, Consumer<List<StatementResult>> then) {
         busyNames.add(name);
-        send(sql, new ProducerNumber("sql-" + name, statements++), new ArrayList<>(), reply -> {
+        send(sql, new ProducerNumber("sql-" + name, statements++), mayBeGone, new ArrayList<>(), reply -> {
             busyNames.remove(name);
             fleet.note(sql + " gave " + reply);
             then.accept(reply);
@@ -80,31 +101,34 @@ final class Definer {
     private void send(
             String sql,
             @Nullable ProducerNumber number,
-            List<StatementResult> replies,
-            Consumer<StatementResult> then) {
+            boolean mayBeGone,
+            List<List<StatementResult>> replies,
+            Consumer<List<StatementResult>> then) {
         Host host = fleet.anyHost();
         Runnable again = new Once(() -> {
             if (replies.isEmpty()) {
-                send(sql, number, replies, then);
+                send(sql, number, mayBeGone, replies, then);
             }
         });
         fleet.world().after(dice.anyScale(20, 2000), again);
-        fleet.call(
-                "sql",
-                host,
-                node -> node.sql(sql, number),
-                results -> {
-                    replies.add(results.get(0));
-                    if (replies.size() == 1) {
-                        then.accept(results.get(0));
-                    } else {
-                        history.repeats.add(new History.Repeat(sql, replies.get(0), results.get(0)));
-                    }
-                },
-                error -> history.noteFailure(
+        Consumer<List<StatementResult>> onReply = results -> {
+            replies.add(results);
+            if (replies.size() == 1) {
+                then.accept(results);
+            } else {
+                history.repeats.add(new History.Repeat(sql, replies.get(0), results));
+            }
+        };
+        fleet.call("sql", host, node -> node.sql(sql, number), onReply, error -> {
+            if (mayBeGone && error != null && error.code() == ErrorCode.PAST_RETENTION) {
+                onReply.accept(List.of());
+            } else {
+                history.noteFailure(
                         host.address(),
                         new History.Asked.Sql(sql, number != null),
                         error,
-                        fleet.world().wallMs()));
+                        fleet.world().wallMs());
+            }
+        });
     }
 }

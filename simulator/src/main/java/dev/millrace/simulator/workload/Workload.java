@@ -20,6 +20,9 @@ public final class Workload {
     /** Only seeds from this on draw sinks and alarms ON RAISED, so that the earlier ones stay the runs that they were chosen for. */
     public static final long FIRST_WIDER_SEED = 1_000_000;
 
+    /** Only seeds from this on, and before the next, draw backfills and changes of retention. */
+    public static final long FIRST_BACKFILL_SEED = 3_000_000;
+
     /** Only seeds from this on, and before the next, draw patterns. */
     public static final long FIRST_PATTERN_SEED = 4_000_000;
 
@@ -208,6 +211,11 @@ public final class Workload {
             repeat(dice.anyScale(1000, 8000), () -> changingQueries, counter::addOne);
             sinks.troubleReceiversWhile(() -> changingQueries);
             repeat(dice.anyScale(300, 4000), () -> changingQueries, () -> sinks.changeOne(lastingNames));
+        }
+        if (world.seed() >= FIRST_BACKFILL_SEED && world.seed() < FIRST_PATTERN_SEED) {
+            Backfiller backfiller = new Backfiller(dice, history, definer, queries, this::onNewName);
+            repeat(dice.anyScale(2000, 15_000), () -> changingQueries, backfiller::createSome);
+            repeat(dice.anyScale(1000, 20_000), () -> changingQueries, backfiller::changeRetention);
         }
         if (world.seed() >= FIRST_PATTERN_SEED && world.seed() < FIRST_REVISING_SEED) {
             repeat(dice.anyScale(300, 4000), () -> changingQueries, () -> patterns.addSome(hasTable));

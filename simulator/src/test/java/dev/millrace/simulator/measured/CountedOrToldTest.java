@@ -143,7 +143,7 @@ final class CountedOrToldTest {
         holds = new HoldLog(fleet);
         TickWatcher.start(fleet, tick -> {
             changes.addAll(tick.changes());
-            tick.changes().forEach(shardEvents::take);
+            tick.changes().forEach(change -> shardEvents.take(change, tick.time()));
         });
         AtomicBoolean ready = new AtomicBoolean();
         operator.whenReady(() -> ready.set(true));

@@ -17,6 +17,7 @@ import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.measured.SerialRun.Query;
 import dev.millrace.simulator.measured.SerialRun.Result;
 import dev.millrace.simulator.measured.SerialRun.Windows;
+import dev.millrace.simulator.workload.Workload;
 import dev.millrace.simulator.world.World;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Both kinds of watermark under the simulator's faults, against a serial run. {@code -DmeasuredSeeds=500} runs more. */
 final class MeasuredSimulationTest {
@@ -60,6 +62,14 @@ final class MeasuredSimulationTest {
     @MethodSource("seeds")
     void equalsASerialRun(long seed) {
         run(seed, Shape::draw);
+    }
+
+    @ParameterizedTest
+    @Execution(ExecutionMode.CONCURRENT)
+    @ValueSource(longs = {3_000_001, 3_000_002, 3_000_003})
+    void equalsASerialRunFromStartsInThePast(long seed) {
+        run(seed, Shape::draw);
+        assertThat(lives).containsKey("past" + (NAMES + 2));
     }
 
     @Test
@@ -133,6 +143,13 @@ final class MeasuredSimulationTest {
                 change("q" + dice.between(0, NAMES - 1));
             }
         });
+        if (world.seed() >= Workload.FIRST_BACKFILL_SEED) {
+            world.every(2_200, () -> {
+                if (!stopped && !defining) {
+                    backfill("past" + feedsByQuery.size(), dice.oneOf(feeds));
+                }
+            });
+        }
         for (int i = 0; i < 4; i++) {
             List<String> names = dice.someOf(List.copyOf(lives.keySet()), 0.3);
             world.after(dice.between(0, 10_000), () -> watchers.add(new Watcher(fleet, names, dice.chance(0.5))));
@@ -198,6 +215,18 @@ final class MeasuredSimulationTest {
             define("DROP QUERY " + name, result -> past.set(past.size() - 1, last.endingAt(result.endsAt())));
             return;
         }
+        create(name, "", past::add);
+    }
+
+    private void backfill(String name, Feed feed) {
+        feedsByQuery.put(name, feed);
+        create(name, " WITH (backfill = '" + dice.between(1, 30_000) + " ms')", query -> {
+            lives.put(name, List.of(query));
+            watchers.add(new Watcher(fleet, List.of(name), false));
+        });
+    }
+
+    private void create(String name, String options, Consumer<Query> then) {
         long slideMs = List.of("q0", "q1").contains(name) ? 0 : dice.oneOf(List.of(130L, 400L, 1000L));
         long sizeMs = slideMs * dice.between(1, 4) + dice.oneOf(List.of(0, 0, 100, -100));
         long offsetMs = dice.oneOf(List.of(0, 100));
@@ -209,8 +238,8 @@ final class MeasuredSimulationTest {
                                 + " WHERE k >= %d GROUP BY window_end, k")
                         .formatted(stream, slideMs, sizeMs, offsetMs, leastKey);
         define(
-                "CREATE QUERY " + name + " AS " + select,
-                result -> past.add(new Query(
+                "CREATE QUERY " + name + options + " AS " + select,
+                result -> then.accept(new Query(
                         leastKey, new Windows(slideMs, sizeMs, offsetMs, null), result.startsAt(), Long.MAX_VALUE)));
     }
 

@@ -176,6 +176,6 @@ final class SmallWrongValuesTest {
 
         ClusterStatus status = desk.status();
         assertThat(status.arithmeticFaults()).hasSize(100);
-        assertThat(status.leftOut()).isEqualTo(new ClusterStatus.LeftOut(0, 1, 0));
+        assertThat(status.leftOut()).isEqualTo(new ClusterStatus.LeftOut(0, 1, 0, 0));
     }
 }

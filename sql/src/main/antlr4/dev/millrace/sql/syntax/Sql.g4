@@ -14,6 +14,7 @@ statement
     | (ACKNOWLEDGE | CLEAR) ALARM name (WHERE where=condition)? EOF       # handleAlarm
     | SHELVE ALARM name (WHERE where=condition)? hold EOF                 # handleAlarm
     | ALTER STREAM name ADD COLUMN? column (',' ADD COLUMN? column)* EOF  # alterStream
+    | ALTER STREAM name SET '(' setting (',' setting)* ')' EOF            # setRetention
     | CREATE TABLE ifAbsent? table=name '(' tableColumn (',' tableColumn)*
       (',' PRIMARY KEY '(' key+=name (',' key+=name)* ')' (NOT ENFORCED)?)? ')' settings? EOF # createTable
     | CREATE (OR REPLACE)? SINK ifAbsent? sink=name FROM query=name settings EOF # createSink

@@ -79,7 +79,8 @@ final class Layers {
                     replaces,
                     origin.derived(),
                     name.isInternal() ? null : flavours.stream().allMatch(Flavour.PLAIN::equals) ? List.of() : flavours,
-                    origin.columns().absentColumns());
+                    origin.columns().absentColumns(),
+                    0);
         }
     }
 

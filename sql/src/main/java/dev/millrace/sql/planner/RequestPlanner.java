@@ -51,6 +51,7 @@ public final class RequestPlanner {
     private final Set<String> droppedKeys = new HashSet<>();
     private final PlanBudget budget = new PlanBudget();
     private boolean hasCascaded;
+    private boolean hasBackfill;
     private int streamsCreated;
     private int queriesCreated;
     private int queriesDropped;
@@ -114,6 +115,9 @@ public final class RequestPlanner {
         } else if (statement instanceof AlterStreamContext alter) {
             checkCount(++streamsChanged, Limits.STREAMS, "changes to streams", alter.start);
             return alterStream(alter);
+        } else if (statement instanceof SqlParser.SetRetentionContext set) {
+            checkCount(++streamsChanged, Limits.STREAMS, "changes to streams", set.start);
+            return StreamChanges.setRetention(set, streams.columnsOf(set.name()));
         } else if (statement instanceof DropStreamContext drop) {
             checkCount(++streamsChanged, Limits.STREAMS, "changes to streams", drop.start);
             return dropStream(drop);
@@ -225,13 +229,28 @@ public final class RequestPlanner {
             List<SettingsContext> settings,
             boolean replaces,
             Function<Layers, Layers.Planned> body) {
-        long retentionMs = new Settings(settings, List.of(Settings.RETENTION)).retentionMs();
+        Settings options = new Settings(settings, List.of(Settings.RETENTION, Settings.BACKFILL));
+        long retentionMs = options.retentionMs();
+        hasBackfill |= options.backfillMs() > 0 && (replaces || resultsOf(name) == null);
+        if (hasBackfill) {
+            checkCount(
+                    queriesCreated,
+                    Limits.QUERIES_BESIDE_BACKFILL,
+                    "queries in a request with a backfill",
+                    statement.start);
+        }
         budget.startStatement();
         Statement.CreateQuery query;
         try {
             query = body.apply(new Layers(
                             streams, name, this::resultsOf, retentionMs, cohortOf(name, statement, replaces), budget))
-                    .as(name, statement.start.getLine(), text, retentionMs, replaces);
+                    .as(name, statement.start.getLine(), text, retentionMs, replaces)
+                    .backfilling(options.backfillMs());
+            if (query.derived() != null) {
+                options.refuse(
+                        Settings.BACKFILL,
+                        "needs a query that reads a stream in one step, and this one reads the results of another query or step");
+            }
         } catch (MillraceException fault) {
             if (fault.code() != ErrorCode.BAD_SQL || existingQueries.apply(name) == null || resultsOf(name) == null) {
                 throw fault;

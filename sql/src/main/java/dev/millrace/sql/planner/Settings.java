@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The options in a statement's {@code WITH (...)}. */
 final class Settings {
     static final String RETENTION = "retention";
+    static final String BACKFILL = "backfill";
     static final String UNKNOWN_FIELDS = "unknown_fields";
 
     static final String PRIORITY = "priority";
@@ -27,19 +28,27 @@ final class Settings {
     private final Map<String, SettingContext> byKey = new HashMap<>();
 
     Settings(List<SettingsContext> clauses, List<String> allowed) {
-        for (SettingsContext clause : clauses) {
-            for (SettingContext setting : clause.setting()) {
-                String key = setting.quotedKey != null
-                        ? Tokens.unquote(setting.quotedKey)
-                        : Tokens.name(setting.name()).key();
-                if (!allowed.contains(key)) {
-                    throw SqlErrors.bad(
-                            setting.start,
-                            "unknown option " + SqlErrors.quote(key) + "; the options here are " + allowed);
-                }
-                if (byKey.put(key, setting) != null) {
-                    throw SqlErrors.bad(setting.start, key + " is given twice");
-                }
+        clauses.forEach(clause -> add(clause.setting(), allowed));
+    }
+
+    /** Those of a {@code SET (...)}. */
+    static Settings of(List<SettingContext> settings, List<String> allowed) {
+        Settings all = new Settings(List.of(), allowed);
+        all.add(settings, allowed);
+        return all;
+    }
+
+    private void add(List<SettingContext> settings, List<String> allowed) {
+        for (SettingContext setting : settings) {
+            String key = setting.quotedKey != null
+                    ? Tokens.unquote(setting.quotedKey)
+                    : Tokens.name(setting.name()).key();
+            if (!allowed.contains(key)) {
+                throw SqlErrors.bad(
+                        setting.start, "unknown option " + SqlErrors.quote(key) + "; the options here are " + allowed);
+            }
+            if (byKey.put(key, setting) != null) {
+                throw SqlErrors.bad(setting.start, key + " is given twice");
             }
         }
     }
@@ -77,10 +86,21 @@ final class Settings {
     }
 
     long retentionMs() {
-        return lengthMs(RETENTION, Limits.DEFAULT_RETENTION_MS);
+        // A long backfill's first windows must not expire before anyone could read them.
+        return lengthMs(
+                RETENTION, Math.max(Limits.DEFAULT_RETENTION_MS, backfillMs() + Limits.DEFAULT_RETENTION_MS / 2));
+    }
+
+    /** 0 if there is none. */
+    long backfillMs() {
+        return lengthMs(BACKFILL, 0, Limits.MAX_BACKFILL_MS);
     }
 
     long lengthMs(String key, long defaultMs) {
+        return lengthMs(key, defaultMs, Limits.MAX_RETENTION_MS);
+    }
+
+    private long lengthMs(String key, long defaultMs, long mostMs) {
         SettingContext setting = byKey.get(key);
         if (setting == null) {
             return defaultMs;
@@ -91,9 +111,8 @@ final class Settings {
         if (millis <= 0) {
             throw SqlErrors.bad(setting.start, key + " must be above zero");
         }
-        if (millis > Limits.MAX_RETENTION_MS) {
-            throw SqlErrors.pastLimit(
-                    setting.start, TimeUnit.MILLISECONDS.toDays(Limits.MAX_RETENTION_MS), "days of " + key);
+        if (millis > mostMs) {
+            throw SqlErrors.pastLimit(setting.start, TimeUnit.MILLISECONDS.toDays(mostMs), "days of " + key);
         }
         return millis;
     }

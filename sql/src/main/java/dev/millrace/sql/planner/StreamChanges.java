@@ -6,9 +6,11 @@ import dev.millrace.records.Limits;
 import dev.millrace.records.Schema;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.syntax.SqlErrors;
+import dev.millrace.sql.syntax.SqlParser;
 import dev.millrace.sql.syntax.SqlParser.AlterStreamContext;
 import dev.millrace.sql.syntax.SqlParser.ColumnContext;
 import dev.millrace.sql.syntax.Tokens;
+import java.util.List;
 
 /** Plans ALTER STREAM. */
 final class StreamChanges {
@@ -35,5 +37,15 @@ final class StreamChanges {
             }
         }
         return new Statement.AlterStream(Tokens.name(alter.name()), alter.start.getLine(), before, schema);
+    }
+
+    static Statement.SetRetention setRetention(SqlParser.SetRetentionContext set, StreamColumns stream) {
+        if (stream.areOfLateRows()) {
+            throw SqlErrors.bad(
+                    set.name().start, "late rows are kept as long as the rest of their stream, so alter that");
+        }
+        long retentionMs =
+                Settings.of(set.setting(), List.of(Settings.RETENTION)).retentionMs();
+        return new Statement.SetRetention(Tokens.name(set.name()), set.start.getLine(), retentionMs);
     }
 }
