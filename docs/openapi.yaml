@@ -662,6 +662,10 @@ components:
         left_out:
           type: object
           description: "Those four lists have at most 100 entries each. Under each one's name, how many more there are"
+        backups:
+          type: array
+          items: {type: object}
+          description: "For each run of the backup command that the leader remembers: whether it is a `standby`, the time `as_of` which its archive is whole, and the `silent_ms` since it was last heard from"
         rejected_rows:
           type: array
           items: {type: object}

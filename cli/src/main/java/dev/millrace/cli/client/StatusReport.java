@@ -35,6 +35,9 @@ record StatusReport(Map<String, Object> status, PrintWriter out) {
                 Json.objects(status, "backfills", StatusReport::backfillRow));
         tellOfTheRest("backfills");
         section(
+                List.of("BACKUP", "WHOLE AS OF", "LAST HEARD"),
+                Json.objects(status, "backups", StatusReport::backupRow));
+        section(
                 List.of("QUERY", "ARITHMETIC FAULTS"),
                 Json.objects(status, "arithmetic_faults", query -> cells(query, "query", "count")));
         tellOfTheRest("arithmetic_faults");
@@ -84,6 +87,13 @@ record StatusReport(Map<String, Object> status, PrintWriter out) {
                 Terminal.time(Json.field(query, "starts_at", Long.class)),
                 Terminal.time(Json.field(query, "through", Long.class)),
                 Json.field(query, "shard", String.class));
+    }
+
+    private static List<Object> backupRow(Map<?, ?> backup) {
+        return List.of(
+                Json.field(backup, "standby", Boolean.class) ? "standby" : "once",
+                backup.get("as_of") instanceof Long time ? Terminal.time(time) : "not yet",
+                Json.field(backup, "silent_ms", Long.class) / 1000 + " s ago");
     }
 
     private List<List<Object>> slowestShards() {

@@ -2,6 +2,7 @@ package dev.millrace.cluster.archive;
 
 import dev.millrace.cluster.backup.Stock;
 import dev.millrace.cluster.backup.Unit;
+import dev.millrace.cluster.control.BackupProgress;
 import dev.millrace.cluster.control.CutHolds;
 import dev.millrace.cluster.ticks.Head;
 import dev.millrace.records.ErrorCode;
@@ -47,6 +48,7 @@ public final class Archiver {
     private final Set<Unit> copiedOnce = new HashSet<>();
 
     private long firstGoal;
+    private boolean follows;
     private LogCopier log;
     private long nextCommitAtMs;
     private volatile long wholeAsOfMs = Long.MIN_VALUE;
@@ -97,6 +99,7 @@ public final class Archiver {
 
     /** For a standby, between two calls of {@link #backUp}. It renews the oldest copies of units, and returns when the next is due. */
     public void awaitNextRound() {
+        follows = true;
         long dueAtMs = nextCommitAtMs;
         Stock stock = source.stock();
         for (Stock.Need need : stock.needs()) {
@@ -185,6 +188,7 @@ public final class Archiver {
                 stock.head(),
                 Stream.concat(Stream.concat(state.entries(), units.values().stream()), log.packsAt(stock)));
         wholeAsOfMs = beganMs;
+        source.tell(new BackupProgress(follows, stock.head().time()));
         return true;
     }
 

@@ -2,6 +2,7 @@ package dev.millrace.cluster.archive;
 
 import dev.millrace.cluster.backup.BackupRequest;
 import dev.millrace.cluster.backup.Stock;
+import dev.millrace.cluster.control.BackupProgress;
 import dev.millrace.cluster.control.CutHolds;
 import java.util.List;
 import java.util.Objects;
@@ -18,6 +19,7 @@ final class Source {
     private final List<String> seeds;
     private long clusterId;
     private long holdAt = CutHolds.NONE;
+    private BackupProgress progress = BackupProgress.NONE;
     private long stockAtMs;
     private @Nullable Stock stock;
 
@@ -36,8 +38,8 @@ final class Source {
     }
 
     Stock takeStock() {
-        Stock taken =
-                asker.fromAny(contacts(), address -> call(address, new BackupRequest.TakeStock(holdAt), Stock.class));
+        Stock taken = asker.fromAny(
+                contacts(), address -> call(address, new BackupRequest.TakeStock(holdAt, progress), Stock.class));
         stock = taken;
         stockAtMs = line.steadyMs();
         clusterId = taken.clusterId();
@@ -47,6 +49,11 @@ final class Source {
     /** From the next stock on. */
     void holdCutAt(long time) {
         holdAt = time;
+    }
+
+    /** For the cluster's status, from the next stock on. */
+    void tell(BackupProgress reached) {
+        progress = reached;
     }
 
     /** For what any node can give. */

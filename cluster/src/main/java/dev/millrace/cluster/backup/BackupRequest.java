@@ -1,5 +1,6 @@
 package dev.millrace.cluster.backup;
 
+import dev.millrace.cluster.control.BackupProgress;
 import dev.millrace.cluster.log.BatchSource;
 import dev.millrace.cluster.storage.CommittedFile;
 import dev.millrace.cluster.ticks.Head;
@@ -24,7 +25,7 @@ public sealed interface BackupRequest
     record Addressed(long clusterId, long backupId, BackupRequest request) {}
 
     /** Gives a {@link Stock}, and asks that the log is not cut past {@code holdAt} for the next few seconds. */
-    record TakeStock(long holdAt) implements BackupRequest {}
+    record TakeStock(long holdAt, BackupProgress progress) implements BackupRequest {}
 
     /** Gives a {@link TicksRead} with at least the first. */
     record ReadTicks(long fromIndex, long throughIndex) implements BackupRequest {}

@@ -119,7 +119,7 @@ public final class BackupService {
 
     private void serve(long backupId, BackupRequest request, CompletableFuture<Bytes> reply) {
         if (request instanceof BackupRequest.TakeStock stock) {
-            messenger.sendAll(view.voters(), new CutHolds.HoldCut(backupId, stock.holdAt()));
+            messenger.sendAll(view.voters(), new CutHolds.HoldCut(backupId, stock.holdAt(), stock.progress()));
             ticks.afterFreshTick(
                     () -> send(Stock.of(consensus.clusterId().orElseThrow(), view, ticks.leader()), reply),
                     reply::completeExceptionally);

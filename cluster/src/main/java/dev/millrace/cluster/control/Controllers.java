@@ -43,6 +43,7 @@ public final class Controllers implements Control {
     private final ReducerChoice reducers;
     private final VoterChoice voters;
     private final Farewells farewells;
+    private final Backups backups;
     private final StatementGate statements;
     private long reviewAtMs;
     private long lastReviewTime;
@@ -56,7 +57,8 @@ public final class Controllers implements Control {
         trails = new ProducerTrails(clock, view);
         doubts = new Doubts(clock, view, trails, messenger::isRefusedBy);
         silenceWatch = new SilenceWatch(view, reports, messenger::isRefusedBy, messenger::silenceMs, doubts::isClear);
-        housekeeping = new Housekeeping(view, reports, new CutHolds(clock, messenger));
+        backups = new Backups(clock);
+        housekeeping = new Housekeeping(view, reports, new CutHolds(clock, messenger, backups));
         pace = new TickPace(view, reports);
         health = new NodeHealth(view, reports);
 
@@ -72,6 +74,10 @@ public final class Controllers implements Control {
     /** Of use on the leader only. */
     public Reports reports() {
         return reports;
+    }
+
+    public Backups backups() {
+        return backups;
     }
 
     /** Whether no shard or vote is about to move. */

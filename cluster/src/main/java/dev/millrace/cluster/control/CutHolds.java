@@ -15,16 +15,17 @@ public final class CutHolds {
     private static final long LEASE_MS = 10_000;
     private static final int MOST_HOLDS = 64;
 
-    public record HoldCut(long backupId, long time) {}
+    public record HoldCut(long backupId, long time, BackupProgress progress) {}
 
     private record Lease(long time, long endsAtMs) {}
 
     private final Clock clock;
     private final Map<Long, Lease> byBackup = new TreeMap<>();
 
-    CutHolds(Clock clock, Messenger messenger) {
+    CutHolds(Clock clock, Messenger messenger, Backups backups) {
         this.clock = clock;
         messenger.on(HoldCut.class, (from, hold) -> {
+            backups.hear(hold.backupId(), hold.progress());
             byBackup.remove(hold.backupId());
             forgetLapsed();
             if (hold.time() != NONE && byBackup.size() < MOST_HOLDS) {

@@ -29,6 +29,7 @@ public record ClusterStatus(
         List<StoppedQuery> stoppedQueries,
         List<Rejected> rejectedRows,
         List<BackfillProgress> backfills,
+        List<Backup> backups,
         List<String> problems,
         LeftOut leftOut) {
 
@@ -92,6 +93,15 @@ public record ClusterStatus(
      * @param percent of the time from its start until now
      */
     public record BackfillProgress(String query, String shard, long startsAt, long through, int percent) {}
+
+    /**
+     * A run of the backup command.
+     *
+     * @param standby whether it follows the cluster
+     * @param asOf its archive has every record that was accepted before this. Null until it is first whole
+     * @param silentMs since it was last heard from
+     */
+    public record Backup(boolean standby, @Nullable Long asOf, long silentMs) {}
 
     public record QueryFaults(String query, long count) {}
 }

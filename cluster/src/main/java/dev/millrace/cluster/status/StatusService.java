@@ -110,6 +110,8 @@ public final class StatusService {
         List<String> problems = problems(shortForks);
         problems.addAll(UnreadyNodes.problems(view, control.reports()));
         addIf(nodesReady && !settled, "The cluster is not ready while shards or votes move between nodes.", problems);
+        List<ClusterStatus.Backup> backups = BackupStatus.list(control.backups());
+        problems.addAll(BackupStatus.problems(backups, view.time()));
         List<ClusterStatus.HeavyQuery> heavy = culprits.heavyQueries();
         List<ClusterStatus.BackfillProgress> backfills = BackfillingQueries.list(view, control.reports());
         List<ClusterStatus.QueryFaults> faults = arithmeticFaults();
@@ -129,6 +131,7 @@ public final class StatusService {
                 listed(stopped),
                 listed(RejectedStreams.list(view)),
                 listed(backfills),
+                backups,
                 problems,
                 new ClusterStatus.LeftOut(leftOut(heavy), leftOut(faults), leftOut(stopped), leftOut(backfills)));
     }

@@ -222,6 +222,7 @@ final class FakeNode implements Session, Gate {
                 List.of(),
                 List.of(),
                 List.of(),
+                List.of(),
                 List.of("p"),
                 new ClusterStatus.LeftOut(0, 0, 0, 0)));
     }

@@ -63,6 +63,32 @@ class BackupTest {
         produce(25);
     }
 
+    @Test
+    void theStatusShowsTheLastBackupAndMissesAStandbyThatStops() {
+        assertThat(source.status().backups()).isEmpty();
+        long endTime = source.backUp(store).endTime();
+        assertThat(source.status().backups()).map(ClusterStatus.Backup::asOf).containsExactly(endTime);
+
+        for (int run = 0; run < 2; run++) {
+            Archiver standby = source.archiverTo(new MemoryStore());
+            for (int round = 0; round < 4; round++) {
+                standby.backUp();
+                standby.awaitNextRound();
+            }
+            assertThat(source.status().backups())
+                    .filteredOn(ClusterStatus.Backup::standby)
+                    .singleElement()
+                    .matches(backup -> backup.asOf() > world.wallMs() - 3000);
+            assertThat(source.status().problems()).isEmpty();
+
+            world.runFor(20_000);
+            assertThat(source.status().problems())
+                    .singleElement()
+                    .asString()
+                    .containsPattern("standby's archive is 2. s behind");
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 5, 8})
     void everythingComesBackOnAnyNumberOfNodes(int nodes) {

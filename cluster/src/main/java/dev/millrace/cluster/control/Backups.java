@@ -1,0 +1,49 @@
+package dev.millrace.cluster.control;
+
+import dev.millrace.cluster.runtime.Clock;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The backups that this voter has heard from since it started, for the status. */
+public final class Backups {
+    /** One that is at work is heard every few seconds. */
+    public static final long SILENT_AFTER_MS = 15_000;
+
+    private static final int MOST = 16;
+
+    public record Heard(BackupProgress progress, long atMs) {}
+
+    private final Clock clock;
+    /** By id, the one that was heard longest ago first. */
+    private final Map<Long, Heard> byBackup = new LinkedHashMap<>();
+
+    Backups(Clock clock) {
+        this.clock = clock;
+    }
+
+    /** Each run of the command has a new id, so it takes the place of those of its kind that have fallen silent. */
+    void hear(long backupId, BackupProgress progress) {
+        Heard before = byBackup.remove(backupId);
+        if (before == null
+                || before.progress().follows() != progress.follows()
+                || (before.progress().asOf() == 0 && progress.asOf() > 0)) {
+            byBackup.values()
+                    .removeIf(other -> other.progress().follows() == progress.follows()
+                            && other.progress().asOf() <= progress.asOf()
+                            && silenceMs(other) > SILENT_AFTER_MS);
+        }
+        byBackup.put(backupId, new Heard(progress, clock.steadyMs()));
+        if (byBackup.size() > MOST) {
+            byBackup.remove(byBackup.keySet().iterator().next());
+        }
+    }
+
+    public List<Heard> all() {
+        return List.copyOf(byBackup.values());
+    }
+
+    public long silenceMs(Heard backup) {
+        return clock.steadyMs() - backup.atMs();
+    }
+}
