@@ -66,7 +66,7 @@ final class BatchCache {
         }
     }
 
-    private void remove(BatchId id) {
+    void remove(BatchId id) {
         Held held = byArrival.remove(id);
         if (held != null) {
             memory.giveBack(held.rows().array().length);

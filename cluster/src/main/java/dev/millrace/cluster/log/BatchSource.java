@@ -19,6 +19,9 @@ public interface BatchSource {
     /** From memory, this disk or another holder. The callback always runs, on a later turn of the loop. */
     void fetch(TickBatch batch, Consumer<Fetched> then);
 
+    /** Nobody else will want the batch soon, so it need not stay in memory. */
+    default void release(BatchId id) {}
+
     /** The members that should hold it now: the named ones, with a stand-in for each that is not active. */
     List<Member> holdersOf(TickBatch batch);
 

@@ -37,6 +37,11 @@ public final class RerunService {
     private static final int MOST_WAITING = 4096;
     private static final int MOST_GONE_REMEMBERED = 1024;
 
+    /** Most windows close at a whole second, so backfills start no run around then. */
+    private static final long BACKFILLS_FROM_MS = 250;
+
+    private static final long BACKFILLS_UNTIL_MS = 900;
+
     private static final Comparator<Run> OLDEST_FIRST =
             Comparator.comparingLong(run -> run.batches.get(0).key());
 
@@ -80,6 +85,7 @@ public final class RerunService {
     private int running;
     private int forksLoading;
     private boolean starting;
+    private boolean awaitsBackfillsTurn;
     private long rowsRun;
 
     public RerunService(
@@ -167,7 +173,7 @@ public final class RerunService {
                 countWaiting(served, -1);
                 forget(line.remove());
             }
-            if (!line.isEmpty() && mayStart(served)) {
+            if (!line.isEmpty() && mayStart(served) && !putOff(line.element())) {
                 waiting.remove(served);
                 waiting.put(served, line);
                 countWaiting(served, -1);
@@ -186,6 +192,28 @@ public final class RerunService {
                         && forksLoading < MOST_RUNNING
                         && (forksRunning.isEmpty() || stage.hasRoomForForks())
                 : running < MOST_RUNNING;
+    }
+
+    private boolean isOfOldRecords(Run run) {
+        return ticks.view()
+                .backfills()
+                .isFarBehind(run.served, run.batches.get(0).acceptedAt());
+    }
+
+    /** Whether the run must wait for the backfills' part of the second. If so, it is looked at again then. */
+    private boolean putOff(Run run) {
+        long intoTurnMs = Math.floorMod(environment.clock().wallMs() - BACKFILLS_FROM_MS, 1000L);
+        if (intoTurnMs < BACKFILLS_UNTIL_MS - BACKFILLS_FROM_MS || !isOfOldRecords(run)) {
+            return false;
+        }
+        if (!awaitsBackfillsTurn) {
+            awaitsBackfillsTurn = true;
+            environment.loop().schedule(1000 - intoTurnMs, () -> {
+                awaitsBackfillsTurn = false;
+                startSoon();
+            });
+        }
+        return true;
     }
 
     private void start(Run run) {
@@ -207,6 +235,10 @@ public final class RerunService {
                 loaded -> {
                     forksLoading -= ofFork;
                     loaded.forEach(batch -> gone.remove(batch.ref().key()));
+                    if (isOfOldRecords(run)) {
+                        run.batches.forEach(
+                                batch -> source.release(batch.batch().id()));
+                    }
                     rowsRun += BatchRef.rowsIn(run.batches);
                     stage.foldAgain(run.served, run.partitions(), loaded, partial -> deliver(run, partial), done);
                 },

@@ -44,6 +44,9 @@ final class Inbox {
     /** A backfill's turn allows for so many times what the last one brought, and is at most so many times as long. */
     private static final int MARGIN = 4;
 
+    /** For each batch that a backfill expects. Other shards read only a few seconds ahead. */
+    private static final long BYTES_PER_BATCH = 200;
+
     private final ShardId shard;
     private final ClusterView view;
     private final MemoryAccount memory;
@@ -58,6 +61,7 @@ final class Inbox {
     /** From folders that know of a split or a stop that this node has yet to hear of. */
     private final List<LanePartial> early = new ArrayList<>();
 
+    private long bytesPerBatch;
     private long closedThrough;
     private long wantedAfter;
     private long wantedUntil = Long.MAX_VALUE;
@@ -105,6 +109,7 @@ final class Inbox {
     }
 
     void onTick() {
+        bytesPerBatch = view.backfills().of(shard) == null ? 0 : BYTES_PER_BATCH;
         if (!early.isEmpty()) {
             List<LanePartial> waiting = List.copyOf(early);
             early.clear();
@@ -136,6 +141,11 @@ final class Inbox {
         }
     }
 
+    /** The backfills that are under way divide an eighth of the share. */
+    boolean mayReadAhead() {
+        return bytesPerBatch == 0 || holding.bytes() * view.backfills().all().size() < share.limitBytes() / 8;
+    }
+
     /** Whether the first epoch holds so much that it should be merged before it is complete. */
     boolean isBulky() {
         return !epochsByEnd.isEmpty()
@@ -161,6 +171,8 @@ final class Inbox {
             epoch.expect(batch);
             if (view.losses().batchesOf(shard).contains(batch.key())) {
                 epoch.writeOff(batch);
+                recount(end, epoch);
+            } else if (bytesPerBatch > 0) {
                 recount(end, epoch);
             }
         }
@@ -312,7 +324,9 @@ final class Inbox {
     }
 
     private void recount(long end, Epoch epoch) {
-        charge(epoch.heldBytes() - charged.put(end, epoch.heldBytes()));
+        long bytes = epoch.heldBytes()
+                + (bytesPerBatch == 0 ? 0 : bytesPerBatch * epoch.expected().size());
+        charge(bytes - charged.put(end, bytes));
     }
 
     private void charge(long bytes) {

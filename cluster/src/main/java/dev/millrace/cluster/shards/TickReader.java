@@ -185,6 +185,7 @@ final class TickReader {
             for (Tick tick : old) {
                 if (!stopped
                         && tick.index() == nextTickIndex
+                        && (openTickTimes.size() < MOST_TICKS_AHEAD || inbox.mayReadAhead())
                         && tick.index() <= ticks.view().tickIndex()
                         && hasTablesFor(tick)) {
                     read(tick);

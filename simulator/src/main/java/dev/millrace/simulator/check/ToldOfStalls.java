@@ -33,8 +33,10 @@ final class ToldOfStalls implements Promise {
                 () -> ((ResultLine.Progress) session.lines.get(0).line()).time());
         List<Gap> untold = new ArrayList<>();
         lives.stream()
-                // A cursor has a life only once it has had all of the earlier ones, even if another query held its time back.
-.filter(life -> life.startsAt() >= Objects.requireNonNullElse(cursor.life(), 0L)).filter(life -> life.spec().window() != null && !wasStopped(session, life))
+                // A cursor has a life only once it has had all of the earlier ones, even if another query held its time
+                // back.
+                .filter(life -> life.startsAt() >= Objects.requireNonNullElse(cursor.life(), 0L))
+                .filter(life -> life.spec().window() != null && !wasStopped(session, life))
                 .forEach(life -> stallsOf(life, history)
                         .map(stall -> new Gap(
                                 Math.max(stall.from(), Math.max(after, life.startsAt())),

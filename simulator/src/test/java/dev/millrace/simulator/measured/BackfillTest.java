@@ -56,7 +56,7 @@ final class BackfillTest {
     void queriesOfOneRequestShareAPassAndThenRejoinTheOthers() {
         Desk desk = new Desk(STREAM);
         produce(desk, 30);
-        desk.sql(IntStream.rangeClosed(1, 50)
+        desk.sql(IntStream.rangeClosed(1, 1200)
                 .mapToObj(n -> "CREATE QUERY q" + n + " WITH (backfill = '" + n + " minutes')" + COUNTS)
                 .collect(Collectors.joining(";")));
         desk.world.runFor(3_000);
