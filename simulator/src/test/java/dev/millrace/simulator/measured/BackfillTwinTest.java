@@ -34,7 +34,9 @@ final class BackfillTwinTest {
             "QUERY %s AS SELECT v FROM %s_late WHERE k = 1",
             "ALARM %s ON %s PER k RAISE WHEN v > 500 FOR 100 MILLISECONDS",
             "ALARM %s ON %s PER k TIMED BY ts RAISE WHEN SILENT FOR 700 MILLISECONDS",
-            "ALARM %s ON TUMBLE(%s, ts, INTERVAL '1 s') PER k RAISE WHEN SUM(v) > 0");
+            "ALARM %s ON TUMBLE(%s, ts, INTERVAL '1 s') PER k RAISE WHEN SUM(v) > 0",
+            "QUERY %s AS SELECT * FROM %s MATCH_RECOGNIZE (PARTITION BY k ORDER BY ts MEASURES a.v AS low, b.v AS high"
+                    + " PATTERN (a b) WITHIN INTERVAL '2 s' DEFINE b AS b.v > a.v)");
 
     private World world;
     private Fleet fleet;

@@ -72,7 +72,7 @@ final class MeasuredPatternsTest {
         world = new World(seed);
         fleet = new Fleet(world, shape.apply(new Dice(world.random())), line -> {});
         HoldLog holds = new HoldLog(fleet);
-        TickWatcher.start(fleet, tick -> tick.changes().forEach(shardEvents::take));
+        TickWatcher.start(fleet, tick -> tick.changes().forEach(change -> shardEvents.take(change, tick.time())));
         List<Feed> feeds = List.of(
                 new Feed(fleet, "live", false).numberingRows(), new Feed(fleet, "replay", true).numberingRows());
         define(feeds.get(0).sql() + feeds.get(1).sql(), statements++, startsAt -> {});
