@@ -15,6 +15,9 @@ final class Inserter {
     /** The same for any other leaf. Smaller ones are quickly split, and most are never visited. */
     private static final int LARGE_LEAF = 1024;
 
+    /** The terms of a stretch have used up some of their copies, so a grid under it would send many later ones to a rest. */
+    private static final int LARGE_STRETCH = 16_384;
+
     private final Tree tree;
     private final Terms terms;
     private final Dimensions dimensions;
@@ -49,7 +52,12 @@ final class Inserter {
     }
 
     private boolean isLarge(int leaf) {
-        return tree.size(leaf) >= (tree.isOnTop(tree.owner(leaf)) ? LARGE_TOP_LEAF : LARGE_LEAF);
+        int owner = tree.owner(leaf);
+        boolean isBetweenCuts = owner > Tree.ROOTS
+                && tree.kind(owner) == Tree.GRID
+                && tree.label(leaf) > 0
+                && tree.label(leaf) < tree.grid(owner).cutCount();
+        return tree.size(leaf) >= (tree.isOnTop(owner) ? LARGE_TOP_LEAF : isBetweenCuts ? LARGE_STRETCH : LARGE_LEAF);
     }
 
     /** The judge's cell is that of the place. */
