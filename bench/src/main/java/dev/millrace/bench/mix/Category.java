@@ -6,7 +6,7 @@ import java.util.List;
 record Category(Text text, List<String> values) {
     static Category add(Layout layout, String name, double nullShare, String... values) {
         Layout.Draw draw =
-                (slot, member, chance) -> chance < nullShare ? Double.NaN : Math.floor(chance * 1e6 % values.length);
+                (slot, member, chance) -> chance < nullShare ? Double.NaN : (int) (chance * 1e6) % values.length;
         return new Category(layout.text(name, values.length, index -> values[index], draw), List.of(values));
     }
 
