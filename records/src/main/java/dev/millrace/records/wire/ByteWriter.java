@@ -85,12 +85,15 @@ public final class ByteWriter {
 
     public ByteWriter putUnsigned(long value) {
         makeRoom(10);
+        byte[] into = array;
+        int at = size;
         long rest = value;
         while ((rest & ~0x7FL) != 0) {
-            array[size++] = (byte) (rest | 0x80);
+            into[at++] = (byte) (rest | 0x80);
             rest >>>= 7;
         }
-        array[size++] = (byte) rest;
+        into[at] = (byte) rest;
+        size = at + 1;
         return this;
     }
 
