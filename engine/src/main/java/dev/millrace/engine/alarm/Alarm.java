@@ -25,6 +25,16 @@ public interface Alarm {
     /** How many keys it keeps something for. */
     int keyCount();
 
+    /** A {@linkplain Readings#bitOf bit} for each key that it keeps something for, and perhaps more. */
+    default long keyBits() {
+        return keyCount() == 0 ? 0 : -1;
+    }
+
+    /** Whether a reading that neither raises nor clears would change nothing, whatever its key. */
+    default boolean isSteady() {
+        return false;
+    }
+
     /** About what its keys and its changes so far keep alive. Cheap. */
     long retainedBytes();
 

@@ -88,7 +88,9 @@ abstract class ConditionAlarm implements Alarm {
     /** Its objects, and its entries in the map and the sets. */
     private static final int BYTES_BESIDE_A_KEY = 270;
 
-    private static final Comparator<KeyState> OLDEST_FIRST =
+    private static final int MOST_KEYS_AS_BITS = 16;
+
+private static final Comparator<KeyState> OLDEST_FIRST =
             Comparator.<KeyState>comparingLong(state -> state.since).thenComparing(state -> state.key);
 
     /** The keys on hold. Within each set, the oldest hold is the first to be over. */
@@ -106,6 +108,9 @@ abstract class ConditionAlarm implements Alarm {
     private final KeySieve sieve = new KeySieve();
     private Changes changes;
     private long keyBytes;
+
+/** An older release may have saved a gap for a hold that was over. The key's next reading takes it away. */
+private boolean hasLeftoverGaps;
 
     ConditionAlarm(AlarmRule.OnCondition rule, Changes changes, Judge judge) {
         this.rule = rule;
@@ -144,10 +149,11 @@ abstract class ConditionAlarm implements Alarm {
         if (raisingCount == 0 && states.isEmpty() && !everyRow) {
             return touched;
         }
-        int[] hashes = readings.hashes();
+        boolean[] mayClear = isSteady() ? judge.mayMeetOrFault(rule.clear().condition(), readings.batch) : null;
         for (int row = 0, next = 0; row < readings.count(); row++) {
             boolean raises = next < raisingCount && judge.found[next] == row;
-            if (raises || everyRow || sieve.mayHold(hashes[row])) {
+            boolean isIdle = mayClear != null && !mayClear[row] && isSteady();
+if (raises || everyRow || (!isIdle && sieve.mayHold(readings.hashes()[row]))) {
                 take(readings, row, raises);
                 next += raises ? 1 : 0;
                 touched = true;
@@ -172,6 +178,23 @@ abstract class ConditionAlarm implements Alarm {
     @Override
     public int keyCount() {
         return states.size();
+    }
+
+    @Override
+    public final long keyBits() {
+        if (keyCount() > Math.min(states.size(), MOST_KEYS_AS_BITS)) {
+            return -1;
+        }
+        long bits = 0;
+        for (Key key : states.keySet()) {
+            bits |= 1L << key.hashCode();
+        }
+        return bits;
+    }
+
+    /** Whether every key that it keeps is raised, and no more. */
+    final boolean hasNoHolds() {
+        return raising.isEmpty() && clearing.isEmpty() && !hasLeftoverGaps;
     }
 
     @Override
@@ -241,7 +264,8 @@ abstract class ConditionAlarm implements Alarm {
             state.raisedBy = raisedBy.length() == 0 ? null : Bytes.of(raisedBy.toArray());
             int flags = in.getByte();
             state.holdHasGap = (flags & HOLD_HAS_GAP) != 0;
-            state.raiseHasGap = (flags & RAISE_HAS_GAP) != 0;
+            hasLeftoverGaps |= state.holdHasGap && (flags & ON_HOLD) == 0;
+state.raiseHasGap = (flags & RAISE_HAS_GAP) != 0;
             state.heldBack = (flags & HELD_BACK) != 0;
             state.beganLate = (flags & BEGAN_LATE) != 0;
             if ((flags & ON_HOLD) != 0) {

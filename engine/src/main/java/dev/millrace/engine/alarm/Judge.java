@@ -38,7 +38,9 @@ final class Judge {
     private final int[] oneRow = new int[1];
     private final Effort guessing = new Effort();
     private final Evaluator guesser = new Evaluator(guessing);
-    private ByteWriter values = new ByteWriter();
+    private final int[] guessedRows = new int[Readings.CAPACITY];
+private final boolean[] guesses = new boolean[Readings.CAPACITY];
+private ByteWriter values = new ByteWriter();
     private Joins joins;
     private long faults;
 
@@ -60,6 +62,20 @@ final class Judge {
     boolean mayMeet(Expr condition, ColumnBatch rows) {
         guessing.allow(MOST_WORK_FOR_A_GUESS, TextBlocks.BYTES, () -> false);
         return guesser.filter(condition, rows, everyRow, 1, oneRow) > 0 || guessing.isSpent();
+    }
+
+    /** By row, false only if it is known to fail the condition without a fault. As above, and it lasts until the next call. */
+    boolean[] mayMeetOrFault(Expr condition, ColumnBatch rows) {
+        guessing.allow(MOST_WORK_FOR_A_GUESS, TextBlocks.BYTES, () -> false);
+        guesser.takeFaults();
+        long before = guessing.work();
+        int count = guesser.filter(condition, rows, everyRow, rows.rowCount(), guessedRows);
+        Arrays.fill(guesses, 0, rows.rowCount(), guesser.takeFaults() > 0 || guessing.isSpent());
+        for (int i = 0; i < count; i++) {
+            guesses[guessedRows[i]] = true;
+        }
+        effort.spend(Math.min(guessing.work() - before, MOST_WORK_FOR_A_GUESS));
+        return guesses;
     }
 
     /** Returns how many rows meet the condition. */

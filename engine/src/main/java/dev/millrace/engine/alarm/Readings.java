@@ -91,6 +91,11 @@ public final class Readings {
         return Bytes.of(out.toArray());
     }
 
+    /** One of 64 bits, for the key of a row in any batch that has these columns. */
+    public long bitOf(ColumnBatch rows, int row) {
+        return 1L << Key.hashOf(keys.encode(rows, row));
+    }
+
     Key key(int row) {
         return new Key(keys.encode(batch, row).toArray());
     }

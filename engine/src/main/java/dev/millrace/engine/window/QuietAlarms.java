@@ -1,5 +1,7 @@
 package dev.millrace.engine.window;
 
+import dev.millrace.engine.alarm.Readings;
+import dev.millrace.engine.alarm.Alarm;
 import dev.millrace.engine.expression.Effort;
 import dev.millrace.engine.expression.Evaluator;
 import dev.millrace.engine.expression.TextBlocks;
@@ -21,9 +23,9 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * A short way for the records of alarms that keep no key, which at any moment is nearly all alarms. Such an alarm gets a row or two in a
- * tick, and waking it costs far more than judging them. So its entries are held until the tick's last, all their rows are tested in
- * vectors with the alarms' constants as columns, and only the folds in which some row raises or faults go the long way.
+ * A short way for the records that change nothing in their alarms, which is nearly all of them. An alarm gets a row or two in a tick, and
+ * waking it costs far more than judging them. So its entries are held until the tick's last, and all their rows are tested in vectors with
+ * the alarms' constants as columns. A fold goes the long way only if some row raises or faults, or may clear a key or break its hold.
  */
 final class QuietAlarms {
     private static final int CAPACITY = 512;
@@ -40,10 +42,16 @@ final class QuietAlarms {
         final FoldState fold;
         final Screen screen;
 
-        /** For each alarm, its residual and its constants there. */
+        /** For each alarm, the residual and constants of its raising condition, and then those of its clearing one. */
         final long[] uses;
 
+        /** Its alarms have had no row since the two below were noted. */
         boolean isQuiet;
+
+        /** As {@link Alarm#keyBits} and {@link Alarm#isSteady}, for all its alarms. */
+        long keyBits;
+
+        boolean isSteady;
 
         /** The tick in which all its entries must go the long way. */
         long stirredAt = Long.MIN_VALUE;
@@ -67,7 +75,24 @@ final class QuietAlarms {
         }
     }
 
-    private record Shape(List<ColumnType> types, Residual condition) {}
+    private record Shape(Readings readings, Residual raises, Residual clears) {}
+
+    /** Rows that wait for one condition, each with an alarm's constants and its watch. */
+    private static final class Trials {
+        final int[] rows = new int[CAPACITY];
+        final int[] uses = new int[CAPACITY];
+
+        /** Positions in the screen. */
+        final int[] owners = new int[CAPACITY];
+
+        int count;
+
+        void add(int row, long use, int owner) {
+            rows[count] = row;
+            uses[count] = (int) use;
+            owners[count++] = owner;
+        }
+    }
 
     private final Long2ObjectOpenHashMap<Watch> byQuery = new Long2ObjectOpenHashMap<>();
     private final Residuals conditions = new Residuals();
@@ -79,10 +104,10 @@ final class QuietAlarms {
     private final Evaluator evaluator = new Evaluator(effort);
     private final Operands operands = new Operands(CAPACITY);
     private final int[] everyRow = IntStream.range(0, CAPACITY).toArray();
-    private final int[] rows = new int[CAPACITY];
-    private final int[] uses = new int[CAPACITY];
+    private final Trials raising = new Trials();
+private final Trials clearing = new Trials();
     private final int[] passed = new int[CAPACITY];
-    private final Watch[] owners = new Watch[CAPACITY];
+    
     /** Only written, so that the compiler keeps the reads that warm the cache. */
     long warmed;
 
@@ -93,24 +118,25 @@ final class QuietAlarms {
 
     /** Starts to take the fold's entries, if it can. It is not watched yet. */
     void watch(FoldState fold) {
-        List<ColumnType> types = List.of();
-        List<Expr> raises = new ArrayList<>();
+        Readings readings = null;
+List<Expr> triggers = new ArrayList<>();
         for (StandingQuery query : fold.queries) {
-            if (query.alarm == null || query.alarm.onlyWakesOn == null || fold.queries.size() > MOST_ALARMS_OF_A_FOLD) {
+            if (query.alarm == null || query.alarm.onlyWakesOn == null || fold.queries.size() > MOST_ALARMS_OF_A_FOLD || (readings != null && !readings.equals(query.alarm.readings))) {
                 return;
             }
-            types = query.alarm.readings.types();
-            raises.add(query.alarm.onlyWakesOn);
+            readings = query.alarm.readings;
+triggers.add(query.alarm.onlyWakesOn.raise().condition());
+triggers.add(query.alarm.onlyWakesOn.clear().condition());
         }
-        long[] acquired = raises.stream().mapToLong(conditions::acquire).toArray();
-        for (long use : acquired) {
-            if (Residuals.idOf(use) != Residuals.idOf(acquired[0])) {
+        long[] acquired = triggers.stream().mapToLong(conditions::acquire).toArray();
+        for (int i = 0; i < acquired.length; i++) {
+if (Residuals.idOf(acquired[i]) != Residuals.idOf(acquired[i % 2])) {
                 release(acquired);
                 return;
             }
         }
-        if (acquired.length > 0) {
-            Shape shape = new Shape(types, conditions.get(Residuals.idOf(acquired[0])));
+        if (readings != null) {
+            Shape shape = new Shape(readings, conditions.get(Residuals.idOf(acquired[0])), conditions.get(Residuals.idOf(acquired[1])));
             Watch watch = new Watch(fold, screens.computeIfAbsent(shape, Screen::new), acquired);
             watch.screen.folds++;
             fold.queries.forEach(query -> byQuery.put(query.id, watch));
@@ -127,7 +153,7 @@ final class QuietAlarms {
             release(watch.uses);
             if (--watch.screen.folds == 0) {
                 screens.remove(watch.screen.shape);
-                batches.remove(watch.screen.shape.types);
+                batches.remove(watch.screen.shape.readings.types());
             }
         }
     }
@@ -193,52 +219,68 @@ final class QuietAlarms {
     }
 
     private void judge(Screen screen) {
-        ColumnBatch batch = batches.computeIfAbsent(screen.shape.types, types -> new ColumnBatch(types, CAPACITY));
-        int rowCount = 0;
-        int count = 0;
+        Readings readings = screen.shape.readings;
+        ColumnBatch batch = batches.computeIfAbsent(readings.types(), types -> new ColumnBatch(types, CAPACITY));
+        int row = 0;
         for (int i = 0; i < screen.entries.size(); i++) {
             Watch watch = screen.watches.get(i);
-            for (ByteReader in = new ByteReader(screen.entries.get(i).body()); in.remaining() > 0; rowCount++) {
-                if (count + watch.uses.length > CAPACITY) {
-                    test(screen.shape.condition, batch, count);
-                    rowCount = count = 0;
+            for (ByteReader in = new ByteReader(screen.entries.get(i).body()); in.remaining() > 0 && watch.isQuiet; row++) {
+                if (raising.count + watch.uses.length > CAPACITY) {
+                    test(screen, batch);
+                    row = 0;
                 }
                 // Its offset and its length.
                 in.getUnsigned();
                 in.getUnsigned();
                 for (int column = 0; column < batch.columnCount(); column++) {
-                    ResultValues.read(in, batch.column(column), rowCount);
+                    ResultValues.read(in, batch.column(column), row);
                 }
-                for (long use : watch.uses) {
-                    rows[count] = rowCount;
-                    uses[count] = (int) use;
-                    owners[count++] = watch;
-                }
+                list(watch, i, row, watch.keyBits == -1 || (watch.keyBits != 0 && (watch.keyBits & readings.bitOf(batch, row)) != 0));
             }
         }
-        test(screen.shape.condition, batch, count);
+        test(screen, batch);
     }
 
-    private void test(Residual raises, ColumnBatch batch, int count) {
-        ColumnBatch gathered = raises.gather(batch, rows, uses, count, operands);
+    private void list(Watch watch, int position, int row, boolean mayBeKept) {
+        if (mayBeKept && !watch.isSteady) {
+            stir(watch);
+        }
+        for (int at = 0; at < watch.uses.length; at += 2) {
+            raising.add(row, watch.uses[at], position);
+            if (mayBeKept) {
+                clearing.add(row, watch.uses[at + 1], position);
+            }
+        }
+    }
+
+    private void test(Screen screen, ColumnBatch batch) {
+        int rowLimit = raising.count;
+        test(screen.shape.raises, raising, screen, batch);
+        test(screen.shape.clears, clearing, screen, batch);
+        batch.releaseTexts(rowLimit);
+        batch.clear();
+    }
+
+    private void test(Residual condition, Trials trials, Screen screen, ColumnBatch batch) {
+        int count = trials.count;
+        trials.count = 0;
+        ColumnBatch gathered = condition.gather(batch, trials.rows, trials.uses, count, operands);
         effort.allow(MOST_WORK_FOR_A_ROW * count, TextBlocks.BYTES, () -> false);
-        int passedCount = evaluator.filter(raises.shape.condition(), gathered, everyRow, count, passed);
+        int passedCount = evaluator.filter(condition.shape.condition(), gathered, everyRow, count, passed);
         for (int i = 0; i < passedCount; i++) {
-            stir(owners[passed[i]]);
+            stir(screen.watches.get(trials.owners[passed[i]]));
         }
         for (int i = 0; (effort.isSpent() || evaluator.hasFaults()) && i < count; i++) {
             if (effort.isSpent() || evaluator.faultsAt(i) > 0) {
-                stir(owners[i]);
+                stir(screen.watches.get(trials.owners[i]));
             }
         }
         evaluator.takeFaults();
-        batch.releaseTexts(count);
-        batch.clear();
     }
 
     /** Follows the close of a tick, while the alarms that took its rows are still in the cache. */
     void reviewStirred() {
-        stirred.forEach(watch -> watch.isQuiet = keepsNoKey(watch.fold));
+        stirred.forEach(QuietAlarms::review);
         stirred.clear();
     }
 
@@ -256,13 +298,18 @@ final class QuietAlarms {
         }
     }
 
-    private static boolean keepsNoKey(FoldState fold) {
-        for (StandingQuery query : fold.queries) {
-            if (query.alarm == null || query.alarm.keys.keyCount() > 0) {
-                return false;
+    private static void review(Watch watch) {
+        // Its rows may still wait.
+        watch.isQuiet = watch.fold.scheduledCount == 0;
+        watch.keyBits = 0;
+        watch.isSteady = true;
+        for (StandingQuery query : watch.fold.queries) {
+            if (query.alarm == null) {
+                watch.isQuiet = false;
+            } else {
+                watch.keyBits |= query.alarm.keys.keyBits();
+                watch.isSteady &= query.alarm.keys.isSteady();
             }
         }
-        // One whose rows still wait may be about to.
-        return fold.scheduledCount == 0;
     }
 }

@@ -6,7 +6,7 @@ import dev.millrace.engine.alarm.Handling;
 import dev.millrace.engine.alarm.KeyFilter;
 import dev.millrace.engine.alarm.Readings;
 import dev.millrace.sql.plan.AlarmRule;
-import dev.millrace.sql.plan.Expr;
+
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
@@ -44,9 +44,8 @@ final class StandingAlarm {
     /** The keys that wait to be cleared by hand go in the first result after this. */
     long handledAt;
 
-    /** Null unless it does nothing, while it keeps no key, with a record that fails this condition. */
-    @Nullable
-    Expr onlyWakesOn;
+    /** Null unless it does nothing with a record that does not raise, and whose key it does not keep. */
+AlarmRule.@Nullable OnCondition onlyWakesOn;
 
     /** The next result time at which it must be closed. {@link Alarms} sets both. */
     long timerEnd = Alarm.NEVER;
@@ -83,7 +82,7 @@ final class StandingAlarm {
                         && whole.rule() instanceof AlarmRule.OnCondition onRecords
                         && onRecords.measured() == null
                         && filter == null
-                ? onRecords.raise().condition()
+                ? onRecords
                 : null;
         timesRecords = plan instanceof QueryPlan.Alarm alarm && RegisteredQuery.timesRecords(alarm);
     }
