@@ -37,12 +37,22 @@ public final class ColumnVector {
         return mayHaveNulls && nulls[row];
     }
 
+    /** For loops that must not branch on it. */
+    public int oneIfNull(int row) {
+        return (mayHaveNulls ? 1 : 0) & (nulls[row] ? 1 : 0);
+    }
+
     public void setNull(int row) {
+        allowNulls()[row] = true;
+    }
+
+    /** Returns the {@link #nulls}, which then have meaning. */
+    public boolean[] allowNulls() {
         if (!mayHaveNulls) {
             Arrays.fill(nulls, false);
             mayHaveNulls = true;
         }
-        nulls[row] = true;
+        return nulls;
     }
 
     /** Makes the first {@code count} of these rows NULL. */

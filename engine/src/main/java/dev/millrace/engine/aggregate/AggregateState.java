@@ -12,11 +12,20 @@ import dev.millrace.sql.plan.Aggregate;
  * <p>Every method works through many cells in a tight loop, so that their cache misses overlap. The state is {@code
  * offset} words into each cell.
  */
-interface AggregateState {
+public interface AggregateState {
     int wordCount();
 
     /** Adds the value of each {@code rows[i]}, which is not NULL, to {@code cells[i]}. */
     void accumulate(Arguments arguments, int[] rows, int[] cells, int count, Cells into, int offset);
+
+    /**
+     * Adds those of the rows' values that are not NULL to the one state at this word, which stays in registers meanwhile.
+     *
+     * @return false if it has added none, and they are left to {@link #accumulate}
+     */
+    default boolean tryToAddAll(ColumnVector values, int[] rows, int count, Cells into, int at) {
+        return false;
+    }
 
     /** Merges each {@code fromCells[i]} into {@code cells[i]}, in order. */
     void merge(Cells from, int[] fromCells, int[] cells, int count, Cells into, int offset);

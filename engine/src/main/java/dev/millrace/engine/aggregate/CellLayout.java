@@ -29,7 +29,7 @@ public final class CellLayout {
         byte[] ordinals = new byte[states.length];
         int words = 0;
         for (int i = 0; i < states.length; i++) {
-            states[i] = STATES.get(KINDS.indexOf(kinds.get(i)));
+            states[i] = stateOf(kinds.get(i));
             ordinals[i] = (byte) KINDS.indexOf(kinds.get(i));
             offsets[i] = words;
             words += states[i].wordCount();
@@ -38,7 +38,11 @@ public final class CellLayout {
         description = Bytes.of(ordinals);
     }
 
-    public static CellLayout describedBy(Bytes description) {
+    public static AggregateState stateOf(StateKind kind) {
+return STATES.get(KINDS.indexOf(kind));
+}
+
+public static CellLayout describedBy(Bytes description) {
         List<StateKind> kinds = new ArrayList<>();
         for (byte ordinal : description.toArray()) {
             kinds.add(KINDS.get(ordinal));

@@ -69,6 +69,11 @@ public class Cells {
         }
     }
 
+    /** Reads the start of a cell and the cache line after it, and returns something of them. */
+    public final long touch(int cell) {
+        return words[cell] + words[Math.min(cell + WORDS_IN_A_LINE, words.length - 1)];
+    }
+
     /** Reads a word from each cache line of the range, and returns their sum. */
     protected final long warmWords(int from, int to) {
         long sum = from < to ? words[to - 1] : 0;

@@ -21,6 +21,16 @@ final class Count implements AggregateState {
     }
 
     @Override
+    public boolean tryToAddAll(ColumnVector values, int[] rows, int count, Cells into, int at) {
+int known = count;
+        for (int i = 0; values.mayHaveNulls && i < count; i++) {
+            known -= values.nulls[rows[i]] ? 1 : 0;
+        }
+        into.words[at] += known;
+        return true;
+    }
+
+    @Override
     public void merge(Cells from, int[] fromCells, int[] cells, int count, Cells into, int offset) {
         for (int i = 0; i < count; i++) {
             int fromAt = fromCells[i] + offset;

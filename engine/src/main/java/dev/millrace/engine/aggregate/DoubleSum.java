@@ -28,6 +28,29 @@ final class DoubleSum extends Sum {
         }
     }
 
+    /** A NULL adds zero, which takes no branch. */
+@Override
+    public boolean tryToAddAll(ColumnVector values, int[] rows, int count, Cells into, int at) {
+double[] doubles = values.doubles;
+        double high = high(into, at);
+        double low = low(into, at);
+        int known = 0;
+        for (int i = 0; i < count; i++) {
+            long mask = values.oneIfNull(rows[i]) - 1L;
+            double value = Double.longBitsToDouble(Double.doubleToRawLongBits(doubles[rows[i]]) & mask);
+            double error = roundingError(high, value);
+            if (!addsExactly(low, error)) {
+                return false;
+            }
+            known -= (int) mask;
+            high += value;
+            low += error;
+        }
+        into.words[at] += known;
+        set(into.words, at, high, low);
+        return true;
+    }
+
     @Override
     void addTotal(Cells from, int fromAt, Cells into, int at) {
         addPair(into, at, high(from, fromAt), low(from, fromAt));
@@ -94,13 +117,16 @@ final class DoubleSum extends Sum {
         double high = get(words, at + HIGH);
         double low = get(words, at + LOW);
         double error = roundingError(high, value);
-        double newLow = low + error;
-        // Taking away the larger operand is always exact, so it gives back the other only if the sum was exact too.
-        if (newLow - low == error && newLow - error == low) {
-            set(words, at, high + value, newLow);
-        } else {
+        if (addsExactly(low, error)) {
+set(words, at, high + value, low + error);
+} else {
             addAndRebalance(cells, at, value);
         }
+    }
+
+    /** Taking away the larger operand is always exact, so it gives back the other only if the sum was exact too. */
+    private static boolean addsExactly(double a, double b) {
+        return (a + b) - a == b && (a + b) - b == a;
     }
 
     /** Two rounding errors nearly always add up exactly, and then this costs little more than one value does. */
@@ -109,10 +135,9 @@ final class DoubleSum extends Sum {
         double low = low(cells, at);
         double error = roundingError(high, otherHigh);
         double lows = low + otherLow;
-        double newLow = lows + error;
-        if (lows - low == otherLow && lows - otherLow == low && newLow - lows == error && newLow - error == lows) {
-            set(cells.words, at, high + otherHigh, newLow);
-        } else {
+        if (addsExactly(low, otherLow) && addsExactly(lows, error)) {
+set(cells.words, at, high + otherHigh, lows + error);
+} else {
             add(cells, cells.words, at, otherHigh);
             add(cells, cells.words, at, otherLow);
         }

@@ -40,6 +40,21 @@ final class NumberExtreme implements AggregateState {
     }
 
     @Override
+    public boolean tryToAddAll(ColumnVector values, int[] rows, int count, Cells into, int at) {
+long best = rank(into.words, at);
+        int allNull = 1;
+        for (int i = 0; i < count; i++) {
+            int isNull = values.oneIfNull(rows[i]);
+            long rank = OrderedLongs.of(values, rows[i]) ^ inversion;
+            best ^= (best ^ rank) & (OrderedLongs.maskIfLess(best, rank) & (isNull - 1));
+            allNull &= isNull;
+        }
+        into.words[at] |= 1 - allNull;
+        into.words[at + RANK] = best ^ Long.MIN_VALUE;
+        return true;
+    }
+
+    @Override
     public void merge(Cells from, int[] fromCells, int[] cells, int count, Cells into, int offset) {
         for (int i = 0; i < count; i++) {
             int fromAt = fromCells[i] + offset;
@@ -89,6 +104,8 @@ final class NumberExtreme implements AggregateState {
 
     private static void offer(long[] words, int at, long rank) {
         words[at] = 1;
-        words[at + RANK] = Math.max(rank(words, at), rank) ^ Long.MIN_VALUE;
+        // A pane has few rows, so a branch would often be mispredicted.
+long best = rank(words, at);
+words[at + RANK] ^= (best ^ rank) & OrderedLongs.maskIfLess(best, rank);
     }
 }

@@ -33,18 +33,27 @@ final class Vectors {
 
     /** Copies to rows that are not NULL in the result yet. */
     static void copy(ColumnVector source, int[] rows, int count, ColumnVector result) {
-        boolean heldAsLong = result.type.heldAsLong();
-        for (int i = 0; i < count; i++) {
-            int row = rows[i];
-            if (source.isNull(row)) {
-                result.setNull(row);
-            } else if (heldAsLong) {
-                result.longs[row] = source.longs[row];
-            } else if (result.type == ColumnType.DOUBLE) {
-                result.doubles[row] = source.doubles[row];
-            } else {
-                result.texts[row] = source.texts[row];
+        if (source.mayHaveNulls) {
+            addNulls(source.nulls, rows, count, result.allowNulls());
+        }
+        if (result.type == ColumnType.DOUBLE) {
+            for (int i = 0; i < count; i++) {
+                result.doubles[rows[i]] = source.doubles[rows[i]];
             }
+        } else if (result.type == ColumnType.VARCHAR) {
+            for (int i = 0; i < count; i++) {
+                result.texts[rows[i]] = source.texts[rows[i]];
+            }
+        } else {
+            for (int i = 0; i < count; i++) {
+                result.longs[rows[i]] = source.longs[rows[i]];
+            }
+        }
+    }
+
+    private static void addNulls(boolean[] nulls, int[] rows, int count, boolean[] into) {
+        for (int i = 0; i < count; i++) {
+            into[rows[i]] |= nulls[rows[i]];
         }
     }
 
@@ -66,14 +75,14 @@ final class Vectors {
             System.arraycopy(rows, 0, known, 0, count);
             return count;
         }
+        if (unknown != null) {
+            addNulls(source.nulls, rows, count, unknown.allowNulls());
+        }
         int knownCount = 0;
         for (int i = 0; i < count; i++) {
             int row = rows[i];
-            if (!source.nulls[row]) {
-                known[knownCount++] = row;
-            } else if (unknown != null) {
-                unknown.setNull(row);
-            }
+            known[knownCount] = row;
+            knownCount += 1 - source.oneIfNull(row);
         }
         return knownCount;
     }

@@ -1,5 +1,7 @@
 package dev.millrace.engine.fold;
 
+import dev.millrace.engine.match.WordList;
+import dev.millrace.records.Invariants;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.aggregate.Cells;
 
@@ -42,7 +44,8 @@ final class CellArena extends Cells {
     /** Returns the words. */
     long[] makeRoom() {
         if (usedWords > capacity()) {
-            resize(Math.toIntExact(usedWords + usedWords / 2));
+            Invariants.check(usedWords >> WordList.DETAIL_BITS == 0, "the cells of a partial take under 4 GiB");
+resize((int) (usedWords + usedWords / 2));
         }
         return words;
     }

@@ -8,6 +8,7 @@ import dev.millrace.engine.match.MatchWorkspace;
 import dev.millrace.engine.match.Pairs;
 import dev.millrace.engine.match.RowEvaluator;
 import dev.millrace.engine.match.Runs;
+import dev.millrace.engine.match.WordList;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.wire.ByteWriter;
@@ -42,10 +43,19 @@ final class FoldWorkspace {
 
     final Pairs leftOut = new Pairs();
 
-    /** The words of a {@link StateQueue}, and one vector of them as rows and cells. */
+    /** The matches of a {@link StateQueue}, and some of them as rows and cells. */
     final Runs runs = new Runs();
 
     final Pairs queued = new Pairs();
+
+    /** The states of those runs that have an expression: each is a form, as the key, a run, and in place of a row its number. */
+    final WordList unevaluated = new WordList();
+
+    final Runs runsByForm = new Runs();
+
+    /** Only written, so that the compiler keeps the reads that warm the cache. */
+    long warmed;
+
     private final Map<Lane, StateQueue> queues = new EnumMap<>(Lane.class);
 
     final int[] cells = new int[Pairs.CAPACITY];

@@ -6,7 +6,7 @@ import dev.millrace.engine.match.WordList;
 import dev.millrace.engine.match.WordPool;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.records.wire.Bytes;
-import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,17 +14,17 @@ import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 
 /**
- * The states of the folds in {@linkplain Template#isMixed mixed} templates. A fold's <em>program</em> has a word for each of its states,
- * as a {@link WordList} takes it: the key is the state's form, and the detail is its place in the cell above its place in the program.
+ * The states of the folds in {@linkplain Template#isMixed mixed} templates. Each fold has a <em>program</em>, whose words have the three parts
+ * that those of a {@link WordList} have.
+ *
+ * <pre>
+ * program   the fold's template and slot, and its number of states; a step for each state
+ * step      the state's form, its use of that, and its place in the cell
+ * </pre>
  */
 final class Programs {
     /** A longer list is worth a template of its own. */
     static final int MOST_STATES = 16;
-
-    static final int STATE_BITS = Integer.numberOfTrailingZeros(MOST_STATES);
-
-    /** Of a word's detail. No state takes 32 words. */
-    static final int USED_BITS = 2 * STATE_BITS + 5;
 
     /** Something that lasts while any fold has it. */
     private static final class Shared<T> {
@@ -39,9 +39,10 @@ final class Programs {
     final WordPool pool = new WordPool();
     final Slots<StateForm> forms = new Slots<>();
 
-    /** Beside each word, which of its form's uses it is. */
-    int[] uses = IntArrays.EMPTY_ARRAY;
+    /** By program. */
+    private final IntArrayList starts = new IntArrayList();
 
+    private final IntArrayList freePrograms = new IntArrayList();
     private final Map<Object, Shared<Integer>> formIds = new HashMap<>();
     private final Map<Bytes, Shared<CellLayout>> layouts = new HashMap<>();
     private final ObjIntConsumer<FoldShape.State> countUses;
@@ -51,28 +52,47 @@ final class Programs {
         this.countUses = countUses;
     }
 
-    static int startOf(int program) {
-        return program >>> STATE_BITS;
+    static int stateCountOf(long firstWord) {
+        return WordList.row(firstWord);
     }
 
-    static int lengthOf(int program) {
-        return 1 + (program & (MOST_STATES - 1));
+    static int offsetOf(long step) {
+        return WordList.row(step);
+    }
+
+    /** Above every program. */
+    int limit() {
+        return starts.size();
+    }
+
+    int startOf(int program) {
+        return starts.elements()[program];
+    }
+
+    /** Reads a program of the usual length, and returns something of it. */
+    long touch(int program) {
+        return pool.words[startOf(program)] + pool.words[startOf(program) + 4];
     }
 
     /** Returns the program. There is at least one state. */
-    int add(List<FoldShape.State> states, CellLayout layout) {
-        int start = pool.take(states.size());
-        uses = IntArrays.grow(uses, start + states.size());
+    int add(int template, int slot, List<FoldShape.State> states, CellLayout layout) {
+        int start = pool.take(1 + states.size());
+        pool.words[start] = WordList.word(template, slot) | states.size();
         for (int at = 0; at < states.size(); at++) {
             FoldShape.State state = states.get(at);
             int form = acquire(formIds, StateForm.keyOf(state), () -> {
                 countUses.accept(state, 1);
                 return forms.add(new StateForm(state));
             });
-            pool.words[start + at] = WordList.word(form, layout.offsetOf(at) << STATE_BITS | at);
-            uses[start + at] = forms.get(form).addUse(state);
+            pool.words[start + 1 + at] = WordList.word(form, forms.get(form).addUse(state)) | layout.offsetOf(at);
         }
-        return start << STATE_BITS | (states.size() - 1);
+        int program = freePrograms.isEmpty() ? starts.size() : freePrograms.popInt();
+        if (program == starts.size()) {
+starts.add(start);
+} else {
+starts.set(program, start);
+}
+        return program;
     }
 
     /** One instance for all equal layouts, so that it stays in the cache. */
@@ -81,16 +101,19 @@ final class Programs {
     }
 
     void remove(int program, CellLayout layout) {
-        for (int at = startOf(program); at < startOf(program) + lengthOf(program); at++) {
+        int start = startOf(program);
+int length = 1 + stateCountOf(pool.words[start]);
+for (int at = start + 1; at < start + length; at++) {
             int id = WordList.key(pool.words[at]);
             StateForm form = forms.get(id);
-            form.removeUse(uses[at]);
+            form.removeUse(WordList.detail(pool.words[at]));
             if (release(formIds, StateForm.keyOf(form.example))) {
                 countUses.accept(form.example, -1);
                 forms.remove(id);
             }
         }
-        pool.giveBack(startOf(program), lengthOf(program));
+        pool.giveBack(start, length);
+freePrograms.add(program);
         release(layouts, layout.description());
     }
 

@@ -1,5 +1,6 @@
 package dev.millrace.engine.fold;
 
+import dev.millrace.engine.aggregate.AggregateState;
 import dev.millrace.engine.aggregate.Arguments;
 import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.aggregate.Cells;
@@ -32,15 +33,23 @@ final class StateForm {
     /** Null if the argument has no constant that may become a column. */
     final @Nullable Residual lifted;
 
+    /** It counts rows, or takes a column as it is and keeps no text. So it can neither fault nor cost more than a state does. */
+    final boolean isPlain;
+
+    private final int plainColumn;
+    private final AggregateState state;
     private final Aggregate.@Nullable Ordered ordered;
-    private final CellLayout layout;
+    
     private final boolean countsRows;
 
     StateForm(FoldShape.State example) {
         this.example = example;
         ordered = Aggregate.Ordered.of(example.argument());
-        layout = new CellLayout(List.of(example.kind()));
+        
         countsRows = example.equals(FoldShape.State.RECORD_COUNT);
+        state = CellLayout.stateOf(example.kind());
+        plainColumn = example.argument() instanceof Expr.Input input && !example.kind().isText() ? input.index() : -1;
+        isPlain = countsRows || plainColumn >= 0;
         List<Expr> constants = new ArrayList<>();
         Residual.Shape shape = lift(example.argument(), constants);
         lifted = shape == null ? null : new Residual(0, shape, constants.size());
@@ -83,14 +92,14 @@ final class StateForm {
             Listener listener,
             FoldWorkspace work) {
         if (countsRows) {
-            layout.accumulate(0, new Arguments(work.noValues, block.stamps, block.offsets), rows, cells, count, into);
+            state.accumulate(new Arguments(work.noValues, block.stamps, block.offsets), rows, cells, count, into, 0);
         } else if (lifted != null && uses != null) {
             ColumnBatch operands = lifted.gather(block.batch, rows, uses, count, work.matching.operands);
             ColumnVector values =
                     work.evaluator.evaluateDistinct(lifted.shape.condition(), operands, work.everyRow, count, listener);
             Arguments arguments = new Arguments(values, at -> block.stampOf(rows[at]), at -> block.offsetOf(rows[at]));
             noteTexts(values, work.everyRow, count, listener);
-            addKnown(layout, arguments, work.everyRow, cells, count, into, work.known);
+            addKnown(state, arguments, work.everyRow, cells, count, into, 0, work.known);
         } else if (ordered != null) {
             // What the rows are ordered by stands in for their stamps.
             ColumnVector by = work.evaluator.evaluate(ordered.by(), block.batch, rows, count, listener);
@@ -100,13 +109,21 @@ final class StateForm {
             noteTexts(values, rows, count, listener);
             Pairs known = work.known;
             known.selectKnown(by, rows, cells, count);
-            addKnown(layout, arguments, known.rows, known.ids, known.count, into, known);
+            addKnown(state, arguments, known.rows, known.ids, known.count, into, 0, known);
         } else {
             ColumnVector values = work.evaluator.evaluate(example.argument(), block.batch, rows, count, listener);
             noteTexts(values, rows, count, listener);
-            addKnown(layout, new Arguments(values, block.stamps, block.offsets), rows, cells, count, into, work.known);
+            addKnown(state, new Arguments(values, block.stamps, block.offsets), rows, cells, count, into, 0, work.known);
         }
         work.evaluator.release();
+    }
+
+    /** Adds each {@code rows[i]} to the state that is so far into {@code cells[i]}. It {@link #isPlain}. */
+    void addPlain(RowBlock block, int[] rows, int[] cells, int count, boolean areOneCell, Cells into, int offset, FoldWorkspace work) {
+        ColumnVector values = countsRows ? work.noValues : block.batch.column(plainColumn);
+        if (!areOneCell || !state.tryToAddAll(values, rows, count, into, cells[0] + offset)) {
+            addKnown(state, new Arguments(values, block.stamps, block.offsets), rows, cells, count, into, offset, work.known);
+        }
     }
 
     private void noteTexts(ColumnVector values, int[] rows, int count, Listener listener) {
@@ -115,14 +132,14 @@ final class StateForm {
         }
     }
 
-    /** Adds the values that are not NULL to a layout's only state. */
+    /** Adds the values that are not NULL. */
     static void addKnown(
-            CellLayout layout, Arguments arguments, int[] rows, int[] cells, int count, Cells into, Pairs known) {
+            AggregateState state, Arguments arguments, int[] rows, int[] cells, int count, Cells into, int offset, Pairs known) {
         if (arguments.values().mayHaveNulls) {
             known.selectKnown(arguments.values(), rows, cells, count);
-            layout.accumulate(0, arguments, known.rows, known.ids, known.count, into);
+            state.accumulate(arguments, known.rows, known.ids, known.count, into, offset);
         } else {
-            layout.accumulate(0, arguments, rows, cells, count, into);
+            state.accumulate(arguments, rows, cells, count, into, offset);
         }
     }
 

@@ -101,7 +101,7 @@ final class Template {
             programOfSlot = IntArrays.grow(programOfSlot, slot + 1);
             layoutOfSlot = ObjectArrays.grow(layoutOfSlot, slot + 1);
             layoutOfSlot[slot] = programs.share(own.newLayout());
-            programOfSlot[slot] = programs.add(own.states(), layoutOfSlot[slot]);
+            programOfSlot[slot] = programs.add(id, slot, own.states(), layoutOfSlot[slot]);
         } else {
             forms.add(slot, own);
         }

@@ -25,14 +25,14 @@ final class CellJudge {
         int testCount = 0;
         for (int at = 0; at < box.length; at = Box.next(box, at)) {
             Verdict verdict = judge(box, at);
-            int own = Pages.testCountOf(box, at, testCount, dimensions);
+            int own = RangeTests.countOf(box, at, testCount, dimensions);
             int dimension = Box.dimension(box, at);
             if (verdict == Verdict.NEVER) {
                 return Entries.NONE;
             } else if (verdict == Verdict.MAYBE && own == 0) {
                 flags = Entries.LISTS;
             } else if (verdict == Verdict.MAYBE) {
-                tests |= Pages.testsLeftIn(box, at, cell.low(dimension), cell.high(dimension)) << testCount;
+                tests |= RangeTests.leftIn(box, at, cell.low(dimension), cell.high(dimension)) << testCount;
             }
             testCount += own;
         }

@@ -33,33 +33,39 @@ final class Dispatcher {
         effort = work.evaluator.effort;
     }
 
-    /** Empties the list. */
+    /** Empties the list, whose links all lead to booklets. */
     void visit(WordList visits) {
-        long[] words = tree.words();
+        int[] ints = tree.booklets().ints;
         long[] visited = visits.words;
         long[] into = candidates.makeRoom(MOST_CANDIDATES + Pages.MOST_ENTRIES);
-        long[][] known = work.block.knownKeys();
+        int[][] known = work.block.knownCodes();
         int filled = 0;
         for (int i = 0; i < visits.count; i++) {
             int at = Tree.addressOf(Walk.nodeOf(visited[i]));
             int row = WordList.row(visited[i]);
-            int end = at + Leaves.usedWords(words, at);
-            int page = at + Leaves.HEADER;
+            int end = at + Booklets.lengthOf(ints, at);
+            int page = at + Booklets.HEADER;
+            int first = 0;
             do {
-                int passed = Pages.passedBy(row, words, page, known);
-                if (passed == Pages.UNPREPARED) {
-                    Pages.prepare(words, page, work.block);
+                long verdicts = Pages.passedBy(row, ints, page, known);
+                if (verdicts == Pages.UNPREPARED) {
+                    Pages.prepare(ints, page, work.block);
                     continue;
                 }
-                for (; passed != 0; passed &= passed - 1) {
-                    into[filled++] = Pages.entry(words, page, Integer.numberOfTrailingZeros(passed)) | row;
+                int unsure = (int) (verdicts >>> Integer.SIZE);
+                if (unsure != 0) {
+                    filled = listUnsure(at, first, unsure, row, into, filled);
+                }
+                for (int passed = (int) verdicts & ~unsure; passed != 0; passed &= passed - 1) {
+                    into[filled++] = Pages.outcome(ints, page, Integer.numberOfTrailingZeros(passed)) | row;
                 }
                 if (filled >= MOST_CANDIDATES) {
                     settleAll(filled);
                     filled = 0;
                     visits.count = effort.isAbandoned() ? 0 : visits.count;
                 }
-                page = Pages.end(words, page);
+                page = Pages.end(ints, page);
+                first += Pages.MOST_ENTRIES;
             } while (page < end);
         }
         settleAll(filled);
@@ -73,11 +79,11 @@ final class Dispatcher {
             if (terms.isDead(term) || effort.isAbandoned()) {
                 return;
             } else if ((entry & Entries.FAULT) != 0) {
-                faulted(term, count);
+                faulted(terms.targets[term], count);
             } else if ((entry & Entries.FLAGS) != 0) {
                 long[] into = candidates.makeRoom(count);
                 for (int i = 0; i < count; i++) {
-                    into[i] = entry | rows[i];
+                    into[i] = entry | Pages.CANDIDATE | rows[i];
                 }
                 settleAll(count);
             } else {
@@ -87,13 +93,13 @@ final class Dispatcher {
         });
     }
 
-    /** A term is told once of all these visits to its leaf. */
+    /** A term is told once of all these visits to its leaf. Those to booklets have none to count. */
     void countFaults(WordList visits) {
         Int2IntLinkedOpenHashMap rowCounts = new Int2IntLinkedOpenHashMap(0);
         for (int i = 0; i < visits.count; i++) {
-            int at = Tree.addressOf(Walk.nodeOf(visits.words[i]));
-            if (Leaves.faultCount(tree.words(), at) > 0) {
-                rowCounts.addTo(at, 1);
+            int link = Walk.nodeOf(visits.words[i]);
+ if (Tree.oneIfBooklet(link) == 0 && Leaves.faultCount(tree.words(), Tree.addressOf(link)) > 0) {
+ rowCounts.addTo(Tree.addressOf(link), 1);
             }
         }
         rowCounts.int2IntEntrySet().fastForEach(leaf -> countFaults(leaf.getIntKey(), leaf.getIntValue()));
@@ -108,14 +114,25 @@ final class Dispatcher {
     private void countFaults(int at, int rowCount) {
         Leaves.forEachEntry(tree.words(), at, entry -> {
             if ((entry & Entries.FAULT) != 0) {
-                faulted(Entries.term(entry), rowCount);
+                faulted(terms.targets[Entries.term(entry)], rowCount);
             }
         });
     }
 
+    /** Adds a candidate for each of some entries of a booklet, counted from the first of one page. Returns how many there are then. */
+    private int listUnsure(int booklet, int first, int entries, int row, long[] into, int filled) {
+        int leaf = Tree.addressOf(tree.booklets().leafOf(booklet));
+        int count = filled;
+        for (int left = entries; left != 0; left &= left - 1) {
+            long entry = Leaves.entry(tree.words(), leaf, first + Integer.numberOfTrailingZeros(left));
+            into[count++] = entry | Pages.CANDIDATE | Entries.LISTS | row;
+        }
+        return count;
+    }
+
     private void settleAll(int count) {
-        for (int i = 0, flagged = takeSettled(count, work.matches); i < flagged; i++) {
-            settle(candidates.words[i]);
+        for (int i = 0, left = deal(count, work.matches, work.doubts); i < left; i++) {
+ settle(candidates.words[i] & ~Pages.CANDIDATE);
         }
         if (work.doubts.count > MOST_WAITING) {
             testResiduals();
@@ -125,37 +142,55 @@ final class Dispatcher {
         }
     }
 
-    /** Makes matches of the candidates that have no flag, and returns how many others it has left in their list. Those of dead terms are dropped. */
-    private int takeSettled(int count, WordList matches) {
-        long[] targets = terms.targets;
-        long[] flagged = candidates.words;
-        long[] into = matches.makeRoom(count);
-        int flaggedCount = 0;
+    /** Moves the {@linkplain Pages outcomes} that are matches or doubts to those lists, and returns how many candidates it has left. */
+    private int deal(int count, WordList matches, WordList doubts) {
+        long[] outcomes = candidates.words;
+        long[] matched = matches.makeRoom(count);
         int matchCount = matches.count;
+        int otherCount = 0;
         for (int i = 0; i < count; i++) {
-            long candidate = flagged[i];
-            long target = targets[Entries.term(candidate)];
-            int hasFlags = -((int) candidate & Entries.FLAGS) >>> 31;
-            into[matchCount] = target | WordList.row(candidate);
-            flagged[flaggedCount] = candidate;
-            if (target != Terms.DEAD) {
-                matchCount += 1 - hasFlags;
-                flaggedCount += hasFlags;
-            }
+            long outcome = outcomes[i];
+            int isOther = (int) ((outcome | outcome << 1) >>> 63);
+            matched[matchCount] = outcome;
+            outcomes[otherCount] = outcome;
+            matchCount += 1 - isOther;
+            otherCount += isOther;
         }
         matches.count = matchCount;
-        return flaggedCount;
+        long[] doubted = doubts.makeRoom(otherCount);
+        int candidateCount = 0;
+        for (int i = 0, from = doubts.count; i < otherCount; i++) {
+            long outcome = outcomes[i];
+            doubted[from + i - candidateCount] = outcome & ~Pages.DOUBT;
+            outcomes[candidateCount] = outcome;
+            candidateCount += (int) (outcome >>> 63);
+        }
+        doubts.count += otherCount - candidateCount;
+        work.warmed = touchBoxes(outcomes, candidateCount);
+        return candidateCount;
+    }
+
+    /** In a loop of their own, the cache misses overlap. */
+    private long touchBoxes(long[] outcomes, int count) {
+        long read = 0;
+        for (int i = 0; i < count; i++) {
+            if ((outcomes[i] & Entries.LISTS) != 0) {
+                long[] box = terms.boxes[Entries.term(outcomes[i] & ~Pages.CANDIDATE)];
+                read += box[box.length / 2] + box[box.length - 1];
+            }
+        }
+        return read;
     }
 
     private void settle(long candidate) {
         int term = Entries.term(candidate);
         int row = WordList.row(candidate);
-        if (((candidate & (Entries.LISTS | Entries.UNPAGED)) != 0 && !work.block.isInside(terms.boxes[term], row))
+        if (((candidate & Entries.LISTS) != 0 && !work.block.isInside(terms.boxes[term], row))
                 || ((candidate & Entries.OVERLAPS) != 0 && !work.seen.add(terms.owners[term], row))) {
             return;
         }
         if ((candidate & Entries.RESIDUAL) != 0) {
-            work.doubts.add(WordList.word(Residuals.idOf(terms.residuals[term]), term) | row);
+            work.doubts.add(terms.doubtOf(term) | row);
         } else {
             work.matches.add(terms.targets[term] | row);
         }
@@ -176,7 +211,7 @@ final class Dispatcher {
         int[] uses = work.delivered.ids;
         for (int i = 0; i < count; i++) {
             rows[i] = WordList.row(doubts[from + i]);
-            uses[i] = (int) terms.residuals[WordList.detail(doubts[from + i])];
+            uses[i] = WordList.detail(doubts[from + i]);
         }
         int[] passed = work.positions;
         effort.takeUncharged();
@@ -186,17 +221,16 @@ final class Dispatcher {
                 work.everyRow,
                 count,
                 passed,
-                (at, faults) -> faulted(WordList.detail(doubts[from + at]), faults));
+                (at, faults) -> faulted(residual.ownerOf(uses[at]), faults));
         effort.add((long) count * residual.shape.types().size() * TEST_WORK);
         long workForEach = effort.isTraced() ? effort.takeUncharged() / count : 0;
         for (int i = 0; workForEach > 0 && i < count; i++) {
-            int term = WordList.detail(doubts[from + i]);
-            sink.charge(terms.template(term), terms.slot(term), workForEach);
+            long target = residual.ownerOf(uses[i]);
+ sink.charge(WordList.key(target), WordList.detail(target), workForEach);
         }
         long[] into = work.matches.makeRoom(passedCount);
         for (int i = 0, at = work.matches.count; i < passedCount; i++) {
-            long doubt = doubts[from + passed[i]];
-            into[at + i] = terms.targets[WordList.detail(doubt)] | WordList.row(doubt);
+            into[at + i] = residual.ownerOf(uses[passed[i]]) | rows[passed[i]];
         }
         work.matches.count += passedCount;
     }
@@ -221,9 +255,9 @@ final class Dispatcher {
         }
     }
 
-    private void faulted(int term, long faults) {
-        if (!terms.isDead(term)) {
-            sink.faulted(terms.template(term), terms.slot(term), faults);
+    private void faulted(long target, long faults) {
+        if (target != Terms.DEAD) {
+            sink.faulted(WordList.key(target), WordList.detail(target), faults);
         }
     }
 }

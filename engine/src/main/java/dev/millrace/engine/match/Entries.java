@@ -5,14 +5,14 @@ package dev.millrace.engine.match;
  * <em>candidate</em> is an entry with a row that has passed its tests in its low bits, as in a {@link WordList}.
  *
  * <pre>
- * entry   the term's id (high half); a bit for each of its {@linkplain Pages tests} that is left; the flags; room for the row
+ * entry   the term's id (high half); a bit for each of its {@linkplain RangeTests tests} that is left; the flags; room for the row
  * </pre>
  */
 final class Entries {
     /** For a term that no row in the cell passes or meets a fault in. */
     static final long NONE = -1;
 
-    /** Test its whole box, which has parts or a long list. */
+    /** Test its whole box, which has parts or a long list, or a bound that is too close to the row for {@link Codes}. */
     static final int LISTS = 1 << WordList.ROW_BITS;
 
     static final int RESIDUAL = 2 * LISTS;
@@ -23,11 +23,8 @@ final class Entries {
     /** Count one fault. It has no other flag. */
     static final int FAULT = 8 * LISTS;
 
-    /** Its tests are not in its page, so test its whole box. */
-    static final int UNPAGED = 16 * LISTS;
-
-    static final int FLAGS = LISTS | RESIDUAL | OVERLAPS | FAULT | UNPAGED;
-    private static final int TESTS_SHIFT = Integer.SIZE - Pages.MOST_TESTS;
+    static final int FLAGS = LISTS | RESIDUAL | OVERLAPS | FAULT ;
+    private static final int TESTS_SHIFT = Integer.SIZE - RangeTests.MOST;
 
     /** In about nanoseconds. Most entries that have tests stop a row before it is evaluated. */
     private static final int TEST_COST = 1;

@@ -1,5 +1,6 @@
 package dev.millrace.engine.match;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,9 +16,13 @@ public final class MatchWorkspace {
     final Pairs round = new Pairs();
     final WordList arrived = new WordList();
 
-    final WordList candidates = new WordList();
+    
+/** Positions among those that have arrived. */
+int[] watched = IntArrays.EMPTY_ARRAY;
 
-    /** Rows with a residual to test, as the key, and a term. */
+ final WordList candidates = new WordList();
+
+    /** Rows with a residual to test, as the key, and a use of it. */
     final WordList doubts = new WordList();
 
     /** Rows with a template, as the key, and a slot. */

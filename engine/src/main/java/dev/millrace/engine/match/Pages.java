@@ -1,127 +1,138 @@
 package dev.millrace.engine.match;
 
 /**
- * A page is some of a leaf's entries, with the tests that its cell leaves open. Every test has one form: is the row's key in a range? So
- * one loop without a branch takes a row through the tests of any terms, in the order in which they lie in memory. A range may wrap around
- * from the highest key to the lowest, and a set of keys has a test for each of its gaps.
+ * A page is some of a leaf's entries as rows read them, with the {@linkplain RangeTests tests} that its cell leaves open. One loop takes a row
+ * through the tests of any terms, in the order in which they lie in memory. Entries that have the same test share it.
  *
  * <pre>
- * page   a bit for each entry that can match (high half), the number of tests, and that of entries; the entries; the tests
- * test   whether it is inverted (the sign), its entry's bit (the rest of the high half), and the dimension; the first key; the length less one
+ * page   a bit for each entry that can match (high half), the number of tests, and that of entries; the outcomes; the tests
+ * test   a bit for each entry that has it (high half), and the scale; the first {@linkplain Codes code}; the last less the first
  * </pre>
  *
- * A range of over half of all keys is kept as its complement, inverted, so that no subtraction overflows.
+ * An <em>outcome</em> takes two ints. It is the word that a row which passes the entry's tests joins, in the matches, the doubts or the
+ * candidates of a {@link MatchWorkspace}.
  */
 final class Pages {
-    /** For one term. A constraint that does not fit is left to {@link Entries#LISTS}. */
-    static final int MOST_TESTS = 12;
+    static final int MOST_ENTRIES = Short.SIZE;
 
-    static final int MOST_ENTRIES = Integer.SIZE - 1;
+    /** The block has yet to work out one of the page's scales. */
+    static final long UNPREPARED = -1;
 
-    /** The block has yet to work out one of the page's dimensions. */
-    static final int UNPREPARED = -1;
+    /** Set in the outcomes that are not matches. */
+    static final long DOUBT = 1L << 62;
 
-    private static final int TEST_WORDS = 3;
+    static final long CANDIDATE = 1L << 63;
+
+    private static final int TEST_INTS = 3;
+    static final int MOST_INTS = 1 + MOST_ENTRIES * (2 + RangeTests.MOST * TEST_INTS);
 
     private Pages() {}
 
-    /** How many tests a constraint gets, after so many of those before it. */
-    static int testCountOf(long[] box, int at, int before, Dimensions dimensions) {
-        int count = Box.pairCount(box, at);
-        return dimensions.get(Box.dimension(box, at)).hasParts || before + count > MOST_TESTS ? 0 : count;
-    }
-
-    /** A bit for each test of a constraint that some key of a closed range fails. */
-    static int testsLeftIn(long[] box, int at, long low, long high) {
-        int left = 0;
-        for (int test = 0; test < Box.pairCount(box, at); test++) {
-            long first = firstOf(box, at, test);
-            long reach = lastOf(box, at, test) - first;
-            boolean passes = reach == -1
-                    || (Long.compareUnsigned(low - first, high - first) <= 0
-                            && Long.compareUnsigned(high - first, reach) <= 0);
-            left |= passes ? 0 : 1 << test;
-        }
-        return left;
-    }
-
-    static int wordsOf(long entry) {
-        return 1 + TEST_WORDS * Integer.bitCount(pagedTests(entry));
-    }
-
-    static int entryCount(long[] words, int page) {
-        return (byte) words[page];
-    }
-
-    static long entry(long[] words, int page, int position) {
-        return words[page + 1 + position];
+    static long outcome(int[] ints, int page, int position) {
+        return (long) ints[page + 1 + 2 * position] << Integer.SIZE | Integer.toUnsignedLong(ints[page + 2 + 2 * position]);
     }
 
     /** Where the next page starts. */
-    static int end(long[] words, int page) {
-        return firstTest(words, page) + TEST_WORDS * ((int) words[page] >>> Byte.SIZE);
+    static int end(int[] ints, int page) {
+        return firstTest(ints, page) + TEST_INTS * (ints[page] >>> Byte.SIZE & 0xFF);
     }
 
-    /** There is room after the page, which is a word of zero while it is empty. */
-    static void add(long[] words, int page, long entry, long[] box, Dimensions dimensions) {
-        int place = firstTest(words, page);
-        int to = end(words, page) + 1;
-        long bit = 1L << (Integer.SIZE + entryCount(words, page));
-        System.arraycopy(words, place, words, place + 1, to - 1 - place);
-        words[place] = entry;
-        int left = pagedTests(entry);
-        words[page] += ((entry & Entries.FAULT) == 0 ? bit : 0) + ((long) Integer.bitCount(left) << Byte.SIZE) + 1;
-        for (int at = 0, before = 0; left >>> before != 0; at = Box.next(box, at)) {
-            int own = testCountOf(box, at, before, dimensions);
-            for (int test = 0; test < own; test++) {
-                if ((left >>> before++ & 1) != 0) {
-                    long first = firstOf(box, at, test);
-                    long last = lastOf(box, at, test);
-                    boolean inverted = last - first < 0;
-                    words[to++] = (inverted ? Long.MIN_VALUE : 0) | bit | Box.dimension(box, at);
-                    words[to++] = inverted ? last + 1 : first;
-                    words[to++] = inverted ? first - last - 2 : last - first;
+    /** None of its entries can match until it is {@linkplain #set set}. */
+    static void begin(int[] ints, int page, int entryCount) {
+        ints[page] = entryCount;
+    }
+
+    /** @param tests a bit for each of the box's that is left */
+    static void set(int[] ints, int page, int position, long outcome, long[] box, int tests, Cell cell, BlockKeys block) {
+        ints[page] |= bitOf(position);
+        ints[page + 1 + 2 * position] = (int) (outcome >>> Integer.SIZE);
+        ints[page + 2 + 2 * position] = (int) outcome;
+        for (int at = 0, before = 0; tests >>> before != 0; at = Box.next(box, at)) {
+            for (int test = 0, own = RangeTests.countOf(box, at, before, block.dimensions()); test < own; test++) {
+                if ((tests >>> before++ & 1) != 0) {
+                    int place = placeOf(ints, page, box, at, test, cell, block);
+ints[place] |= bitOf(position);
                 }
             }
         }
     }
 
-    /** A bit for each entry whose tests the row passes, or {@link #UNPREPARED}. */
-    static int passedBy(int row, long[] words, int page, long[][] knownKeys) {
+    static void strike(int[] ints, int page, int position) {
+        ints[page] &= ~bitOf(position);
+    }
+
+    /**
+     * A bit for each entry whose tests the row passes, or {@link #UNPREPARED}. The high half has a bit for each of those for which codes
+     * could not tell.
+     */
+    static long passedBy(int row, int[] ints, int page, int[][] knownCodes) {
         long failed = 0;
-        for (int at = firstTest(words, page), end = end(words, page); at != end; at += TEST_WORDS) {
-            long reach = words[at + 2];
-            long head = words[at];
-            long[] keys = knownKeys[(int) head];
-            if (keys == null) {
+        int unsure = 0;
+        for (int at = firstTest(ints, page), end = end(ints, page); at != end; at += TEST_INTS) {
+            long reach = Integer.toUnsignedLong(ints[at + 2]);
+            int head = ints[at];
+            int[] codes = knownCodes[(char) head];
+            if (codes == null) {
                 return UNPREPARED;
             }
-            long distance = keys[row] - words[at + 1];
-            failed |= head & (((distance | (reach - distance)) ^ head) >> 63);
+            int distance = codes[row] - ints[at + 1];
+            long room = reach - Integer.toUnsignedLong(distance);
+            if (Codes.isTooClose(distance) || Codes.isTooClose((int) room)) {
+                unsure |= head;
+            } else {
+                failed |= head & (room >> 63);
+            }
         }
-        return (int) ((words[page] & ~failed) >>> Integer.SIZE);
+        int passed = (ints[page] & ~(int) failed) >>> Short.SIZE;
+        return (long) (passed & (unsure >>> Short.SIZE)) << Integer.SIZE | passed;
     }
 
-    static void prepare(long[] words, int page, BlockKeys block) {
-        for (int at = firstTest(words, page); at < end(words, page); at += TEST_WORDS) {
-            block.keys((int) words[at]);
+    static void prepare(int[] ints, int page, BlockKeys block) {
+        for (int at = firstTest(ints, page); at < end(ints, page); at += TEST_INTS) {
+            block.findCodes((char) ints[at]);
         }
     }
 
-    private static int pagedTests(long entry) {
-        return (entry & Entries.UNPAGED) == 0 ? Entries.tests(entry) : 0;
+    private static int placeOf(int[] ints, int page, long[] box, int at, int test, Cell cell, BlockKeys block) {
+        int dimension = Box.dimension(box, at);
+        long first = RangeTests.firstOf(box, at, test);
+        long last = RangeTests.lastOf(box, at, test);
+        long low = cell.low(dimension);
+        long high = cell.high(dimension);
+        boolean cutsAtFirst = low <= first && first <= high;
+        boolean cutsAtLast = low <= last && last <= high;
+        if ((cutsAtFirst || cutsAtLast) && Codes.areExactWithin(low, high)) {
+            return placeOf(ints, page, Codes.scaleOf(dimension, true), Codes.exactOf(cutsAtFirst ? first : low), Codes.exactOf(cutsAtLast ? last : high));
+        }
+        long pivot = block.pivotOf(dimension);
+        // Both bounds may lie in one code, and must not cross.
+        int outwards = first <= last ? 1 : -1;
+        return placeOf(ints, page, Codes.scaleOf(dimension, false),
+            Codes.of(first, pivot) - outwards * Codes.oneIfShared(first, pivot),
+            Codes.of(last, pivot) + outwards * Codes.oneIfShared(last + 1, pivot));
     }
 
-    private static int firstTest(long[] words, int page) {
-        return page + 1 + entryCount(words, page);
+    /** The test is added if the page lacks it. */
+    private static int placeOf(int[] ints, int page, int scale, int first, int last) {
+        int reach = last - first;
+        int place = firstTest(ints, page);
+        for (int end = end(ints, page); place < end; place += TEST_INTS) {
+            if (ints[place + 1] == first && ints[place + 2] == reach && (char) ints[place] == scale) {
+                return place;
+            }
+        }
+        ints[page] += 1 << Byte.SIZE;
+        ints[place] = scale;
+        ints[place + 1] = first;
+        ints[place + 2] = reach;
+        return place;
     }
 
-    /** A test's range begins with one pair, and goes round to the end of the pair before that. */
-    private static long firstOf(long[] box, int at, int test) {
-        return box[at + 1 + 2 * test];
+    private static int bitOf(int position) {
+        return 1 << (Short.SIZE + position);
     }
 
-    private static long lastOf(long[] box, int at, int test) {
-        return box[at + 2 * (test == 0 ? Box.pairCount(box, at) : test)];
+    private static int firstTest(int[] ints, int page) {
+        return page + 1 + 2 * (byte) ints[page];
     }
 }

@@ -18,7 +18,7 @@ public final class Pairs {
             int row = fromRows[i];
             rows[kept] = row;
             ids[kept] = fromIds[i];
-            kept += values.isNull(row) ? 0 : 1;
+            kept += 1 - values.oneIfNull(row);
         }
         count = kept;
     }

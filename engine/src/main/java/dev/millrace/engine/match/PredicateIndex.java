@@ -14,6 +14,13 @@ public final class PredicateIndex {
     /** Each costs a pass over the rows. Further filters go in the tree. */
     private static final int MOST_ROUTES = 24;
 
+    /** How far a filter may go by a {@link KeyRoute}. */
+    public enum Shortcut {
+        NONE,
+        BY_KEY,
+        BY_LADDER
+    }
+
     private final Filters filters = new Filters();
     private final Slots<Term> all = new Slots<>();
     private final Dimensions dimensions = new Dimensions();
@@ -27,7 +34,7 @@ public final class PredicateIndex {
     private final Inserter inserter = new Inserter(tree, terms, dimensions, judge, splitter);
 
     /** Returns what to {@link #remove} later. */
-    public Term add(Expr filter, int template, int slot, boolean usesLadders) {
+    public Term add(Expr filter, int template, int slot, Shortcut allowed) {
         TermPlanner.Plan plan = planner.plan(filters.normalise(filter));
         Term added = new Term(all.next(), template, slot, dimensions.takeHeld());
         all.add(added);
@@ -39,7 +46,7 @@ public final class PredicateIndex {
             }
             boolean isWhole = plan.terms().size() == 1 && draft.formula.isEmpty();
             KeyRoute.Place place = isWhole ? KeyRoute.Place.of(box, dimensions, template, slot) : null;
-            if (place != null && addToRoute(place, usesLadders)) {
+            if (place != null && addToRoute(place, allowed)) {
                 added.place = place;
                 return added;
             }
@@ -62,6 +69,7 @@ public final class PredicateIndex {
         for (int id : filter.ids) {
             residual = Math.max(residual, terms.residuals[id]);
             terms.remove(id);
+ tree.booklets().strike(id);
         }
         if (residual != Terms.NONE) {
             residuals.release(residual);
@@ -82,7 +90,8 @@ public final class PredicateIndex {
             route.match(rows, count, work, sink);
         }
         if (terms.liveCount() > 0) {
-            work.seen.clear(terms.limit());
+            tree.compactBooklets();
+ work.seen.clear(terms.limit());
             Dispatcher out = new Dispatcher(tree, terms, residuals, work, sink);
             Walk walk = new Walk(tree, splitter, work, out);
             walk.run(tree.linkAt(Tree.ROOTS, Tree.USUAL), rows, count);
@@ -114,9 +123,9 @@ public final class PredicateIndex {
         }
     }
 
-    private boolean addToRoute(KeyRoute.Place place, boolean usesLadders) {
+    private boolean addToRoute(KeyRoute.Place place, Shortcut allowed) {
         KeyRoute.Shape shape = place.shape();
-        return (usesLadders || shape.bounded() == KeyRoute.NO_DIMENSION)
+        return (allowed == Shortcut.BY_LADDER || (allowed == Shortcut.BY_KEY && shape.bounded() == KeyRoute.NO_DIMENSION))
                 && (routes.size() < MOST_ROUTES || routes.containsKey(shape))
                 && routes.computeIfAbsent(shape, KeyRoute::new).add(place);
     }
@@ -136,6 +145,7 @@ public final class PredicateIndex {
                         ? residual
                         : residuals.acquire(Filters.connect(Operator.AND, conditions));
                 terms.setResidual(id, residual);
+ residuals.get(Residuals.idOf(residual)).setOwner((int) residual, terms.targets[id]);
             }
             inserter.insert(id);
         }

@@ -33,17 +33,17 @@ public final class Residual {
 
     private final int width;
 
-    /** Each use's constants, side by side. A double is kept as its bits. */
+    /** Each use's constants and {@linkplain #ownerOf owner}, side by side. A double is kept as its bits. */
     private long[] numbers = LongArrays.EMPTY_ARRAY;
 
     private String[] texts = {};
     private final IntArrayList freeUses = new IntArrayList();
     private int useLimit;
 
-    public Residual(int id, Shape shape, int width) {
+    public Residual(int id, Shape shape, int constantCount) {
         this.id = id;
         this.shape = shape;
-        this.width = width;
+        this.width = 1 + constantCount;
     }
 
     /** The condition's shape. Its constants are added to the list. */
@@ -55,7 +55,7 @@ public final class Residual {
     public int addUse(List<Expr> constants) {
         int use = freeUses.isEmpty() ? useLimit++ : freeUses.popInt();
         numbers = LongArrays.grow(numbers, useLimit * width);
-        for (int i = 0; i < width; i++) {
+        for (int i = 0; i < constants.size(); i++) {
             if (constants.get(i) instanceof Expr.LongLiteral integer) {
                 numbers[use * width + i] = integer.value();
             } else if (constants.get(i) instanceof Expr.DoubleLiteral real) {
@@ -66,6 +66,15 @@ public final class Residual {
             }
         }
         return use;
+    }
+
+    void setOwner(int use, long owner) {
+        numbers[(use + 1) * width - 1] = owner;
+    }
+
+    /** A word for its user, which costs no cache miss once the constants have been read. */
+    long ownerOf(int use) {
+        return numbers[(use + 1) * width - 1];
     }
 
     /** Returns whether any use is left. */

@@ -18,7 +18,7 @@ public final class Runs {
     public int gather(WordList list, int keyLimit) {
         cursors = IntArrays.grow(cursors, keyLimit);
         words = LongArrays.grow(words, list.count, 0);
-        keys = IntArrays.grow(keys, Math.min(keyLimit, list.count), 0);
+        keys = IntArrays.grow(keys, Math.min(keyLimit, list.count) + 1, 0);
         int runCount = countKeys(list.words, list.count);
         ends = IntArrays.grow(ends, runCount, 0);
         for (int run = 0; run < runCount; run++) {
@@ -51,9 +51,8 @@ public final class Runs {
         int runCount = 0;
         for (int i = 0; i < count; i++) {
             int key = WordList.key(from[i]);
-            if (counts[key]++ == 0) {
-                found[runCount++] = key;
-            }
+            found[runCount] = key;
+runCount += (counts[key]++ - 1) >>> 31;
         }
         return runCount;
     }

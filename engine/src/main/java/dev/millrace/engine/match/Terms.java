@@ -85,6 +85,11 @@ final class Terms {
         return targets[id] == DEAD;
     }
 
+    /** Its residual and its constants there, as the key and detail of a {@link WordList}. */
+    long doubtOf(int id) {
+        return WordList.word(Residuals.idOf(residuals[id]), (int) residuals[id]);
+    }
+
     boolean isConclusive(int id) {
         return !inconclusive.get(id);
     }

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A node is known by its <em>link</em>, which says where it is and whether it is a leaf. A leaf moves as it grows, but its
  * <em>place</em> stays: an owner and a label. The owner is its parent, the {@link #restOf} that, or {@link #ROOTS}. The label is a
  * stretch, a key, a part or a root's number.
+ *
+ * <p>While a leaf has a {@linkplain Booklets booklet}, its place holds a link to that, which is where rows are sent.
  */
 final class Tree {
     static final int NO_NODE = LongTable.ABSENT;
@@ -60,10 +62,14 @@ final class Tree {
     private static final int LEAF_TAG = 2;
 
     private static final int INNER_TAG = 1;
-    private static final int TAGS = 4;
+    
+/** Set beside a leaf's tag in the link to a booklet. */
+private static final int BOOKLET_BIT = 2;
+
+private static final int TAG_BITS = 3;
 
     /** The tree's size in words, for each word of its terms and besides, past which only the worst leaves are split. */
-    private static final int WORDS_EACH = 10;
+    private static final int WORDS_EACH = 4;
 
     private static final int FREE_WORDS = 1 << 17;
 
@@ -75,12 +81,14 @@ final class Tree {
     private final Int2ObjectOpenHashMap<Guard> guards = new Int2ObjectOpenHashMap<>(0);
     private WordPool pool = new WordPool();
     private Slots<LongTable> tables = new Slots<>();
-    private long usedWords;
+    private Booklets booklets;
+private long usedWords;
 
     Tree(Terms terms, Dimensions dimensions, Cell cell) {
         this.terms = terms;
         this.dimensions = dimensions;
         this.cell = cell;
+booklets = new Booklets(terms);
     }
 
     static int oneIfLeaf(int link) {
@@ -91,12 +99,17 @@ final class Tree {
         return ~link >> 1 & 1;
     }
 
+    /** Of a link that leads to a leaf or its booklet. */
+    static int oneIfBooklet(int link) {
+        return link >> BOOKLET_BIT & 1;
+    }
+
     static boolean isInner(int link) {
         return oneIfInner(link) != 0;
     }
 
     static int addressOf(int link) {
-        return link >>> 2;
+        return link >>> TAG_BITS;
     }
 
     /** The owner of a node's rest, whose label is 0. */
@@ -107,6 +120,30 @@ final class Tree {
     /** Valid until the tree next changes. */
     long[] words() {
         return pool.words;
+    }
+
+    Booklets booklets() {
+        return booklets;
+    }
+
+    /** The link itself, unless it leads to a booklet. */
+    int nodeOf(int link) {
+        return (oneIfLeaf(link) & oneIfBooklet(link)) == 0 ? link : booklets.leafOf(addressOf(link));
+    }
+
+    /** The link to a leaf's booklet, which is made if need be. */
+    int bookletOf(int leaf, BlockKeys block) {
+        if (Leaves.booklet(words(), addressOf(leaf)) == 0) {
+            enterCell(leaf);
+booklets.make(leaf, words(), cell, block);
+            relink(leaf);
+        }
+        return linkForRows(leaf);
+    }
+
+    /** Only between blocks. */
+    void compactBooklets() {
+        booklets.compactIfSparse(words(), this::relink);
     }
 
     int kind(int node) {
@@ -158,9 +195,9 @@ final class Tree {
 
     int linkAt(int owner, long label) {
         if (owner <= ROOTS) {
-            return owner == ROOTS ? roots[(int) label] : rest(-owner);
+            return nodeOf(owner == ROOTS ? roots[(int) label] : rest(-owner));
         }
-        return kind(owner) == GRID ? child(owner, (int) label) : table(owner).get(label);
+        return nodeOf(kind(owner) == GRID ? child(owner, (int) label) : table(owner).get(label));
     }
 
     /** Its size as a share of its allowance. */
@@ -173,17 +210,21 @@ final class Tree {
         int leaf = linkAt(owner, label);
         if (entry == Entries.NONE) {
             return leaf;
-        } else if (leaf == NO_NODE) {
-            leaf = newNode(owner, label, Leaves.HEADER + 1 + Pages.wordsOf(entry), LEAF_TAG);
+        }
+        if (leaf == NO_NODE) {
+            leaf = newNode(owner, label, Leaves.HEADER + 1, LEAF_TAG);
             Leaves.clear(words(), addressOf(leaf));
-        } else if (Leaves.wordsWith(words(), addressOf(leaf), entry) > lengthOf(leaf)) {
+        } else if (dropBooklet(leaf)) {
+            relink(leaf);
+        }
+        if (Leaves.HEADER + size(leaf) == lengthOf(leaf)) {
             int full = leaf;
-            leaf = newNode(owner, label, Leaves.wordsWith(words(), addressOf(full), entry), LEAF_TAG);
+            leaf = newNode(owner, label, lengthOf(full) + 1, LEAF_TAG);
             int copied = lengthOf(full) - PLACE_WORDS;
             System.arraycopy(words(), addressOf(full) + PLACE_WORDS, words(), addressOf(leaf) + PLACE_WORDS, copied);
             free(full);
         }
-        Leaves.add(words(), addressOf(leaf), entry, terms.boxes[Entries.term(entry)], dimensions);
+        Leaves.add(words(), addressOf(leaf), entry);
         return leaf;
     }
 
@@ -204,7 +245,7 @@ final class Tree {
         LongArrayList entries = new LongArrayList(size(leaf));
         Leaves.forEachEntry(words(), addressOf(leaf), entry -> {
             if (!terms.isDead(Entries.term(entry))) {
-                entries.add(entry & ~Entries.UNPAGED);
+                entries.add(entry);
             }
         });
         return entries;
@@ -212,6 +253,9 @@ final class Tree {
 
     /** Gives a leaf other entries, and returns its link. */
     int refill(int leaf, LongArrayList entries) {
+ if (dropBooklet(leaf)) {
+relink(leaf);
+}
         Leaves.clear(words(), addressOf(leaf));
         int link = leaf;
         for (int i = 0; i < entries.size(); i++) {
@@ -278,7 +322,8 @@ final class Tree {
         guards.clear();
         pool = new WordPool();
         tables = new Slots<>();
-        usedWords = 0;
+booklets = new Booklets(terms);
+usedWords = 0;
         terms.freeDead();
     }
 
@@ -314,7 +359,7 @@ final class Tree {
         IntArrayList nodes = new IntArrayList();
         IntConsumer addAny = link -> {
             if (link != NO_NODE) {
-                nodes.add(link);
+                nodes.add(nodeOf(link));
             }
         };
         Arrays.stream(tops).forEach(addAny);
@@ -348,7 +393,7 @@ final class Tree {
         int step = Integer.highestOneBit(leastLength) / 2;
         int length = (leastLength + step - 1) / step * step;
         int at = pool.take(length);
-        int link = Math.multiplyExact(at, TAGS) + tag;
+        int link = linkTo(at, tag);
         usedWords += length;
         words()[at + OWNER] = (long) owner << Integer.SIZE | length;
         words()[at + LABEL] = label;
@@ -356,7 +401,33 @@ final class Tree {
         return link;
     }
 
+    private static int linkTo(int at, int tag) {
+        return Math.multiplyExact(at, 1 << TAG_BITS) + tag;
+    }
+
+    private int linkForRows(int leaf) {
+        int booklet = Leaves.booklet(words(), addressOf(leaf));
+        return booklet == 0 ? leaf : linkTo(booklet, LEAF_TAG | 1 << BOOKLET_BIT);
+    }
+
+    private void relink(int leaf) {
+        setLink(owner(leaf), label(leaf), linkForRows(leaf));
+    }
+
+    /** Returns whether it had one. */
+    private boolean dropBooklet(int leaf) {
+        int booklet = Leaves.booklet(words(), addressOf(leaf));
+        if (booklet != 0) {
+            booklets.drop(booklet);
+            Leaves.setBooklet(words(), addressOf(leaf), 0);
+        }
+        return booklet != 0;
+    }
+
     private void free(int node) {
+        if (!isInner(node)) {
+            dropBooklet(node);
+        }
         usedWords -= lengthOf(node);
         pool.giveBack(addressOf(node), lengthOf(node));
     }

@@ -1,5 +1,6 @@
 package dev.millrace.engine.match;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import dev.millrace.engine.aggregate.OrderedLongs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -63,7 +64,7 @@ final class Walk {
                 drainIfCrowded();
                 node = tree.rest(node);
             } else {
-                node = splitOrVisit(node, rows, count);
+                node = splitOrVisit(tree.nodeOf(node), rows, count);
             }
         }
     }
@@ -244,40 +245,77 @@ final class Walk {
     }
 
     private void visitLeaves() {
-        if (chargeLeaves(tree.words(), arrived.words, arrived.count)) {
-            splitLeaves();
+        int watchedCount = listWatched(tree.booklets().ints, arrived.words, arrived.count);
+        if (chargeLeaves(watchedCount)) {
+            splitLeaves(watchedCount);
             out.countFaults(arrived);
         }
-        work.warmed = touchLeaves(tree.words(), arrived.words, arrived.count);
+        if (watchedCount > 0) {
+            openBooklets(arrived.words, arrived.count);
+        }
+        work.warmed = touchBooklets(tree.booklets().ints, arrived.words, arrived.count);
         out.visit(arrived);
     }
 
-    private static long touchLeaves(long[] words, long[] visits, int count) {
-        long read = 0;
+    /** Lists the visits that their leaves must hear of, and those to leaves with no booklet. Returns their number. */
+    private int listWatched(int[] booklets, long[] visits, int count) {
+        work.watched = IntArrays.grow(work.watched, count, 0);
+        int[] into = work.watched;
+        int found = 0;
         for (int i = 0; i < count; i++) {
-            read += Leaves.touch(words, Tree.addressOf(nodeOf(visits[i])));
+            int link = nodeOf(visits[i]);
+            int isBooklet = Tree.oneIfBooklet(link);
+            into[i] = Booklets.oneIfWatched(booklets, Tree.addressOf(link) & -isBooklet) | (1 - isBooklet);
         }
-        return read;
+        for (int i = 0; i < count; i++) {
+            int isWatched = into[i];
+            into[found] = i;
+            found += isWatched;
+        }
+        return found;
     }
 
     /** Returns whether any has been paid for a split, or has faults to count. */
-    private static boolean chargeLeaves(long[] words, long[] visits, int count) {
+    private boolean chargeLeaves(int watchedCount) {
+        long[] words = tree.words();
         long signs = 0;
-        for (int i = 0; i < count; i++) {
-            signs |= Leaves.chargeForRow(words, Tree.addressOf(nodeOf(visits[i])));
+        for (int i = 0; i < watchedCount; i++) {
+            signs |= Leaves.chargeForRow(words, Tree.addressOf(tree.nodeOf(nodeOf(arrived.words[work.watched[i]]))));
         }
         return signs < 0;
     }
 
-    /** Their rows go back to take further steps. */
-    private void splitLeaves() {
+    private void openBooklets(long[] visits, int count) {
+        for (int i = 0; i < count; i++) {
+            if (Tree.oneIfBooklet(nodeOf(visits[i])) == 0) {
+                visits[i] = visitOf(tree.bookletOf(nodeOf(visits[i]), block), WordList.row(visits[i]));
+            }
+        }
+    }
+
+    private static long touchBooklets(int[] booklets, long[] visits, int count) {
+        long read = 0;
+        for (int i = 0; i < count; i++) {
+            read += Booklets.touch(booklets, Tree.addressOf(nodeOf(visits[i])));
+        }
+        return read;
+    }
+
+    /** Their rows go back to take further steps. The other watched visits are left with the links of their leaves. */
+    private void splitLeaves(int watchedCount) {
         LongArrayList waiting = new LongArrayList();
         int kept = 0;
-        for (int i = 0; i < arrived.count; i++) {
-            if (Leaves.hasPaidForSplit(tree.words(), Tree.addressOf(nodeOf(arrived.words[i])))) {
-                waiting.add(arrived.words[i]);
+        for (int i = 0, next = 0; i < arrived.count; i++) {
+            long visit = arrived.words[i];
+            boolean isWatched = next < watchedCount && work.watched[next] == i;
+            if (isWatched) {
+                next++;
+                visit = visitOf(tree.nodeOf(nodeOf(visit)), WordList.row(visit));
+            }
+            if (isWatched && Leaves.hasPaidForSplit(tree.words(), Tree.addressOf(nodeOf(visit)))) {
+                waiting.add(visit);
             } else {
-                arrived.words[kept++] = arrived.words[i];
+                arrived.words[kept++] = visit;
             }
         }
         arrived.count = kept;

@@ -52,7 +52,7 @@ final class IndexRig implements MatchSink {
 
     int add(String text, int template) {
         Expr filter = schema.compile(text);
-        return folds.add(new Fold(text, filter, index.add(filter, template, folds.next(), true)));
+        return folds.add(new Fold(text, filter, index.add(filter, template, folds.next(), PredicateIndex.Shortcut.BY_LADDER)));
     }
 
     int depth() {

@@ -51,7 +51,7 @@ public final class MatchBenchmark implements MatchSink {
         long started = cpuNanos();
         PredicateIndex index = new PredicateIndex();
         for (int i = 0; i < filters.size(); i++) {
-            index.add(filters.get(i), i % TEMPLATES, i / TEMPLATES, false);
+            index.add(filters.get(i), i % TEMPLATES, i / TEMPLATES, PredicateIndex.Shortcut.BY_KEY);
         }
         double addMicros = (cpuNanos() - started) / 1e3 / filters.size();
         MatchWorkspace work = new MatchWorkspace(new RowEvaluator());
