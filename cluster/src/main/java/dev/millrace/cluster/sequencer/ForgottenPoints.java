@@ -1,5 +1,6 @@
 package dev.millrace.cluster.sequencer;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import dev.millrace.records.Limits;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
@@ -24,6 +25,17 @@ final class ForgottenPoints {
     /** {@code series} has each one's hash and then its set, by rising hash. */
     record Saved(int streamId, long[] all, long[] shared, Bytes series) {}
 
+    private static final class BySeries extends Long2ObjectOpenHashMap<long[]> {
+        private static final long serialVersionUID = 1;
+
+        /** Reads the first place that a lookup tries, and the start of the set that is there. */
+        long touch(long series) {
+            int at = (int) HashCommon.mix(series) & mask;
+            Object[] sets = value;
+            return key[at] + (sets[at] instanceof long[] set ? set[0] : 0);
+        }
+    }
+
     private static final class OfStream {
         /** Covers every series. It spares most stamps a look at their own. */
         long[] all = Stretches.NONE;
@@ -31,7 +43,7 @@ final class ForgottenPoints {
         /** Covers the series that had to make room. */
         long[] shared = Stretches.NONE;
 
-        Long2ObjectOpenHashMap<long[]> bySeries = new Long2ObjectOpenHashMap<>();
+        BySeries bySeries = new BySeries();
     }
 
     private final Int2ObjectMap<OfStream> streams = new Int2ObjectRBTreeMap<>();
@@ -53,6 +65,31 @@ final class ForgottenPoints {
         return Stretches.cover(stream.all, stamp)
                 && (Stretches.cover(stream.shared, stamp)
                         || Stretches.cover(stream.bySeries.getOrDefault(series, Stretches.NONE), stamp));
+    }
+
+    /** Reads the stretches of these series, and returns something of them. In such loops, the cache misses overlap. */
+    long warm(int streamId, long[] series, int count) {
+        OfStream stream = streams.get(streamId);
+        if (stream == null) {
+            return 0;
+        }
+        long[][] sets = new long[count][];
+        long read = 0;
+        for (int i = 0; i < count; i++) {
+            read += stream.bySeries.touch(series[i]);
+        }
+        for (int i = 0; i < count; i++) {
+            sets[i] = stream.bySeries.getOrDefault(series[i], Stretches.NONE);
+        }
+        for (long[] set : sets) {
+            read += Stretches.last(set);
+        }
+        return read;
+    }
+
+    /** Whether {@link #mayInclude} has to look at the series. The stream must be open. */
+    boolean mayIncludeAny(int streamId, long stamp) {
+        return Stretches.cover(streams.get(streamId).all, stamp);
     }
 
     void add(int streamId, long series, long from, long to, long present) {
@@ -121,7 +158,7 @@ final class ForgottenPoints {
             OfStream largest = Collections.max(streams.values(), Comparator.comparingInt(each -> each.bySeries.size()));
             seriesCount -= largest.bySeries.size();
             largest.shared = Stretches.copyOf(largest.all);
-            largest.bySeries = new Long2ObjectOpenHashMap<>();
+            largest.bySeries = new BySeries();
         }
         int limit = limitFor(++seriesCount);
         if (limit < limitFor(seriesCount - 1)) {

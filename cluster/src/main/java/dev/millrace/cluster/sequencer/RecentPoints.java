@@ -22,6 +22,7 @@ final class RecentPoints {
     private static final int BLOCK_POINTS = 1 << 12;
     private static final byte[] NO_NOTE = {};
     private static final int ABSENT = -1;
+private static final int WARMED_OF_A_CHAIN = 3;
 
     /** One more than the limit needs, since the newest may be almost empty. */
     private static final int MOST_BLOCKS = (Limits.REMEMBERED_POINTS + BLOCK_POINTS - 1) / BLOCK_POINTS + 1;
@@ -63,15 +64,16 @@ final class RecentPoints {
         this.onForgotten = onForgotten;
     }
 
+    /** Returns false, and changes nothing, if the point is known. */
     boolean add(long high, long low, long tickIndex) {
-        return add(high, low, NO_NOTE, tickIndex);
+        boolean isNew = !has(high, low);
+        if (isNew) {
+            addNew(high, low, NO_NOTE, tickIndex);
+        }
+        return isNew;
     }
 
-    /** Returns false, and changes nothing, if the point is known. */
-    boolean add(long high, long low, byte[] note, long tickIndex) {
-        if (has(high, low)) {
-            return false;
-        }
+    void addNew(long high, long low, byte[] note, long tickIndex) {
         if (count == 0) {
             buckets = new long[BUCKETS];
             first = 1;
@@ -92,7 +94,26 @@ final class RecentPoints {
         block.previous[count % BLOCK_POINTS] = newest;
         block.lastTick = tickIndex;
         buckets[bucket] = (long) (filter | bitsOf(low)) << Integer.SIZE | Integer.toUnsignedLong(first + count++);
-        return true;
+    }
+
+    /** Reads what looking up points with these low halves will need, and returns something of it. In such loops, the cache misses overlap. */
+    long warm(long[] lows, int lowCount) {
+        int[] places = new int[count == 0 ? 0 : lowCount];
+        for (int i = 0; i < places.length; i++) {
+            long bucket = buckets[(int) lows[i] & (BUCKETS - 1)];
+            int lacking = bitsOf(lows[i]) & ~(int) (bucket >>> Integer.SIZE);
+            places[i] = ((int) bucket - first) | ((lacking | -lacking) >> 31);
+        }
+        long read = 0;
+        for (int step = 0, left = places.length; step < WARMED_OF_A_CHAIN; step++) {
+            left = keepKnown(places, left);
+            for (int i = 0; i < left; i++) {
+                Block block = blocks.get(places[i] / BLOCK_POINTS);
+                read += block.fingerprints.getLong(places[i] % BLOCK_POINTS * pointBytes);
+                places[i] = block.previous[places[i] % BLOCK_POINTS] - first;
+            }
+        }
+        return read;
     }
 
     boolean has(long high, long low) {
@@ -137,9 +158,20 @@ final class RecentPoints {
                 long high = fingerprints.getLong();
                 long low = fingerprints.getLong();
                 fingerprints.get(note);
-                add(high, low, note, block.lastTick());
+                addNew(high, low, note, block.lastTick());
             }
         }
+    }
+
+    /** Returns how many of the places have a point. */
+    private int keepKnown(int[] places, int placeCount) {
+        int kept = 0;
+        for (int i = 0; i < placeCount; i++) {
+            int place = places[i];
+            places[kept] = place;
+            kept += (~place & (place - count)) >>> 31;
+        }
+        return kept;
     }
 
     private static int bitsOf(long low) {

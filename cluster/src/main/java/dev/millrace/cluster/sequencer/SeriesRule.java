@@ -32,8 +32,10 @@ final class SeriesRule {
     /** A table's point from a clock that is further ahead than this bars only so much before it, and so cannot freeze its key. */
     private static final long FAR_AHEAD_NANOS = TimeUnit.DAYS.toNanos(1);
 
-    record Saved(
-            List<RecentPoints.SavedBlock> recent,
+    /** Each point reads several places that are far apart, so those of so many are fetched together. */
+private static final int RUN = 128;
+
+record Saved( List<RecentPoints.SavedBlock> recent,
             List<ForgottenPoints.Saved> forgotten,
             List<UnstampedPoints.Saved> unstamped) {}
 
@@ -70,7 +72,12 @@ final class SeriesRule {
     private final ForgottenPoints forgotten = new ForgottenPoints();
     private final UnstampedPoints unstamped = new UnstampedPoints();
     private final ByteBuffer note = ByteBuffer.allocate(NOTE_BYTES);
-    private Moment now = new Moment(0, 0);
+    
+/** Only written, so that the compiler keeps the reads that warm the cache. */
+long warmed;
+
+private final long[] run = new long[RUN];
+private Moment now = new Moment(0, 0);
 
     SeriesRule(RecentPoints otherLines) {
         this.otherLines = otherLines;
@@ -137,11 +144,21 @@ final class SeriesRule {
     }
 
     private void onForgotten(ByteBuffer points) {
+        long[] series = new long[RUN];
+        long[] stamps = new long[RUN];
+        int[] streamIds = new int[RUN];
         while (points.hasRemaining()) {
-            long stamp = points.getLong();
-            long point = points.getLong();
-            int streamId = points.position(points.position() + Long.BYTES).getInt();
-            forgotten.add(streamId, SeriesPoints.seriesOf(point, stamp) - streamId, stamp, stamp, now.nanos());
+            int count = 0;
+            for (; count < RUN && points.hasRemaining(); count++) {
+                stamps[count] = points.getLong();
+                long point = points.getLong();
+                streamIds[count] = points.position(points.position() + Long.BYTES).getInt();
+                series[count] = SeriesPoints.seriesOf(point, stamps[count]) - streamIds[count];
+            }
+            warmed = forgotten.warm(streamIds[0], series, count);
+            for (int i = 0; i < count; i++) {
+                forgotten.add(streamIds[i], series[i], stamps[i], stamps[i], now.nanos());
+            }
         }
     }
 
@@ -188,6 +205,9 @@ final class SeriesRule {
         Sifting sift() {
             int nextJoined = 0;
             for (int first = 0, row = 0; first < series.length; row++) {
+if (row % RUN == 0) {
+warm(first, Math.min(RUN, series.length - first));
+}
                 int end = first + 1;
                 for (; nextJoined < joined.length && joined[nextJoined] == end; nextJoined++) {
                     end++;
@@ -199,6 +219,23 @@ final class SeriesRule {
             }
             newUnstamped.forEach(line -> unstamped.add(streamId, line));
             return sifting;
+        }
+
+        private void warm(int first, int count) {
+            for (int i = 0; i < count; i++) {
+                run[i] = pointOf(first + i);
+            }
+            warmed = recent.warm(run, count);
+            for (int i = 0; i < count; i++) {
+                run[i] = lowOf(fingerprints, first + i);
+            }
+            warmed += otherLines.warm(run, count);
+            int doubted = 0;
+            for (int line = first; line < first + count; line++) {
+                run[doubted] = series[line];
+                doubted += isTable || forgotten.mayIncludeAny(streamId, stamps[line]) ? 1 : 0;
+            }
+            warmed += forgotten.warm(streamId, run, doubted);
         }
 
         private boolean take(int first, int end) {
@@ -253,7 +290,7 @@ final class SeriesRule {
         private void noteStamped(int line) {
             long stamp = stamps[line];
             note.clear().putLong(lowOf(fingerprints, line)).putInt(streamId);
-            recent.add(stamp, pointOf(line), note.array(), now.tickIndex());
+            recent.addNew(stamp, pointOf(line), note.array(), now.tickIndex());
             if (isTable) {
                 long from = stamp > now.nanos() + FAR_AHEAD_NANOS ? stamp - FAR_AHEAD_NANOS : Long.MIN_VALUE;
                 forgotten.add(streamId, series[line], from, stamp - 1, now.nanos());

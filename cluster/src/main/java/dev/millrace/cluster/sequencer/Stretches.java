@@ -28,7 +28,10 @@ final class Stretches {
     static long[] plus(long[] set, long from, long to, int limit, long present) {
         int count = count(set);
         int first = firstEndingFrom(set, from);
-        int end = first;
+        if (first < count && set[2 * first + 1] <= from && to <= set[2 * first + 2]) {
+return set;
+}
+int end = first;
         while (end < count && set[2 * end + 1] <= to) {
             end++;
         }
@@ -40,7 +43,9 @@ final class Stretches {
         long high = end == first ? to : Math.max(to, set[2 * end]);
         int total = count + 1 - (end - first);
         long[] into = 2 * total < set.length ? set : Arrays.copyOf(set, 1 + 2 * Math.min(limit, 4 * total));
-        System.arraycopy(set, 2 * end + 1, into, 2 * first + 3, 2 * (count - end));
+        if (end < count) {
+System.arraycopy(set, 2 * end + 1, into, 2 * first + 3, 2 * (count - end));
+}
         into[0] = total;
         into[2 * first + 1] = low;
         into[2 * first + 2] = high;
@@ -55,7 +60,12 @@ final class Stretches {
         return set.length > 1 + 2 * limit ? Arrays.copyOf(set, 1 + 2 * limit) : set;
     }
 
-    static long[] copyOf(long[] set) {
+    /** Where the last stretch ends, or 0 if there is none. */
+static long last(long[] set) {
+return set[2 * count(set)];
+}
+
+static long[] copyOf(long[] set) {
         return Arrays.copyOf(set, 1 + 2 * count(set));
     }
 
