@@ -10,6 +10,8 @@ import java.util.List;
  * @param next the other folds that would soon be to blame for their work, costliest first
  */
 public record Overflow(Cause cause, long rowsRead, List<Load> loads, List<Load> next) {
+    private static final int DOMINANT_SHARE = 16;
+
     public enum Cause {
         BYTES,
         WORK,
@@ -19,4 +21,9 @@ public record Overflow(Cause cause, long rowsRead, List<Load> loads, List<Load> 
 
     /** What the queries that share one fold had cost so far, in bytes or in units of work. */
     public record Load(Lane lane, int partition, long[] queryIds, long amount) {}
+
+    /** The fewest bytes of a fold that stands out: by its share of them all, or by taking one for each row that is read. */
+    public long leastCostlyBytes() {
+        return Math.min(rowsRead, loads.stream().mapToLong(Load::amount).sum() / DOMINANT_SHARE);
+    }
 }

@@ -48,6 +48,8 @@ final class Budget {
     /** Longer than the three holders may take over their turns at a rerun. */
     private static final long HOPELESS_AFTER_MS = 240_000;
 
+    private static final long ROOMY_FOR_MS = 60_000;
+
     private static final int PIECES_FOR_FOUNDING_SHARDS = 4;
     private static final int PIECES_FOR_A_FORK = 2;
 
@@ -67,6 +69,9 @@ final class Budget {
 
     private Leeway least;
     private int unanswered;
+
+    /** Batches until then get all the room there is, since many small folds need it together. Forks would only read them again. */
+    private long roomyUntil = Long.MIN_VALUE;
 
     /** The first epoch that overflows with all the room there is: its end, since when, and when it last did. */
     private long hopelessEnd = Long.MAX_VALUE;
@@ -119,11 +124,12 @@ final class Budget {
     }
 
     FoldTask.Orders ordersFor(@Nullable FoldJob job, Scope scope, long closedThrough) {
-        Leeway leeway = leewayAt(job == null ? closedThrough - 1 : job.first().acceptedAt());
+        long time = job == null ? closedThrough - 1 : job.first().acceptedAt();
+        Leeway leeway = leewayAt(time);
         long pieces = forked ? (long) PIECES_FOR_A_FORK * scope.slices().size() : PIECES_FOR_FOUNDING_SHARDS;
         long usualBytes = Math.min(pieces * memory.pieceBytes(), mostBytes());
         long bytes = switch (leeway) {
-            case USUAL -> usualBytes;
+            case USUAL -> time < roomyUntil ? mostBytes() : usualBytes;
             case ALL_ROOM -> mostBytes();
             case OVERSIZED -> oversizedBytes();
             case UNAVOIDABLE -> forked ? MOST_BYTES : mostBytes();
@@ -151,6 +157,23 @@ final class Budget {
         }
         List<Overflow.Load> culprits =
                 overflow.cause() == Overflow.Cause.BYTES ? largest(outgrew, orders) : overflow.loads();
+        if (!forked && !hadAllRoom && overflow.cause() == Overflow.Cause.BYTES) {
+            long leastBytes = overflow.leastCostlyBytes();
+            if (culprits.get(culprits.size() - 1).amount() < leastBytes) {
+                roomyUntil = Math.max(roomyUntil, outgrew.acceptedAt() + ROOMY_FOR_MS);
+            }
+            culprits = culprits.stream()
+                    .filter(load -> load.amount() >= leastBytes)
+                    .toList();
+        }
+        if (!culprits.isEmpty()) {
+            answer(culprits, outgrew, orders);
+        }
+    }
+
+    private void answer(List<Overflow.Load> culprits, FoldTask.Outgrew outgrew, FoldTask.Orders orders) {
+        Overflow overflow = outgrew.overflow();
+        boolean hadAllRoom = orders.limits().bytes() >= mostBytes();
         List<Submission.Outgrown> requests = requestsFor(culprits, outgrew, orders);
         boolean isOneFold = culprits.get(0).queryIds().length >= queryCount;
         if (!isOneFold && requests.stream().anyMatch(this::canShed)) {

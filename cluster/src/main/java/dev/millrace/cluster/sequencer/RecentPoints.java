@@ -22,7 +22,7 @@ final class RecentPoints {
     private static final int BLOCK_POINTS = 1 << 12;
     private static final byte[] NO_NOTE = {};
     private static final int ABSENT = -1;
-private static final int WARMED_OF_A_CHAIN = 3;
+    private static final int WARMED_OF_A_CHAIN = 3;
 
     /** One more than the limit needs, since the newest may be almost empty. */
     private static final int MOST_BLOCKS = (Limits.REMEMBERED_POINTS + BLOCK_POINTS - 1) / BLOCK_POINTS + 1;

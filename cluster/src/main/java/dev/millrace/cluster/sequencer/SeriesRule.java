@@ -33,9 +33,10 @@ final class SeriesRule {
     private static final long FAR_AHEAD_NANOS = TimeUnit.DAYS.toNanos(1);
 
     /** Each point reads several places that are far apart, so those of so many are fetched together. */
-private static final int RUN = 128;
+    private static final int RUN = 128;
 
-record Saved( List<RecentPoints.SavedBlock> recent,
+    record Saved(
+            List<RecentPoints.SavedBlock> recent,
             List<ForgottenPoints.Saved> forgotten,
             List<UnstampedPoints.Saved> unstamped) {}
 
@@ -72,12 +73,12 @@ record Saved( List<RecentPoints.SavedBlock> recent,
     private final ForgottenPoints forgotten = new ForgottenPoints();
     private final UnstampedPoints unstamped = new UnstampedPoints();
     private final ByteBuffer note = ByteBuffer.allocate(NOTE_BYTES);
-    
-/** Only written, so that the compiler keeps the reads that warm the cache. */
-long warmed;
 
-private final long[] run = new long[RUN];
-private Moment now = new Moment(0, 0);
+    /** Only written, so that the compiler keeps the reads that warm the cache. */
+    long warmed;
+
+    private final long[] run = new long[RUN];
+    private Moment now = new Moment(0, 0);
 
     SeriesRule(RecentPoints otherLines) {
         this.otherLines = otherLines;
@@ -152,7 +153,8 @@ private Moment now = new Moment(0, 0);
             for (; count < RUN && points.hasRemaining(); count++) {
                 stamps[count] = points.getLong();
                 long point = points.getLong();
-                streamIds[count] = points.position(points.position() + Long.BYTES).getInt();
+                streamIds[count] =
+                        points.position(points.position() + Long.BYTES).getInt();
                 series[count] = SeriesPoints.seriesOf(point, stamps[count]) - streamIds[count];
             }
             warmed = forgotten.warm(streamIds[0], series, count);
@@ -205,9 +207,9 @@ private Moment now = new Moment(0, 0);
         Sifting sift() {
             int nextJoined = 0;
             for (int first = 0, row = 0; first < series.length; row++) {
-if (row % RUN == 0) {
-warm(first, Math.min(RUN, series.length - first));
-}
+                if (row % RUN == 0) {
+                    warm(first, Math.min(RUN, series.length - first));
+                }
                 int end = first + 1;
                 for (; nextJoined < joined.length && joined[nextJoined] == end; nextJoined++) {
                     end++;

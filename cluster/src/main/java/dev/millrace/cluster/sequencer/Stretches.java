@@ -29,9 +29,9 @@ final class Stretches {
         int count = count(set);
         int first = firstEndingFrom(set, from);
         if (first < count && set[2 * first + 1] <= from && to <= set[2 * first + 2]) {
-return set;
-}
-int end = first;
+            return set;
+        }
+        int end = first;
         while (end < count && set[2 * end + 1] <= to) {
             end++;
         }
@@ -44,8 +44,8 @@ int end = first;
         int total = count + 1 - (end - first);
         long[] into = 2 * total < set.length ? set : Arrays.copyOf(set, 1 + 2 * Math.min(limit, 4 * total));
         if (end < count) {
-System.arraycopy(set, 2 * end + 1, into, 2 * first + 3, 2 * (count - end));
-}
+            System.arraycopy(set, 2 * end + 1, into, 2 * first + 3, 2 * (count - end));
+        }
         into[0] = total;
         into[2 * first + 1] = low;
         into[2 * first + 2] = high;
@@ -61,11 +61,11 @@ System.arraycopy(set, 2 * end + 1, into, 2 * first + 3, 2 * (count - end));
     }
 
     /** Where the last stretch ends, or 0 if there is none. */
-static long last(long[] set) {
-return set[2 * count(set)];
-}
+    static long last(long[] set) {
+        return set[2 * count(set)];
+    }
 
-static long[] copyOf(long[] set) {
+    static long[] copyOf(long[] set) {
         return Arrays.copyOf(set, 1 + 2 * count(set));
     }
 

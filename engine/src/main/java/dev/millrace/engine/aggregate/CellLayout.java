@@ -39,10 +39,10 @@ public final class CellLayout {
     }
 
     public static AggregateState stateOf(StateKind kind) {
-return STATES.get(KINDS.indexOf(kind));
-}
+        return STATES.get(KINDS.indexOf(kind));
+    }
 
-public static CellLayout describedBy(Bytes description) {
+    public static CellLayout describedBy(Bytes description) {
         List<StateKind> kinds = new ArrayList<>();
         for (byte ordinal : description.toArray()) {
             kinds.add(KINDS.get(ordinal));

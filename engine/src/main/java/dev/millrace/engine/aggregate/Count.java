@@ -22,7 +22,7 @@ final class Count implements AggregateState {
 
     @Override
     public boolean tryToAddAll(ColumnVector values, int[] rows, int count, Cells into, int at) {
-int known = count;
+        int known = count;
         for (int i = 0; values.mayHaveNulls && i < count; i++) {
             known -= values.nulls[rows[i]] ? 1 : 0;
         }

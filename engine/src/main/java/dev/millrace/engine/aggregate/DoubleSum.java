@@ -29,9 +29,9 @@ final class DoubleSum extends Sum {
     }
 
     /** A NULL adds zero, which takes no branch. */
-@Override
+    @Override
     public boolean tryToAddAll(ColumnVector values, int[] rows, int count, Cells into, int at) {
-double[] doubles = values.doubles;
+        double[] doubles = values.doubles;
         double high = high(into, at);
         double low = low(into, at);
         int known = 0;
@@ -118,8 +118,8 @@ double[] doubles = values.doubles;
         double low = get(words, at + LOW);
         double error = roundingError(high, value);
         if (addsExactly(low, error)) {
-set(words, at, high + value, low + error);
-} else {
+            set(words, at, high + value, low + error);
+        } else {
             addAndRebalance(cells, at, value);
         }
     }
@@ -136,8 +136,8 @@ set(words, at, high + value, low + error);
         double error = roundingError(high, otherHigh);
         double lows = low + otherLow;
         if (addsExactly(low, otherLow) && addsExactly(lows, error)) {
-set(cells.words, at, high + otherHigh, lows + error);
-} else {
+            set(cells.words, at, high + otherHigh, lows + error);
+        } else {
             add(cells, cells.words, at, otherHigh);
             add(cells, cells.words, at, otherLow);
         }

@@ -41,7 +41,7 @@ final class NumberExtreme implements AggregateState {
 
     @Override
     public boolean tryToAddAll(ColumnVector values, int[] rows, int count, Cells into, int at) {
-long best = rank(into.words, at);
+        long best = rank(into.words, at);
         int allNull = 1;
         for (int i = 0; i < count; i++) {
             int isNull = values.oneIfNull(rows[i]);
@@ -105,7 +105,7 @@ long best = rank(into.words, at);
     private static void offer(long[] words, int at, long rank) {
         words[at] = 1;
         // A pane has few rows, so a branch would often be mispredicted.
-long best = rank(words, at);
-words[at + RANK] ^= (best ^ rank) & OrderedLongs.maskIfLess(best, rank);
+        long best = rank(words, at);
+        words[at + RANK] ^= (best ^ rank) & OrderedLongs.maskIfLess(best, rank);
     }
 }

@@ -90,7 +90,7 @@ abstract class ConditionAlarm implements Alarm {
 
     private static final int MOST_KEYS_AS_BITS = 16;
 
-private static final Comparator<KeyState> OLDEST_FIRST =
+    private static final Comparator<KeyState> OLDEST_FIRST =
             Comparator.<KeyState>comparingLong(state -> state.since).thenComparing(state -> state.key);
 
     /** The keys on hold. Within each set, the oldest hold is the first to be over. */
@@ -109,8 +109,8 @@ private static final Comparator<KeyState> OLDEST_FIRST =
     private Changes changes;
     private long keyBytes;
 
-/** An older release may have saved a gap for a hold that was over. The key's next reading takes it away. */
-private boolean hasLeftoverGaps;
+    /** An older release may have saved a gap for a hold that was over. The key's next reading takes it away. */
+    private boolean hasLeftoverGaps;
 
     ConditionAlarm(AlarmRule.OnCondition rule, Changes changes, Judge judge) {
         this.rule = rule;
@@ -153,7 +153,7 @@ private boolean hasLeftoverGaps;
         for (int row = 0, next = 0; row < readings.count(); row++) {
             boolean raises = next < raisingCount && judge.found[next] == row;
             boolean isIdle = mayClear != null && !mayClear[row] && isSteady();
-if (raises || everyRow || (!isIdle && sieve.mayHold(readings.hashes()[row]))) {
+            if (raises || everyRow || (!isIdle && sieve.mayHold(readings.hashes()[row]))) {
                 take(readings, row, raises);
                 next += raises ? 1 : 0;
                 touched = true;
@@ -265,7 +265,7 @@ if (raises || everyRow || (!isIdle && sieve.mayHold(readings.hashes()[row]))) {
             int flags = in.getByte();
             state.holdHasGap = (flags & HOLD_HAS_GAP) != 0;
             hasLeftoverGaps |= state.holdHasGap && (flags & ON_HOLD) == 0;
-state.raiseHasGap = (flags & RAISE_HAS_GAP) != 0;
+            state.raiseHasGap = (flags & RAISE_HAS_GAP) != 0;
             state.heldBack = (flags & HELD_BACK) != 0;
             state.beganLate = (flags & BEGAN_LATE) != 0;
             if ((flags & ON_HOLD) != 0) {

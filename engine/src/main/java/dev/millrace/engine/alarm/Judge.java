@@ -39,8 +39,8 @@ final class Judge {
     private final Effort guessing = new Effort();
     private final Evaluator guesser = new Evaluator(guessing);
     private final int[] guessedRows = new int[Readings.CAPACITY];
-private final boolean[] guesses = new boolean[Readings.CAPACITY];
-private ByteWriter values = new ByteWriter();
+    private final boolean[] guesses = new boolean[Readings.CAPACITY];
+    private ByteWriter values = new ByteWriter();
     private Joins joins;
     private long faults;
 

@@ -205,12 +205,12 @@ final class RecordAlarm extends ConditionAlarm {
     }
 
     @Override
-public boolean isSteady() {
-return rule.measured() == null && reviews == null && hasNoHolds();
-}
+    public boolean isSteady() {
+        return rule.measured() == null && reviews == null && hasNoHolds();
+    }
 
-@Override
-public int keyCount() {
+    @Override
+    public int keyCount() {
         return Math.max(super.keyCount(), newest.size());
     }
 

@@ -1,9 +1,9 @@
 package dev.millrace.engine.fold;
 
-import dev.millrace.engine.match.WordList;
-import dev.millrace.records.Invariants;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.aggregate.Cells;
+import dev.millrace.engine.match.WordList;
+import dev.millrace.records.Invariants;
 
 /** The cells of all the groups of one partial, whatever their folds. So one pass can add an aggregate's rows to any of them. */
 final class CellArena extends Cells {
@@ -45,7 +45,7 @@ final class CellArena extends Cells {
     long[] makeRoom() {
         if (usedWords > capacity()) {
             Invariants.check(usedWords >> WordList.DETAIL_BITS == 0, "the cells of a partial take under 4 GiB");
-resize((int) (usedWords + usedWords / 2));
+            resize((int) (usedWords + usedWords / 2));
         }
         return words;
     }

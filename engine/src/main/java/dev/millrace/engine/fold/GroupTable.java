@@ -251,7 +251,8 @@ final class GroupTable extends FoldTable {
             FoldWorkspace work) {
         Arguments arguments =
                 new Arguments(evaluate(value, block, rows, slots, count, work), block.stamps, block.offsets);
-        StateForm.addKnown(CellLayout.stateOf(gauged.gauge().kind()), arguments, rows, work.steps, count, cells(), 0, work.known);
+        StateForm.addKnown(
+                CellLayout.stateOf(gauged.gauge().kind()), arguments, rows, work.steps, count, cells(), 0, work.known);
     }
 
     /** Gives the entry, and those of the rest of its family, their bands. Returns false if there is no room. */

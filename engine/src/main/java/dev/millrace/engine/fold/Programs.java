@@ -88,10 +88,10 @@ final class Programs {
         }
         int program = freePrograms.isEmpty() ? starts.size() : freePrograms.popInt();
         if (program == starts.size()) {
-starts.add(start);
-} else {
-starts.set(program, start);
-}
+            starts.add(start);
+        } else {
+            starts.set(program, start);
+        }
         return program;
     }
 
@@ -102,8 +102,8 @@ starts.set(program, start);
 
     void remove(int program, CellLayout layout) {
         int start = startOf(program);
-int length = 1 + stateCountOf(pool.words[start]);
-for (int at = start + 1; at < start + length; at++) {
+        int length = 1 + stateCountOf(pool.words[start]);
+        for (int at = start + 1; at < start + length; at++) {
             int id = WordList.key(pool.words[at]);
             StateForm form = forms.get(id);
             form.removeUse(WordList.detail(pool.words[at]));
@@ -113,7 +113,7 @@ for (int at = start + 1; at < start + length; at++) {
             }
         }
         pool.giveBack(start, length);
-freePrograms.add(program);
+        freePrograms.add(program);
         release(layouts, layout.description());
     }
 

@@ -39,16 +39,19 @@ final class StateForm {
     private final int plainColumn;
     private final AggregateState state;
     private final Aggregate.@Nullable Ordered ordered;
-    
+
     private final boolean countsRows;
 
     StateForm(FoldShape.State example) {
         this.example = example;
         ordered = Aggregate.Ordered.of(example.argument());
-        
+
         countsRows = example.equals(FoldShape.State.RECORD_COUNT);
         state = CellLayout.stateOf(example.kind());
-        plainColumn = example.argument() instanceof Expr.Input input && !example.kind().isText() ? input.index() : -1;
+        plainColumn = example.argument() instanceof Expr.Input input
+                        && !example.kind().isText()
+                ? input.index()
+                : -1;
         isPlain = countsRows || plainColumn >= 0;
         List<Expr> constants = new ArrayList<>();
         Residual.Shape shape = lift(example.argument(), constants);
@@ -113,16 +116,33 @@ final class StateForm {
         } else {
             ColumnVector values = work.evaluator.evaluate(example.argument(), block.batch, rows, count, listener);
             noteTexts(values, rows, count, listener);
-            addKnown(state, new Arguments(values, block.stamps, block.offsets), rows, cells, count, into, 0, work.known);
+            addKnown(
+                    state, new Arguments(values, block.stamps, block.offsets), rows, cells, count, into, 0, work.known);
         }
         work.evaluator.release();
     }
 
     /** Adds each {@code rows[i]} to the state that is so far into {@code cells[i]}. It {@link #isPlain}. */
-    void addPlain(RowBlock block, int[] rows, int[] cells, int count, boolean areOneCell, Cells into, int offset, FoldWorkspace work) {
+    void addPlain(
+            RowBlock block,
+            int[] rows,
+            int[] cells,
+            int count,
+            boolean areOneCell,
+            Cells into,
+            int offset,
+            FoldWorkspace work) {
         ColumnVector values = countsRows ? work.noValues : block.batch.column(plainColumn);
         if (!areOneCell || !state.tryToAddAll(values, rows, count, into, cells[0] + offset)) {
-            addKnown(state, new Arguments(values, block.stamps, block.offsets), rows, cells, count, into, offset, work.known);
+            addKnown(
+                    state,
+                    new Arguments(values, block.stamps, block.offsets),
+                    rows,
+                    cells,
+                    count,
+                    into,
+                    offset,
+                    work.known);
         }
     }
 
@@ -134,7 +154,14 @@ final class StateForm {
 
     /** Adds the values that are not NULL. */
     static void addKnown(
-            AggregateState state, Arguments arguments, int[] rows, int[] cells, int count, Cells into, int offset, Pairs known) {
+            AggregateState state,
+            Arguments arguments,
+            int[] rows,
+            int[] cells,
+            int count,
+            Cells into,
+            int offset,
+            Pairs known) {
         if (arguments.values().mayHaveNulls) {
             known.selectKnown(arguments.values(), rows, cells, count);
             state.accumulate(arguments, known.rows, known.ids, known.count, into, offset);

@@ -34,7 +34,8 @@ final class StateQueue implements StateForm.Listener {
 
     /** Until the next {@link #flush}, all the matches are of one block and one {@link ScopeGraph}. */
     void add(GroupTable table, RowBlock block, int[] rows, int[] slots, int[] cells, int count) {
-        if (waiting.count > 0 && (waiting.count + count > MOST_MATCHES || !table.sharesCellsWith(tables.get(anyTemplate)))) {
+        if (waiting.count > 0
+                && (waiting.count + count > MOST_MATCHES || !table.sharesCellsWith(tables.get(anyTemplate)))) {
             flush(block);
         }
         anyTemplate = table.template.id;
@@ -104,7 +105,8 @@ final class StateQueue implements StateForm.Listener {
             long step = steps[at + 1 + state];
             StateForm form = programs.forms.get(WordList.key(step));
             if (form.isPlain) {
-                form.addPlain(block, matches.rows, matches.ids, count, hasOneCell, cells, Programs.offsetOf(step), work);
+                form.addPlain(
+                        block, matches.rows, matches.ids, count, hasOneCell, cells, Programs.offsetOf(step), work);
             } else {
                 work.unevaluated.add(WordList.word(WordList.key(step), run) | state);
             }

@@ -64,8 +64,8 @@ final class BlockKeys {
         for (int i = 0; i < known.size(); i++) {
             keys[known.getInt(i)] = null;
             codes[Codes.scaleOf(known.getInt(i), false)] = null;
-codes[Codes.scaleOf(known.getInt(i), true)] = null;
- parts[known.getInt(i)] = null;
+            codes[Codes.scaleOf(known.getInt(i), true)] = null;
+            parts[known.getInt(i)] = null;
             works[known.getInt(i)] = 0;
         }
         work = 0;
@@ -76,7 +76,7 @@ codes[Codes.scaleOf(known.getInt(i), true)] = null;
         if (keys.length < ofIndex.limit()) {
             keys = new long[2 * ofIndex.limit()][];
             codes = new int[Codes.scaleOf(keys.length, false)][];
- parts = new int[keys.length][];
+            parts = new int[keys.length][];
             works = new long[keys.length];
         }
         dimensions = ofIndex;
@@ -127,7 +127,7 @@ codes[Codes.scaleOf(known.getInt(i), true)] = null;
                 found[blockRows[i]] = Codes.exactOf(whole[blockRows[i]]);
             }
         } else {
-long pivot = pivotOf(dimension);
+            long pivot = pivotOf(dimension);
             for (int i = 0; i < blockCount; i++) {
                 found[blockRows[i]] = Codes.of(whole[blockRows[i]], pivot);
             }

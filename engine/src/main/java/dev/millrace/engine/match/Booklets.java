@@ -70,7 +70,15 @@ final class Booklets {
                 long entry = Leaves.entry(words, from, first + position);
                 int term = Entries.term(entry);
                 if (!terms.isDead(term) && (entry & Entries.FAULT) == 0) {
-                    Pages.set(ints, used, position, outcomeOf(entry), terms.boxes[term], Entries.tests(entry), cell, block);
+                    Pages.set(
+                            ints,
+                            used,
+                            position,
+                            outcomeOf(entry),
+                            terms.boxes[term],
+                            Entries.tests(entry),
+                            cell,
+                            block);
                 }
             }
             used = Pages.end(ints, used);
@@ -90,7 +98,8 @@ final class Booklets {
         if (term < lastMentions.length) {
             for (int end = lastMentions[term]; end != 0; end = mentions.getInt(end - 1)) {
                 int mention = mentions.getInt(end - 2);
-                Pages.strike(ints, Integer.divideUnsigned(mention, Pages.MOST_ENTRIES), mention & (Pages.MOST_ENTRIES - 1));
+                Pages.strike(
+                        ints, Integer.divideUnsigned(mention, Pages.MOST_ENTRIES), mention & (Pages.MOST_ENTRIES - 1));
             }
             lastMentions[term] = 0;
         }

@@ -1,6 +1,7 @@
 package dev.millrace.engine.match;
 
 import dev.millrace.engine.aggregate.OrderedLongs;
+
 /**
  * {@link Keys} in half the room. A key's <em>code</em> is its distance from its dimension's <em>pivot</em>, rounded to 23 bits. Codes are even,
  * and never fall as keys rise. Keys near the pivot have one each, and so have NULL and the faults.
@@ -13,7 +14,7 @@ import dev.millrace.engine.aggregate.OrderedLongs;
 final class Codes {
     private static final int LOW_BITS = Character.SIZE;
 
-private Codes() {}
+    private Codes() {}
 
     static int scaleOf(int dimension, boolean isExact) {
         return 2 * dimension + (isExact ? 1 : 0);

@@ -98,8 +98,8 @@ final class Dispatcher {
         Int2IntLinkedOpenHashMap rowCounts = new Int2IntLinkedOpenHashMap(0);
         for (int i = 0; i < visits.count; i++) {
             int link = Walk.nodeOf(visits.words[i]);
- if (Tree.oneIfBooklet(link) == 0 && Leaves.faultCount(tree.words(), Tree.addressOf(link)) > 0) {
- rowCounts.addTo(Tree.addressOf(link), 1);
+            if (Tree.oneIfBooklet(link) == 0 && Leaves.faultCount(tree.words(), Tree.addressOf(link)) > 0) {
+                rowCounts.addTo(Tree.addressOf(link), 1);
             }
         }
         rowCounts.int2IntEntrySet().fastForEach(leaf -> countFaults(leaf.getIntKey(), leaf.getIntValue()));
@@ -132,7 +132,7 @@ final class Dispatcher {
 
     private void settleAll(int count) {
         for (int i = 0, left = deal(count, work.matches, work.doubts); i < left; i++) {
- settle(candidates.words[i] & ~Pages.CANDIDATE);
+            settle(candidates.words[i] & ~Pages.CANDIDATE);
         }
         if (work.doubts.count > MOST_WAITING) {
             testResiduals();
@@ -226,7 +226,7 @@ final class Dispatcher {
         long workForEach = effort.isTraced() ? effort.takeUncharged() / count : 0;
         for (int i = 0; workForEach > 0 && i < count; i++) {
             long target = residual.ownerOf(uses[i]);
- sink.charge(WordList.key(target), WordList.detail(target), workForEach);
+            sink.charge(WordList.key(target), WordList.detail(target), workForEach);
         }
         long[] into = work.matches.makeRoom(passedCount);
         for (int i = 0, at = work.matches.count; i < passedCount; i++) {

@@ -23,7 +23,7 @@ final class Entries {
     /** Count one fault. It has no other flag. */
     static final int FAULT = 8 * LISTS;
 
-    static final int FLAGS = LISTS | RESIDUAL | OVERLAPS | FAULT ;
+    static final int FLAGS = LISTS | RESIDUAL | OVERLAPS | FAULT;
     private static final int TESTS_SHIFT = Integer.SIZE - RangeTests.MOST;
 
     /** In about nanoseconds. Most entries that have tests stop a row before it is evaluated. */

@@ -16,11 +16,10 @@ public final class MatchWorkspace {
     final Pairs round = new Pairs();
     final WordList arrived = new WordList();
 
-    
-/** Positions among those that have arrived. */
-int[] watched = IntArrays.EMPTY_ARRAY;
+    /** Positions among those that have arrived. */
+    int[] watched = IntArrays.EMPTY_ARRAY;
 
- final WordList candidates = new WordList();
+    final WordList candidates = new WordList();
 
     /** Rows with a residual to test, as the key, and a use of it. */
     final WordList doubts = new WordList();

@@ -29,7 +29,8 @@ final class Pages {
     private Pages() {}
 
     static long outcome(int[] ints, int page, int position) {
-        return (long) ints[page + 1 + 2 * position] << Integer.SIZE | Integer.toUnsignedLong(ints[page + 2 + 2 * position]);
+        return (long) ints[page + 1 + 2 * position] << Integer.SIZE
+                | Integer.toUnsignedLong(ints[page + 2 + 2 * position]);
     }
 
     /** Where the next page starts. */
@@ -43,7 +44,8 @@ final class Pages {
     }
 
     /** @param tests a bit for each of the box's that is left */
-    static void set(int[] ints, int page, int position, long outcome, long[] box, int tests, Cell cell, BlockKeys block) {
+    static void set(
+            int[] ints, int page, int position, long outcome, long[] box, int tests, Cell cell, BlockKeys block) {
         ints[page] |= bitOf(position);
         ints[page + 1 + 2 * position] = (int) (outcome >>> Integer.SIZE);
         ints[page + 2 + 2 * position] = (int) outcome;
@@ -51,7 +53,7 @@ final class Pages {
             for (int test = 0, own = RangeTests.countOf(box, at, before, block.dimensions()); test < own; test++) {
                 if ((tests >>> before++ & 1) != 0) {
                     int place = placeOf(ints, page, box, at, test, cell, block);
-ints[place] |= bitOf(position);
+                    ints[place] |= bitOf(position);
                 }
             }
         }
@@ -102,14 +104,22 @@ ints[place] |= bitOf(position);
         boolean cutsAtFirst = low <= first && first <= high;
         boolean cutsAtLast = low <= last && last <= high;
         if ((cutsAtFirst || cutsAtLast) && Codes.areExactWithin(low, high)) {
-            return placeOf(ints, page, Codes.scaleOf(dimension, true), Codes.exactOf(cutsAtFirst ? first : low), Codes.exactOf(cutsAtLast ? last : high));
+            return placeOf(
+                    ints,
+                    page,
+                    Codes.scaleOf(dimension, true),
+                    Codes.exactOf(cutsAtFirst ? first : low),
+                    Codes.exactOf(cutsAtLast ? last : high));
         }
         long pivot = block.pivotOf(dimension);
         // Both bounds may lie in one code, and must not cross.
         int outwards = first <= last ? 1 : -1;
-        return placeOf(ints, page, Codes.scaleOf(dimension, false),
-            Codes.of(first, pivot) - outwards * Codes.oneIfShared(first, pivot),
-            Codes.of(last, pivot) + outwards * Codes.oneIfShared(last + 1, pivot));
+        return placeOf(
+                ints,
+                page,
+                Codes.scaleOf(dimension, false),
+                Codes.of(first, pivot) - outwards * Codes.oneIfShared(first, pivot),
+                Codes.of(last, pivot) + outwards * Codes.oneIfShared(last + 1, pivot));
     }
 
     /** The test is added if the page lacks it. */

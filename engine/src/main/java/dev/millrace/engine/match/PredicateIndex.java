@@ -69,7 +69,7 @@ public final class PredicateIndex {
         for (int id : filter.ids) {
             residual = Math.max(residual, terms.residuals[id]);
             terms.remove(id);
- tree.booklets().strike(id);
+            tree.booklets().strike(id);
         }
         if (residual != Terms.NONE) {
             residuals.release(residual);
@@ -91,7 +91,7 @@ public final class PredicateIndex {
         }
         if (terms.liveCount() > 0) {
             tree.compactBooklets();
- work.seen.clear(terms.limit());
+            work.seen.clear(terms.limit());
             Dispatcher out = new Dispatcher(tree, terms, residuals, work, sink);
             Walk walk = new Walk(tree, splitter, work, out);
             walk.run(tree.linkAt(Tree.ROOTS, Tree.USUAL), rows, count);
@@ -125,7 +125,8 @@ public final class PredicateIndex {
 
     private boolean addToRoute(KeyRoute.Place place, Shortcut allowed) {
         KeyRoute.Shape shape = place.shape();
-        return (allowed == Shortcut.BY_LADDER || (allowed == Shortcut.BY_KEY && shape.bounded() == KeyRoute.NO_DIMENSION))
+        return (allowed == Shortcut.BY_LADDER
+                        || (allowed == Shortcut.BY_KEY && shape.bounded() == KeyRoute.NO_DIMENSION))
                 && (routes.size() < MOST_ROUTES || routes.containsKey(shape))
                 && routes.computeIfAbsent(shape, KeyRoute::new).add(place);
     }
@@ -145,7 +146,7 @@ public final class PredicateIndex {
                         ? residual
                         : residuals.acquire(Filters.connect(Operator.AND, conditions));
                 terms.setResidual(id, residual);
- residuals.get(Residuals.idOf(residual)).setOwner((int) residual, terms.targets[id]);
+                residuals.get(Residuals.idOf(residual)).setOwner((int) residual, terms.targets[id]);
             }
             inserter.insert(id);
         }

@@ -14,7 +14,11 @@ final class RangeTests {
     static int countOf(long[] box, int at, int before, Dimensions dimensions) {
         int count = Box.pairCount(box, at);
         int dimension = Box.dimension(box, at);
-        return dimensions.get(dimension).hasParts || Codes.scaleOf(dimension, true) > Character.MAX_VALUE || before + count > MOST ? 0 : count;
+        return dimensions.get(dimension).hasParts
+                        || Codes.scaleOf(dimension, true) > Character.MAX_VALUE
+                        || before + count > MOST
+                ? 0
+                : count;
     }
 
     /** A bit for each test of a constraint that some key of a closed range fails. */

@@ -52,7 +52,7 @@ public final class Runs {
         for (int i = 0; i < count; i++) {
             int key = WordList.key(from[i]);
             found[runCount] = key;
-runCount += (counts[key]++ - 1) >>> 31;
+            runCount += (counts[key]++ - 1) >>> 31;
         }
         return runCount;
     }

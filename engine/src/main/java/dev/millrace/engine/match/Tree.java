@@ -62,11 +62,11 @@ final class Tree {
     private static final int LEAF_TAG = 2;
 
     private static final int INNER_TAG = 1;
-    
-/** Set beside a leaf's tag in the link to a booklet. */
-private static final int BOOKLET_BIT = 2;
 
-private static final int TAG_BITS = 3;
+    /** Set beside a leaf's tag in the link to a booklet. */
+    private static final int BOOKLET_BIT = 2;
+
+    private static final int TAG_BITS = 3;
 
     /** The tree's size in words, for each word of its terms and besides, past which only the worst leaves are split. */
     private static final int WORDS_EACH = 4;
@@ -82,13 +82,13 @@ private static final int TAG_BITS = 3;
     private WordPool pool = new WordPool();
     private Slots<LongTable> tables = new Slots<>();
     private Booklets booklets;
-private long usedWords;
+    private long usedWords;
 
     Tree(Terms terms, Dimensions dimensions, Cell cell) {
         this.terms = terms;
         this.dimensions = dimensions;
         this.cell = cell;
-booklets = new Booklets(terms);
+        booklets = new Booklets(terms);
     }
 
     static int oneIfLeaf(int link) {
@@ -135,7 +135,7 @@ booklets = new Booklets(terms);
     int bookletOf(int leaf, BlockKeys block) {
         if (Leaves.booklet(words(), addressOf(leaf)) == 0) {
             enterCell(leaf);
-booklets.make(leaf, words(), cell, block);
+            booklets.make(leaf, words(), cell, block);
             relink(leaf);
         }
         return linkForRows(leaf);
@@ -197,7 +197,8 @@ booklets.make(leaf, words(), cell, block);
         if (owner <= ROOTS) {
             return nodeOf(owner == ROOTS ? roots[(int) label] : rest(-owner));
         }
-        return nodeOf(kind(owner) == GRID ? child(owner, (int) label) : table(owner).get(label));
+        return nodeOf(
+                kind(owner) == GRID ? child(owner, (int) label) : table(owner).get(label));
     }
 
     /** Its size as a share of its allowance. */
@@ -253,9 +254,9 @@ booklets.make(leaf, words(), cell, block);
 
     /** Gives a leaf other entries, and returns its link. */
     int refill(int leaf, LongArrayList entries) {
- if (dropBooklet(leaf)) {
-relink(leaf);
-}
+        if (dropBooklet(leaf)) {
+            relink(leaf);
+        }
         Leaves.clear(words(), addressOf(leaf));
         int link = leaf;
         for (int i = 0; i < entries.size(); i++) {
@@ -322,8 +323,8 @@ relink(leaf);
         guards.clear();
         pool = new WordPool();
         tables = new Slots<>();
-booklets = new Booklets(terms);
-usedWords = 0;
+        booklets = new Booklets(terms);
+        usedWords = 0;
         terms.freeDead();
     }
 

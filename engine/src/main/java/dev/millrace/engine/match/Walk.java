@@ -1,7 +1,7 @@
 package dev.millrace.engine.match;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import dev.millrace.engine.aggregate.OrderedLongs;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 

@@ -139,7 +139,8 @@ final class Openings {
     }
 
     private void putInIndex(Matcher matcher, Member member) {
-        member.term = Objects.requireNonNull(index).add(openingOf(matcher), 0, member.slot, PredicateIndex.Shortcut.BY_KEY);
+        member.term =
+                Objects.requireNonNull(index).add(openingOf(matcher), 0, member.slot, PredicateIndex.Shortcut.BY_KEY);
     }
 
     private static Expr openingOf(Matcher matcher) {

@@ -1,7 +1,7 @@
 package dev.millrace.engine.window;
 
-import dev.millrace.engine.alarm.Readings;
 import dev.millrace.engine.alarm.Alarm;
+import dev.millrace.engine.alarm.Readings;
 import dev.millrace.engine.expression.Effort;
 import dev.millrace.engine.expression.Evaluator;
 import dev.millrace.engine.expression.TextBlocks;
@@ -105,9 +105,9 @@ final class QuietAlarms {
     private final Operands operands = new Operands(CAPACITY);
     private final int[] everyRow = IntStream.range(0, CAPACITY).toArray();
     private final Trials raising = new Trials();
-private final Trials clearing = new Trials();
+    private final Trials clearing = new Trials();
     private final int[] passed = new int[CAPACITY];
-    
+
     /** Only written, so that the compiler keeps the reads that warm the cache. */
     long warmed;
 
@@ -119,24 +119,28 @@ private final Trials clearing = new Trials();
     /** Starts to take the fold's entries, if it can. It is not watched yet. */
     void watch(FoldState fold) {
         Readings readings = null;
-List<Expr> triggers = new ArrayList<>();
+        List<Expr> triggers = new ArrayList<>();
         for (StandingQuery query : fold.queries) {
-            if (query.alarm == null || query.alarm.onlyWakesOn == null || fold.queries.size() > MOST_ALARMS_OF_A_FOLD || (readings != null && !readings.equals(query.alarm.readings))) {
+            if (query.alarm == null
+                    || query.alarm.onlyWakesOn == null
+                    || fold.queries.size() > MOST_ALARMS_OF_A_FOLD
+                    || (readings != null && !readings.equals(query.alarm.readings))) {
                 return;
             }
             readings = query.alarm.readings;
-triggers.add(query.alarm.onlyWakesOn.raise().condition());
-triggers.add(query.alarm.onlyWakesOn.clear().condition());
+            triggers.add(query.alarm.onlyWakesOn.raise().condition());
+            triggers.add(query.alarm.onlyWakesOn.clear().condition());
         }
         long[] acquired = triggers.stream().mapToLong(conditions::acquire).toArray();
         for (int i = 0; i < acquired.length; i++) {
-if (Residuals.idOf(acquired[i]) != Residuals.idOf(acquired[i % 2])) {
+            if (Residuals.idOf(acquired[i]) != Residuals.idOf(acquired[i % 2])) {
                 release(acquired);
                 return;
             }
         }
         if (readings != null) {
-            Shape shape = new Shape(readings, conditions.get(Residuals.idOf(acquired[0])), conditions.get(Residuals.idOf(acquired[1])));
+            Shape shape = new Shape(
+                    readings, conditions.get(Residuals.idOf(acquired[0])), conditions.get(Residuals.idOf(acquired[1])));
             Watch watch = new Watch(fold, screens.computeIfAbsent(shape, Screen::new), acquired);
             watch.screen.folds++;
             fold.queries.forEach(query -> byQuery.put(query.id, watch));
@@ -224,7 +228,9 @@ if (Residuals.idOf(acquired[i]) != Residuals.idOf(acquired[i % 2])) {
         int row = 0;
         for (int i = 0; i < screen.entries.size(); i++) {
             Watch watch = screen.watches.get(i);
-            for (ByteReader in = new ByteReader(screen.entries.get(i).body()); in.remaining() > 0 && watch.isQuiet; row++) {
+            for (ByteReader in = new ByteReader(screen.entries.get(i).body());
+                    in.remaining() > 0 && watch.isQuiet;
+                    row++) {
                 if (raising.count + watch.uses.length > CAPACITY) {
                     test(screen, batch);
                     row = 0;
@@ -235,7 +241,12 @@ if (Residuals.idOf(acquired[i]) != Residuals.idOf(acquired[i % 2])) {
                 for (int column = 0; column < batch.columnCount(); column++) {
                     ResultValues.read(in, batch.column(column), row);
                 }
-                list(watch, i, row, watch.keyBits == -1 || (watch.keyBits != 0 && (watch.keyBits & readings.bitOf(batch, row)) != 0));
+                list(
+                        watch,
+                        i,
+                        row,
+                        watch.keyBits == -1
+                                || (watch.keyBits != 0 && (watch.keyBits & readings.bitOf(batch, row)) != 0));
             }
         }
         test(screen, batch);

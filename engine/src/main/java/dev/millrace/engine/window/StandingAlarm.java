@@ -6,7 +6,6 @@ import dev.millrace.engine.alarm.Handling;
 import dev.millrace.engine.alarm.KeyFilter;
 import dev.millrace.engine.alarm.Readings;
 import dev.millrace.sql.plan.AlarmRule;
-
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +44,7 @@ final class StandingAlarm {
     long handledAt;
 
     /** Null unless it does nothing with a record that does not raise, and whose key it does not keep. */
-AlarmRule.@Nullable OnCondition onlyWakesOn;
+    AlarmRule.@Nullable OnCondition onlyWakesOn;
 
     /** The next result time at which it must be closed. {@link Alarms} sets both. */
     long timerEnd = Alarm.NEVER;

@@ -17,7 +17,8 @@ class CodesTest {
             long pivot = random.nextLong() >> random.nextInt(Long.SIZE);
             int[] codes = LongStream.concat(
                             LongStream.of(Keys.NULL, Keys.LOWEST, 0, pivot),
-                            LongStream.generate(() -> pivot + (random.nextLong() >> random.nextInt(Long.SIZE))).limit(100))
+                            LongStream.generate(() -> pivot + (random.nextLong() >> random.nextInt(Long.SIZE)))
+                                    .limit(100))
                     .flatMap(key -> LongStream.of(key - 1, key, key + 1))
                     .sorted()
                     .mapToInt(key -> Codes.of(key, pivot))
@@ -25,7 +26,8 @@ class CodesTest {
 
             assertThat(codes).isSorted();
             assertThat(IntStream.of(codes).filter(code -> code % 2 != 0)).isEmpty();
-            assertThat(LongStream.rangeClosed(Keys.NULL, Keys.LOWEST).mapToInt(key -> Codes.oneIfShared(key, pivot))).containsOnly(0);
+            assertThat(LongStream.rangeClosed(Keys.NULL, Keys.LOWEST).mapToInt(key -> Codes.oneIfShared(key, pivot)))
+                    .containsOnly(0);
         }
     }
 

@@ -52,7 +52,8 @@ final class IndexRig implements MatchSink {
 
     int add(String text, int template) {
         Expr filter = schema.compile(text);
-        return folds.add(new Fold(text, filter, index.add(filter, template, folds.next(), PredicateIndex.Shortcut.BY_LADDER)));
+        return folds.add(
+                new Fold(text, filter, index.add(filter, template, folds.next(), PredicateIndex.Shortcut.BY_LADDER)));
     }
 
     int depth() {
