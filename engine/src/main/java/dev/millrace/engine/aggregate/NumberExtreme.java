@@ -104,8 +104,6 @@ final class NumberExtreme implements AggregateState {
 
     private static void offer(long[] words, int at, long rank) {
         words[at] = 1;
-        // A pane has few rows, so a branch would often be mispredicted.
-        long best = rank(words, at);
-        words[at + RANK] ^= (best ^ rank) & OrderedLongs.maskIfLess(best, rank);
+        words[at + RANK] = Math.max(rank(words, at), rank) ^ Long.MIN_VALUE;
     }
 }

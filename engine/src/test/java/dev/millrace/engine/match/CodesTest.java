@@ -35,7 +35,7 @@ class CodesTest {
     void boundsThatShareACodeWithTheirRowsAreStillExact() {
         IndexRig rig = new IndexRig("n BIGINT, x DOUBLE");
         for (int i = 0; i < 4; i++) {
-            rig.add("n BETWEEN %d AND %d AND x <> 1e9".formatted(FAR + i, FAR + 2 * i), 0);
+            rig.add("n BETWEEN %d AND %d AND x <> 1e9".formatted(FAR + i, FAR + 2L * i), 0);
             rig.add("n NOT IN (%d, %d) AND x > 1e9".formatted(FAR + i, FAR + i + 2), 0);
             rig.add("n IN (%d, %d) AND x <= 1e9".formatted(FAR + i, i), 0);
         }
