@@ -21,7 +21,7 @@ final class PatientClock extends java.time.Clock {
     private static final long CALM_MICROS = 2_000_000;
 
     /** A host that has stalled once is likely to again, and seconds may pass between two stalls. */
-    private static final long WARY_MICROS = 60_000_000;
+    private static final long WARY_MICROS = 10_000_000;
 
     /** Three quarters of the time after which a leader is given up on. */
     private static final long HARMLESS_STALL_MICROS = 75_000;
@@ -45,7 +45,7 @@ final class PatientClock extends java.time.Clock {
     private long electedAtMicros;
     private long waryUntilMicros;
     private double wariness = 1;
-    private long leaderHeardAtMicros = Long.MIN_VALUE;
+    private long leaderHeardAtMicros = Long.MIN_VALUE / 2;
 
     PatientClock(Clock steady) {
         this.steady = steady;
@@ -80,6 +80,16 @@ final class PatientClock extends java.time.Clock {
             noteStall(readAtMicros - leaderHeardAtMicros);
         }
         leaderHeardAtMicros = readAtMicros;
+    }
+
+    /** In real time. */
+    long leaderSilenceMs() {
+        return (readAtMicros - leaderHeardAtMicros) / 1_000;
+    }
+
+    /** For when there is nothing to wait for. */
+    void skip(long ms) {
+        nowMicros += ms * 1_000;
     }
 
     /** A leader that was replaced has turned out to be alive. It was silent for a timeout, and since the election. */

@@ -31,6 +31,8 @@ final class Voter {
     private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
     private static final long BEAT_MS = 25;
     private static final long LEADER_TIMEOUT_MS = 100;
+    /** While its leader's beat is overdue. */
+    private static final long QUICK_BEAT_MS = 5;
 
     /** The log since the last snapshot is in memory, and a large cluster's entries are large. */
     private static final long MOST_BYTES_PER_SNAPSHOT = 32 << 20;
@@ -80,6 +82,7 @@ final class Voter {
     private @Nullable Members committed;
     private @Nullable Members latest;
     private long beats;
+    private int beatsWithLeaderOverdue;
     private boolean warnedOfLoss;
 
     Voter(Host host, RaftIdentity identity, RaftFiles files, Supplier<Collection<String>> contacts) {
@@ -318,6 +321,7 @@ final class Voter {
         if (leadership != null && leadership.isCurrent()) {
             leadership.onBeat();
         } else if (gate.isIntroduced()) {
+            lookForLeadersProcess();
             elections.onBeat(mayStand());
         }
         if (beats % (gate.isIntroduced() ? Peers.GREETING_GAP_MS / BEAT_MS : 2) == 0) {
@@ -329,7 +333,26 @@ final class Voter {
         noticeLeader();
         beats++;
         // The jitter keeps voters that started together from standing together.
-        executor.after(BEAT_MS - host.environment().random().nextLong(BEAT_MS / 5), this::beat);
+        long gapMs = BEAT_MS - host.environment().random().nextLong(BEAT_MS / 5);
+        executor.after(Math.min(gapMs, Math.max(QUICK_BEAT_MS, untilLeaderIsOverdueMs())), this::beat);
+    }
+
+    private long untilLeaderIsOverdueMs() {
+        return raft().leader() == null || seat.equals(raft().leader())
+                ? Long.MAX_VALUE
+                : BEAT_MS + QUICK_BEAT_MS - clock.leaderSilenceMs();
+    }
+
+    /** A leader whose process has ended is not waited for. The probe makes the attempt to connect that a later beat learns of. */
+    private void lookForLeadersProcess() {
+        String leader = leader();
+        if (leader == null || untilLeaderIsOverdueMs() > 0) {
+            beatsWithLeaderOverdue = 0;
+        } else if (beatsWithLeaderOverdue++ > 0 && host.environment().network().isRefusedBy(leader)) {
+            clock.skip(LEADER_TIMEOUT_MS);
+        } else if (Integer.bitCount(beatsWithLeaderOverdue) == 1) {
+            host.messenger().probe(leader, LEADER_TIMEOUT_MS, () -> {}, () -> {});
+        }
     }
 
     /** Voters apply the same bytes, so with equal limits all would encode a snapshot at once. */

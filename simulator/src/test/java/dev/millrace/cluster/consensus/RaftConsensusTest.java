@@ -47,6 +47,14 @@ class RaftConsensusTest {
     }
 
     @Test
+    void aLeaderWhoseProcessHasEndedIsNotWaitedFor() {
+        startSettled(FIVE);
+        world.machine(leader()).kill();
+        world.runFor(20);
+        group.awaitCommit(70);
+    }
+
+    @Test
     void aVoterStopsIfItsSnapshotFails() {
         startSettled(THREE);
         group.history.failSnapshots();
