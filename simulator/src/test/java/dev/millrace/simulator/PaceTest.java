@@ -82,10 +82,47 @@ final class PaceTest {
         Host leader = leader();
         troubled.add(leader);
         leader.hold();
-        leader.machine().kill();
+        leader.machine().cutPower();
         world.after(downMs, leader::release);
         assertThat(longestWaitIn(2500)).isLessThan(250);
         assertThat(leader()).isSameAs(leader);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 35, 45, 60})
+    void aLeaderThatRestartsAsItIsReplacedCostsNoMore(int downMs) {
+        begin(7);
+        Host leader = leader();
+        troubled.add(leader);
+        leader.hold();
+        leader.machine().kill();
+        world.after(downMs, leader::release);
+        assertThat(longestWaitIn(2500)).isLessThan(250);
+    }
+
+    @Test
+    void aRelayThatIsLostWithTheLeaderCostsNoSecondWait() {
+        begin(60);
+        suffer(leader(), Trouble.PAUSED);
+        suffer(hostAt(view().member(RELAY).address()), Trouble.PAUSED);
+        assertThat(longestWaitIn(2000)).isLessThan(170);
+    }
+
+    @Test
+    void aRelaysChildrenLeaveTheVotersAloneWhileThereIsNoLeader() {
+        begin(60);
+        List<Host> voters = view().voters().stream().map(this::hostAt).toList();
+        List<Member> children = view().members().stream()
+                .filter(member -> view().topology().tree().parentOf(member) != null)
+                .toList();
+        List<Host> running = voters.stream().filter(voter -> !voter.equals(leader())).limit(2).toList();
+        voters.stream().filter(voter -> !running.contains(voter)).forEach(voter -> suffer(voter, Trouble.PAUSED));
+        world.runFor(550);
+
+        for (Host voter : running) {
+            // Nodes of the --join list answer its greetings, and the four before it on the ring time their links with it.
+assertThat(children).filteredOn(child -> hosts.indexOf(hostAt(child.address())) > 16 && Math.floorMod(Objects.requireNonNull(ticksOf(voter).self()).id() - child.id(), 60) > 4).isNotEmpty().allMatch(child -> nodeOf(voter).messenger().silenceMs(child.address()) > 500);
+        }
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.control;
 
+import java.util.Comparator;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.sequencer.Decision;
 import dev.millrace.cluster.ticks.Vouch;
@@ -33,6 +34,8 @@ final class Doubts {
     private static final long LONGEST_MS = Patience.MOST_MS + 100;
     /** By now the node's reports have been missed, however many nodes there are. */
     private static final long KEPT_MS = 1500;
+    /** After an election hundreds may be silent, and calling them all would keep the leader from its ticks. */
+    private static final int MOST_PROBED = 4;
 
     /** Its times are on the steady clock. */
     private static final class Word {
@@ -48,6 +51,10 @@ final class Doubts {
             this.throughMs = throughMs;
             this.producers = producers;
             this.isPresumed = isPresumed;
+        }
+
+        long silenceMsAt(long nowMs) {
+            return nowMs - Math.max(heardAtMs, throughMs);
         }
     }
 
@@ -107,7 +114,8 @@ final class Doubts {
                 word.throughMs = Math.max(word.throughMs, producersThroughMs(view.member(id), word, nowMs));
             }
         });
-        if (words.entrySet().removeIf(each -> hasStalled(view.member(each.getKey()), each.getValue(), nowMs))) {
+        boolean anyHasStalled = words.values().removeIf(word -> !word.isPresumed && word.silenceMsAt(nowMs) > STALLED_MS);
+        if (words.keySet().removeAll(endedAt(nowMs)) || anyHasStalled) {
             decide.accept(new Decision.AllHeldUp(SilenceWatch.STALL, false));
         }
         // Such a member may be idle, or only finding its way to this leader. Its reports, or their absence, tell from
@@ -137,21 +145,25 @@ final class Doubts {
         long throughMs =
                 trails.wereUnnamedDueAt(word.throughMs) && view.mayBeSentRows(member) ? ProducerTrails.NEVER : nowMs;
         for (long producer : word.producers) {
-            throughMs = Math.min(throughMs, trails.wholeAtMs(producer));
+            throughMs = Math.min(throughMs, trails.clearThroughMs(producer));
         }
         for (Sender sender : view.sendersOf(member)) {
             if (!trails.hadStoppedBy(sender.producer(), word.throughMs)) {
-                throughMs = Math.min(throughMs, trails.wholeAtMs(sender.producer()));
+                throughMs = Math.min(throughMs, trails.clearThroughMs(sender.producer()));
             }
         }
         return throughMs;
     }
 
     /** A process that has ended is not back in time, so there is nothing to wait for. */
-    private boolean hasStalled(Member member, Word last, long nowMs) {
-        long silenceMs = nowMs - Math.max(last.heardAtMs, last.throughMs);
-        return (silenceMs > STALLED_MS && !last.isPresumed)
-                || (silenceMs > LEEWAY_MS && refusesConnections.test(member.address()));
+    private List<Integer> endedAt(long nowMs) {
+        return words.entrySet().stream()
+                .filter(each -> each.getValue().silenceMsAt(nowMs) > LEEWAY_MS)
+                .sorted(Comparator.comparingLong(each -> each.getValue().throughMs))
+                .limit(MOST_PROBED)
+                .map(Map.Entry::getKey)
+                .filter(id -> refusesConnections.test(view.member(id).address()))
+                .toList();
     }
 
     /** The last leader may itself be the node that has stalled. */

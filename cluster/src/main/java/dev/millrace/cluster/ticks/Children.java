@@ -1,5 +1,7 @@
 package dev.millrace.cluster.ticks;
 
+import dev.millrace.cluster.runtime.Fetch;
+import dev.millrace.cluster.ticks.TreeMessages.NoNews;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
@@ -94,6 +96,10 @@ final class Children {
 
     boolean anyIsEager() {
         return children.values().stream().anyMatch(child -> child.eager);
+    }
+
+    void sayThatThereIsNoNews() {
+        messenger.sendAll(List.copyOf(children.keySet()), new NoNews());
     }
 
     /** Call when the view has moved on. */
@@ -211,12 +217,21 @@ final class Children {
         return Piece.NONE;
     }
 
-    /** It stays for as long as a child is asking for its pieces. */
+    /** It stays for as long as a child may be asking for its pieces, unless the ticks that follow it are gone. */
     private void keepWholeView() {
         viewExpiry.cancel();
+        expireWholeView(environment.clock().steadyMs() + Fetch.LONGEST_PAUSE_MS);
+    }
+
+    private void expireWholeView(long atLatestMs) {
         viewExpiry = environment.loop().schedule(WHOLE_VIEW_GAP_MS, () -> {
-            wholeView = null;
-            viewPieces = List.of();
+            boolean mayBeFetched = viewPieces.size() > 1 && environment.clock().steadyMs() < atLatestMs;
+            if (wholeView != null && mayBeFetched && recent.has(wholeView.tickIndex() + 1)) {
+                expireWholeView(atLatestMs);
+            } else {
+                wholeView = null;
+                viewPieces = List.of();
+            }
         });
     }
 }

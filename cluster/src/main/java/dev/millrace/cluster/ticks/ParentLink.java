@@ -1,5 +1,6 @@
 package dev.millrace.cluster.ticks;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
@@ -17,6 +18,9 @@ final class ParentLink {
     private static final int PARENTS_TRIED_QUICKLY = 2;
 
     private static final int MOST_PATIENCE_DOUBLINGS = 3;
+    /** Long enough for an election. A relay that has found no ticks by then may be cut off, where its children are not. */
+    private static final long STAY_WITHOUT_NEWS_MS = 500;
+
     private static final long STAY_EAGER_MS = 3000;
     private static final long LEAST_REWIND_GAP_MS = 40;
 
@@ -44,6 +48,7 @@ final class ParentLink {
     private long heartbeatAtMs;
     private long rewoundAtMs;
     private long eagerUntilMs;
+    private long toldChildrenAtMs = Long.MIN_VALUE;
     private long checkDueAtMs;
     private long excusedUntilMs = Long.MIN_VALUE;
 
@@ -103,9 +108,27 @@ final class ParentLink {
     }
 
     void onNews(String from) {
-        if (choice.onNewsFrom(from) || !Objects.equals(ticks.leader(), followedLeader)) {
+        boolean isBack = choice.onNewsFrom(from);
+        boolean hasNewLeader = !Objects.equals(ticks.leader(), followedLeader);
+        // A relay may have failed with the last leader, so a new one does not excuse its silence.
+        if (isBack || (hasNewLeader && !isRelay(parent))) {
             onServed();
+        }
+        if (isBack || hasNewLeader) {
             check();
+        }
+    }
+
+    private boolean isRelay(String address) {
+        Member member = view.member(address);
+        return member != null && view.topology().isRelay(member);
+    }
+
+    /** Without this, every node would go round the relays and voters during each election. They leave at different times. */
+    void onNoNews(String from) {
+        long stayMs = STAY_WITHOUT_NEWS_MS + Math.floorMod(HashCommon.mix(environment.address().hashCode()), STAY_WITHOUT_NEWS_MS);
+        if (is(from) && ticks.silenceMs() < stayMs) {
+            onServed();
         }
     }
 
@@ -141,10 +164,12 @@ final class ParentLink {
         String leader = ticks.leader();
         String chosen = choice.parent(leader);
         boolean rerouted = !chosen.equals(parent) || !Objects.equals(leader, followedLeader);
+        if (silent || !chosen.equals(parent) || (rerouted && chosen.equals(leader))) {
+            followedSinceMs = nowMs;
+        }
         parent = chosen;
         followedLeader = leader;
         if (silent || rerouted) {
-            followedSinceMs = nowMs;
             heartbeat(true);
         } else if (nowMs >= heartbeatAtMs) {
             heartbeat(false);
@@ -154,7 +179,18 @@ final class ParentLink {
         } else {
             submissions.resendAfter(graceMs());
         }
+        if (nowMs >= tellChildrenAtMs()) {
+            toldChildrenAtMs = nowMs;
+            children.sayThatThereIsNoNews();
+        }
         checkLater();
+    }
+
+    /** Shortly before they would give up on this relay. */
+    private long tellChildrenAtMs() {
+        return !children.anyIsEager() || !isRelay(environment.address())
+                ? Long.MAX_VALUE
+                : Math.max(toldChildrenAtMs, nowMs() - ticks.silenceMs()) + Topology.IDLE_TICK_MS + graceMs() / 2;
     }
 
     /** Besides the gap between two pushes, a parent may be silent for this long. */
@@ -173,7 +209,7 @@ final class ParentLink {
         if (reporter != null) {
             long nowMs = nowMs();
             long resendAtMs = submissions.isEmpty() ? Long.MAX_VALUE : nowMs + graceMs();
-            checkDueAtMs = Math.max(nowMs + 1, Math.min(resendAtMs, Math.min(heartbeatAtMs, silentAtMs())));
+            checkDueAtMs = Math.max(nowMs + 1, Math.min(Math.min(resendAtMs, tellChildrenAtMs()), Math.min(heartbeatAtMs, silentAtMs())));
             nextCheck = environment.loop().schedule(checkDueAtMs - nowMs, this::check);
         }
     }

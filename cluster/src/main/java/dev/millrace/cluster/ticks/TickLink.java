@@ -1,5 +1,6 @@
 package dev.millrace.cluster.ticks;
 
+import dev.millrace.cluster.ticks.TreeMessages.NoNews;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
@@ -77,6 +78,7 @@ public final class TickLink implements Ticks {
             }
         });
         messenger.on(TickRun.class, this::onRun);
+        messenger.on(NoNews.class, (from, none) -> parent.onNoNews(from));
         messenger.on(WholeView.class, this::onWholeView);
     }
 
@@ -165,7 +167,7 @@ public final class TickLink implements Ticks {
     public void check() {
         if (environment.address().equals(root.leader())) {
             children.adopt(view.topology().active().stream()
-                    .filter(member -> member.up() && view.topology().tree().parentOf(member) == null)
+                    .filter(member -> member.up() && (view.topology().tree().parentOf(member) == null || view.topology().isRelay(member)))
                     .map(Member::address)
                     .filter(address -> !address.equals(environment.address()))
                     .toList());
@@ -243,6 +245,9 @@ public final class TickLink implements Ticks {
         }
         if (!from.equals(environment.address())) {
             children.onFollow(from, follow);
+            if (follow.eager()) {
+                parent.hurry();
+            }
         }
         passUp(new Upward(0, List.of(), List.of(follow.report()), List.of()));
     }

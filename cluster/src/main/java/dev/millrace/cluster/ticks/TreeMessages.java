@@ -33,6 +33,9 @@ final class TreeMessages {
             Head head,
             @Nullable String leader) implements Urgent {}
 
+    /** A relay has had no tick either, and is looking for them. Its children need not. */
+    record NoNews() implements Urgent {}
+
     /** The first piece of an encoded {@link ClusterView.Snapshot}, for a child that is too far behind for ticks. It asks for the rest. */
     record WholeView(long tickIndex, long length, Bytes firstPiece) implements Urgent {}
 

@@ -1,5 +1,8 @@
 package dev.millrace.cluster.view;
 
+import java.util.stream.Stream;
+import java.util.Comparator;
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class Tree {
     public static final int FAN_OUT = 16;
 
-    /** A relay and the one that would succeed it. Past them, a whole rack has probably gone. */
-    private static final int TRIED_IN_A_BLOCK = 2;
+    /** Past them, the trouble is probably further up. */
+    private static final int STAND_INS = 2;
 
     private final ClusterView view;
     private final LayoutCache<List<Member>> relays;
@@ -27,7 +30,7 @@ public final class Tree {
                 view,
                 () -> view.topology().active().stream()
                         .filter(member -> member.id() >= FAN_OUT && isFit(member))
-                        .filter(member -> fitBefore(member, FAN_OUT).isEmpty())
+                        .filter(member -> fitBefore(member, FAN_OUT) == null)
                         .toList());
     }
 
@@ -38,37 +41,44 @@ public final class Tree {
 
     /** Null if it follows the leader. */
     public @Nullable Member parentOf(Member member) {
-        List<Member> relaysAbove = relaysFor(member);
-        return relaysAbove.isEmpty() ? null : relaysAbove.get(0);
+        if (view.voters().contains(member.address())) {
+            return null;
+        }
+        Member parent = null;
+        for (int span = FAN_OUT; parent == null && span <= member.id(); span *= FAN_OUT) {
+            parent = fitBefore(member, span);
+        }
+        return parent;
     }
 
-    /** Its parent and then the stand-ins, all to be tried before the leader. No member is ever found above itself. */
+    /**
+     * Its parent and then the stand-ins, all to be tried before the leader. The stand-ins are relays, so that they have the ticks already, and
+     * are in other racks than the parent, so that they have not failed with it. A relay has none, so no member is ever found above itself.
+     */
     public List<Member> relaysFor(Member member) {
-
-        if (view.voters().contains(member.address())) {
+        Member parent = parentOf(member);
+        if (parent == null) {
             return List.of();
         }
-
-        Set<Member> above = new LinkedHashSet<>();
-        for (int span = FAN_OUT; span <= member.id(); span *= FAN_OUT) {
-            above.addAll(fitBefore(member, span));
-        }
-        return List.copyOf(above);
+        List<Member> others = new ArrayList<>(view.topology().isRelay(member) ? List.of() : relays());
+        others.removeIf(relay -> relay.id() == parent.id());
+        Collections.rotate(others, member.id());
+        others.sort(Comparator.comparing(relay -> relay.rack().equals(parent.rack())));
+        return Stream.concat(Stream.of(parent), others.stream().limit(STAND_INS)).toList();
     }
 
-    /** The first fit members of its block. One that is fit itself looks only at lower ids. */
-    private List<Member> fitBefore(Member member, int span) {
+    /** The first fit member of its block. One that is fit itself looks only at lower ids. */
+    private @Nullable Member fitBefore(Member member, int span) {
         int first = member.id() - member.id() % span;
         int end = isFit(member)
                 ? member.id()
                 : Math.min(first + span, view.members().size());
-        List<Member> found = new ArrayList<>();
-        for (int id = first; id < end && found.size() < TRIED_IN_A_BLOCK; id++) {
+        for (int id = first; id < end; id++) {
             if (isFit(view.member(id))) {
-                found.add(view.member(id));
+                return view.member(id);
             }
         }
-        return found;
+        return null;
     }
 
     private boolean isFit(Member member) {

@@ -34,12 +34,9 @@ class TreeTest {
     }
 
     @Test
-    void losingARelayMovesOnlyItsOwnChildrenAndToTheirStandIn() {
+    void losingARelayMovesOnlyItsOwnChildren() {
         admit(300);
         List<Integer> before = parents();
-        assertThat(view.topology().tree().relaysFor(view.member(40)))
-                .extracting(Member::id)
-                .containsExactly(32, 33);
 
         view.apply(new Change.SlowChanged(List.of(32)));
 
@@ -49,6 +46,19 @@ class TreeTest {
         assertThat(after.get(33)).isEqualTo(LEADER);
         assertThat(after.get(32)).isEqualTo(33);
         assertThat(after.get(40)).isEqualTo(33);
+    }
+
+    @Test
+    void standInsAreRelaysOutsideTheParentsRackAndShareItsChildren() {
+        admit(300);
+        Tree tree = view.topology().tree();
+        List<Member> standIns = IntStream.range(33, 48)
+                .mapToObj(id -> tree.relaysFor(view.member(id)).get(1))
+                .toList();
+
+        assertThat(standIns).isSubsetOf(tree.relays()).noneMatch(each -> each.rack().equals(view.member(32).rack()));
+        assertThat(standIns.stream().distinct()).hasSizeGreaterThan(8);
+        assertThat(tree.relays()).allMatch(relay -> tree.relaysFor(relay).size() <= 1);
     }
 
     @Test
@@ -62,7 +72,7 @@ class TreeTest {
     private void admit(int nodes) {
         for (int id = 0; id < nodes; id++) {
             view.apply(new Change.MemberChanged(
-                    new Member(id, "n" + id, "rack", id, id, Member.Standing.ACTIVE, true, false)));
+                    new Member(id, "n" + id, "rack" + id % 3, id, id, Member.Standing.ACTIVE, true, false)));
         }
     }
 
