@@ -135,6 +135,7 @@ final class Parts {
                         log.batches(),
                         rollCall,
                         collector,
+                        ticks::leader,
                         ownBatches::delayMs),
                 options.shardBudget());
         alarms = new RaisedAlarms(environment, messenger, ticks, delivery);

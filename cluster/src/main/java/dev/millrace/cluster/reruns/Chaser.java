@@ -1,5 +1,8 @@
 package dev.millrace.cluster.reruns;
 
+import java.util.function.IntPredicate;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.coverage.Epoch;
 import dev.millrace.cluster.ticks.Ticks;
@@ -22,11 +25,18 @@ public final class Chaser {
     private static final int MOST_BATCHES_CHASED = 800;
 
     private static final long MOST_ROWS_CHASED = 4_000_000;
+    /** To fold a row again costs about as much as to save and send so many bytes of state. */
+    private static final long STATE_BYTES_PER_ROW = 8;
+    /** A checkpoint that has not come by now may never. */
+    private static final long CHECKPOINT_WITHIN_MS = 10_000;
 
     private final ShardId shard;
     private final Ticks ticks;
     private final NavigableMap<Long, Epoch> epochs;
     private final LongPredicate hasRoomFor;
+
+    private boolean awaitsCheckpoint;
+    private long awaitsCheckpointSince = Long.MAX_VALUE;
 
     /** The epochs are by end, and {@code hasRoomFor} is asked about one only if it lacks something. */
     public Chaser(ShardId shard, Ticks ticks, NavigableMap<Long, Epoch> epochs, LongPredicate hasRoomFor) {
@@ -37,7 +47,8 @@ public final class Chaser {
     }
 
     /** Asks for the batches that are overdue, oldest first. Returns whether one of them seems lost for good. Partials are sent {@code heldBackMs} late. */
-    public boolean chase(long sealedThrough, long heldBackMs, RerunRequests reruns) {
+    public boolean chase(long sealedThrough, long heldBackMs, long stateBytes, RerunRequests reruns) {
+        awaitsCheckpoint = false;
         int slower = Rerun.timeFactorOf(shard);
         long overdueThrough =
                 Math.min(sealedThrough, ticks.view().time() - heldBackMs - Math.min(2, slower) * reruns.deadlineMs());
@@ -47,7 +58,7 @@ public final class Chaser {
         int batches = 0;
         for (Map.Entry<Long, Epoch> epoch : epochs.headMap(overdueThrough, true).entrySet()) {
             List<BatchRef> missing = epoch.getValue().settle();
-            if (!missing.isEmpty() && !hasRoomFor.test(epoch.getKey())) {
+            if (!missing.isEmpty() && (prefersCheckpoint(missing, stateBytes) || !hasRoomFor.test(epoch.getKey()))) {
                 return lost;
             }
             lost |= reruns.want(shard, epoch.getKey(), epoch.getValue(), missing);
@@ -61,16 +72,42 @@ public final class Chaser {
         return lost;
     }
 
+    /** Whether the last chase left what the shard lacks to another replica's checkpoint. */
+    public boolean awaitsCheckpoint() {
+        return awaitsCheckpoint;
+    }
+
+    /**
+     * A node that has been away would have all that it missed folded again, by nodes that results are waiting for. While another replica
+     * gives those results, it takes that one's checkpoint instead.
+     */
+    private boolean prefersCheckpoint(List<BatchRef> missing, long stateBytes) {
+        ClusterView view = ticks.view();
+        Member self = ticks.self();
+        if (self == null || !view.returning().contains(self.id()) || shard.isForked()) {
+            awaitsCheckpointSince = Long.MAX_VALUE;
+            return false;
+        }
+        if (BatchRef.rowsIn(missing) * STATE_BYTES_PER_ROW < stateBytes
+                || view.replicaMembers(shard.partition()).stream().allMatch(view::isDegraded)) {
+            return false;
+        }
+        awaitsCheckpointSince = Math.min(awaitsCheckpointSince, view.time());
+        awaitsCheckpoint = view.time() - awaitsCheckpointSince < CHECKPOINT_WITHIN_MS;
+        return awaitsCheckpoint;
+    }
+
     /**
      * A silent folder's partial will not come, so its batches are folded again while their epoch is still open. When ticks stop, folders
-     * may have been lost with the leader, so all are asked, and the election's time is not wasted.
+     * may have been lost with the leader, so those in its rack are asked, and the election's time is not wasted.
      */
     private void chaseAhead(long overdueThrough, RerunRequests reruns) {
         IntSet silent = reruns.silentFolders();
-        boolean asksAll = ticks.silenceMs() > STALLED_AFTER_MS;
-        if ((asksAll || !silent.isEmpty()) && !shard.isForked()) {
+        boolean isStalled = ticks.silenceMs() > STALLED_AFTER_MS;
+        if ((isStalled || !silent.isEmpty()) && !shard.isForked()) {
+            IntPredicate mayBeLost = isStalled ? reruns.inLeadersRack().or(silent::contains) : silent::contains;
             epochs.tailMap(overdueThrough, false).forEach((end, epoch) -> {
-                List<BatchRef> missing = epoch.lacking(batch -> asksAll || silent.contains(batch.entryNode()));
+                List<BatchRef> missing = epoch.lacking(batch -> mayBeLost.test(batch.entryNode()));
                 if (!missing.isEmpty() && hasRoomFor.test(end)) {
                     reruns.want(shard, end, epoch, missing);
                 }

@@ -1,5 +1,7 @@
 package dev.millrace.cluster.reruns;
 
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.coverage.Epoch;
 import dev.millrace.cluster.log.BatchSource;
@@ -73,6 +75,7 @@ public final class RerunRequests {
     private final ClusterView view;
     private final BatchSource source;
     private final DoubleSupplier ownFoldsMs;
+    private final Supplier<@Nullable String> leader;
     private final RollCall rollCall;
     private final Collector collector;
     private final Map<Wanted, Chase> chases = new LinkedHashMap<>();
@@ -99,7 +102,9 @@ public final class RerunRequests {
             BatchSource source,
             RollCall rollCall,
             Collector collector,
+            Supplier<@Nullable String> leader,
             DoubleSupplier ownFoldsMs) {
+        this.leader = leader;
         this.ownFoldsMs = ownFoldsMs;
         this.messenger = messenger;
         this.clock = clock;
@@ -117,6 +122,12 @@ public final class RerunRequests {
     /** Those that have been silent for longer than most pauses last. */
     IntSet silentFolders() {
         return silentFolders;
+    }
+
+    /** The members that may have failed together with the leader. */
+    IntPredicate inLeadersRack() {
+        Member last = Optional.ofNullable(leader.get()).map(view::member).orElse(null);
+        return id -> last == null || view.member(id).rack().equals(last.rack());
     }
 
     private long patienceMs() {

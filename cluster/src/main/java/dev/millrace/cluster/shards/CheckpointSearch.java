@@ -86,7 +86,7 @@ final class CheckpointSearch {
 
     boolean isDue() {
         ShardRun run = host.run();
-        boolean behind = run == null || view.time() - run.advancedTo() > FAR_BEHIND_MS;
+        boolean behind = run == null || run.awaitsCheckpoint() || view.time() - run.advancedTo() > FAR_BEHIND_MS;
         return behind && !closed && !searching && context.environment().clock().steadyMs() >= searchAtMs;
     }
 
@@ -230,8 +230,9 @@ final class CheckpointSearch {
     private void searchOthers(boolean noneElsewhere) {
         ShardRun run = host.run();
         long have = run != null ? run.advancedTo() : own != null ? own.time() : 0;
+        boolean isAwaited = run != null && run.awaitsCheckpoint();
         boolean wouldGiveUp = givingUp.isPrepared();
-        long worthMs = wouldGiveUp ? 0 : worthAJumpMs();
+        long worthMs = wouldGiveUp ? 0 : worthAJumpMs(isAwaited);
         long laterThan = have >= view.cutOf(shard) && have > 0 ? have + worthMs : Math.max(have, view.cutOf(shard) - 1);
         List<Member> others = otherReplicas(shard);
         List<String> up =
@@ -239,7 +240,7 @@ final class CheckpointSearch {
         long beganAt = view.time();
         context.transfer().search(up, shard, laterThan, outcome -> {
             searching = false;
-            restFor(isRunning() ? FAR_BEHIND_MS : SEARCH_GAP_MS);
+            restFor(isRunning() && !isAwaited ? FAR_BEHIND_MS : SEARCH_GAP_MS);
             if (closed) {
                 return;
             }
@@ -260,8 +261,8 @@ final class CheckpointSearch {
     }
 
     /** A checkpoint arrives as far behind as it took to fetch, and so would the next. */
-    private long worthAJumpMs() {
-        return Math.max(shard.isForked() ? WORTH_A_FORKS_JUMP_MS : WORTH_A_JUMP_MS, 2 * lastFetchMs);
+    private long worthAJumpMs(boolean isAwaited) {
+        return Math.max(isAwaited ? 0 : shard.isForked() ? WORTH_A_FORKS_JUMP_MS : WORTH_A_JUMP_MS, 2 * lastFetchMs);
     }
 
     private static boolean allSaidNo(Transfers.Search outcome) {

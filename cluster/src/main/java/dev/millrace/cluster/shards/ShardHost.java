@@ -55,7 +55,7 @@ public final class ShardHost implements Ticks.Listener {
     private static final long STALL_WATCHED_MS = 400;
 
     private static final long ABSENT_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
-    private static final long HELD_AFTER_ABSENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long HELD_AFTER_ABSENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final Environment environment;
     private final Ticks ticks;
@@ -160,8 +160,8 @@ public final class ShardHost implements Ticks.Listener {
     }
 
     /**
-     * A node that was frozen or cut off would have all that it missed folded again, by nodes that results are waiting for. It soon finds
-     * that it is far behind, and takes the other replicas' checkpoints instead.
+     * A node that was frozen or cut off first reads the ticks and partials that waited for it. It then knows what it lacks, and that it is
+     * returning, so that its {@link Chaser}s prefer checkpoints to reruns.
      */
     private void holdRerunsAfterAbsence() {
         long nowNanos = environment.clock().steadyNanos();

@@ -246,7 +246,11 @@ final class ShardRun {
 
     /** See {@link Chaser#chase}. */
     boolean chase(RerunRequests reruns) {
-        return chaser.chase(reader.readThrough(), shard.isForked() ? turnDelayMs() : 0, reruns);
+        return chaser.chase(reader.readThrough(), shard.isForked() ? turnDelayMs() : 0, retainedBytes(), reruns);
+    }
+
+    boolean awaitsCheckpoint() {
+        return chaser.awaitsCheckpoint();
     }
 
     private boolean mayStep() {
