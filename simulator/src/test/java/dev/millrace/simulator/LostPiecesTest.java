@@ -52,7 +52,6 @@ final class LostPiecesTest {
     }
 
     /** The node still gets ticks, so it takes itself for well. */
-    @KnownBug("C43")
     @Test
     void aWindowThatNoReplicaCanFinishGivesWayToAnErrorBeforeTheBeatIsMissed() {
         ClusterView view = ((Node) scene.node(0)).view();

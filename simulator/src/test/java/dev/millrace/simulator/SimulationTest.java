@@ -56,7 +56,6 @@ class SimulationTest {
 
     /** This seed has crashes and slow disks, but no partition. */
     @Test
-    @KnownBug(value = "C43", seconds = 400)
     void noSubscriberStandsInsideAWindowWhileNodesCrash() {
         assertThat(Simulation.run(1000125, line -> {}).acknowledged()).isPositive();
     }

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.delivery;
 
+import dev.millrace.cluster.results.ReplicaRead.DoYouHearMe;
 import dev.millrace.cluster.control.AskLastWindows;
 import dev.millrace.cluster.delivery.FeedMessages.FollowShard;
 import dev.millrace.cluster.delivery.FeedMessages.KeepFollowing;
@@ -55,6 +56,7 @@ final class Publisher {
         messenger.on(KeepFollowing.class, this::onKeepFollowing);
         answerReads(ReadResults.class, ReadResults::shard, HostedShard::read);
         answerReads(ReadRows.class, ReadRows::shard, HostedShard::read);
+        messenger.answer(DoYouHearMe.class, DoYouHearMe.class, (from, call, reply) -> reply.accept(call));
         messenger.answer(AskLastWindows.class, AskLastWindows.Reply.class, (from, request, reply) -> {
             HostedShard shard = shards.get(request.shard());
             if (shard == null) {

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.results;
 
+import dev.millrace.cluster.runtime.Urgent;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.FadingSum;
 import dev.millrace.cluster.runtime.Loop;
@@ -26,6 +27,11 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaRead {
     private static final long STEP_MS = 25;
     private static final long FIRST_TIMEOUT_MS = 400;
+    /** With a step's delay and a slow network's, a subscriber is then about to miss its beat. */
+    private static final long OUT_OF_REACH_MS = 200;
+
+    /** It overtakes results and needs no disk, so its answer tells a slow replica from one that requests do not reach. */
+    public record DoYouHearMe() implements Urgent {}
 
     /** What the reads of one shard share. The replicas come with the likeliest to answer first. */
     public record Context(
@@ -55,6 +61,10 @@ public final class ReplicaRead {
 
     private final Map<String, Long> askedAtMs = new LinkedHashMap<>();
     private final Map<String, Long> missingUntil = new HashMap<>();
+    private final Set<String> inReach = new HashSet<>();
+    /** Those that have answered that they cannot give it. */
+    private final Set<String> unable = new HashSet<>();
+    private int steps;
     private long timeoutMs = FIRST_TIMEOUT_MS;
     private int rounds;
     private long layoutVersion;
@@ -78,7 +88,7 @@ public final class ReplicaRead {
         start(context, request, patienceMs, null, then);
     }
 
-    /** With haste, it takes an overdue answer for lost, even from a replica that is well, and asks again. */
+    /** With haste, it takes an overdue answer for lost, even from a replica that is well, and asks again. It soon gives up if none that may answer is in reach. */
     public static void start(
             Context context, Record request, long patienceMs, @Nullable Haste haste, Consumer<ReadReply> then) {
         ReplicaRead read = new ReplicaRead(context, request, patienceMs, haste, then);
@@ -98,7 +108,7 @@ public final class ReplicaRead {
         if (finishIfMissing()) {
             return;
         }
-        if (nowMs() >= deadlineMs) {
+        if (nowMs() >= deadlineMs || (haste != null && isOutOfReach())) {
             finish(new ReadReply.NotNow());
             return;
         }
@@ -108,6 +118,21 @@ public final class ReplicaRead {
             rounds += tried.removeIf(this::isOverdue) ? 1 : 0;
             askNext();
         }
+    }
+
+    /** It goes by steps, so that a pause of this node's own does not count. */
+    private boolean isOutOfReach() {
+        long waitedMs = ++steps * STEP_MS;
+        if (waitedMs < Haste.LEAST_OVERDUE_MS || !unable.containsAll(inReach)) {
+            return false;
+        }
+        for (String replica : context.replicas().get()) {
+            if (!inReach.contains(replica)) {
+                context.messenger()
+                        .ask(replica, new DoYouHearMe(), DoYouHearMe.class, deadlineMs - nowMs(), heard -> inReach.add(replica), () -> {});
+            }
+        }
+        return waitedMs >= OUT_OF_REACH_MS + 3 * context.messenger().health().patienceMs();
     }
 
     /** A read may wait for the disk, so only a replica that has said nothing at all is suspected. */
@@ -142,6 +167,7 @@ public final class ReplicaRead {
                                     if (haste != null && !done) {
                                         haste.slowestMs.raiseTo((double) (nowMs() - atMs), nowMs());
                                     }
+                                    unable.add(replica);
                                     onReply(replica, layout, reply);
                                 },
                                 () -> {
