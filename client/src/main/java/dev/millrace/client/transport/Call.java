@@ -166,7 +166,7 @@ final class Call {
         int atLiveNodes = 0;
         for (Attempt attempt : open) {
             if (attempt.node.silentForMs() > dispatcher.hedging().delayMs() / 2 && !attempt.node.waitsOnOthers()) {
-                attempt.node.onSilent();
+                attempt.node.onOverdue();
                 dispatcher.probeIfDue(attempt.node);
             }
             atLiveNodes += attempt.node.health() == Node.Health.SILENT ? 0 : 1;
@@ -340,6 +340,13 @@ final class Call {
             lead = null;
         }
 
+        /** After a stall of the whole cluster all copies are answered together, and which is first means nothing. */
+        private void blameIfStillOpen() {
+            if (open.contains(this)) {
+                node.onFailedToServe();
+            }
+        }
+
         private void onServed(Bytes replyBody) {
             node.onServed();
             if (request.number() != null) {
@@ -356,7 +363,8 @@ final class Call {
             for (Attempt overtaken : open) {
                 overtaken.giveUpIn(dispatcher, LOSER_TIMEOUT_MS + 10 * allowanceMs);
                 if (overtaken.sentAtMs < sentAtMs) {
-                    overtaken.node.onFailedToServe();
+                    overtaken.node.onOvertaken();
+                    dispatcher.later(dispatcher.hedging().delayMs(), overtaken::blameIfStillOpen);
                 }
             }
             cancelTimer();

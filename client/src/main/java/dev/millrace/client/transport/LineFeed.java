@@ -56,6 +56,7 @@ public final class LineFeed {
     /** A new feed has twice the patience. Feeds begin in crowds, whose first windows give a node its longest pauses. */
     private static final int CHECKS_WHILE_NEW = 400;
 
+    private static final long GONE_AFTER_MS = 100;
     private static final int MOST_DOUBLINGS = 5;
 
     private final Route route;
@@ -192,8 +193,10 @@ public final class LineFeed {
             int patience = Math.max(doublings, begun && checksInAll < CHECKS_WHILE_NEW ? 1 : 0);
             // A node that answers this client's other requests is only late, and to move would make work for another.
             boolean isOnlyLate = begun && node.silentForMs() < CHECKS_BETWEEN_LINES * CHECK_MS;
+            // One that leaves those requests and a probe unanswered has no heartbeat on its way.
+            boolean isGone = node.owesProbe() && node.silentForMs() >= GONE_AFTER_MS << patience;
             boolean isOverdue =
-                    checksSinceHeartbeat++ >= Math.max(allowed << patience, isOnlyLate ? CHECKS_FOR_FIRST_LINE : 0);
+                    checksSinceHeartbeat++ >= Math.max(allowed << patience, isOnlyLate ? CHECKS_FOR_FIRST_LINE : 0) || isGone;
             if (silentChecks++ >= CHECKS_BETWEEN_LINES << patience && isOverdue) {
                 node.onSilent();
                 losePatience("has sent nothing for " + (silentChecks - 1) * CHECK_MS + " ms");

@@ -16,6 +16,7 @@ final class Node {
     }
 
     private static final long PROBE_GAP_MS = 200;
+    private static final long PROBE_OVERDUE_MS = 40;
     private static final long AILING_MS = 1000;
 
     private final URI url;
@@ -23,9 +24,11 @@ final class Node {
     private final Service service = new Service();
     private final AtomicBoolean probing = new AtomicBoolean();
     private volatile Health health = Health.WELL;
+    private volatile boolean isOnlySuspected;
     private volatile boolean everAnswered;
     private volatile boolean runsPipelines;
     private volatile long heardAtMs = Long.MIN_VALUE / 2;
+    private volatile long probedAtMs;
     private volatile long nextProbeAtMs = Long.MIN_VALUE / 2;
 
     Node(URI url, Security security) {
@@ -98,7 +101,32 @@ final class Node {
         return health == Health.WELL && Dispatcher.nowMs() < nextProbeAtMs;
     }
 
+    /** For choosing a node. Every node seems silent for a moment when the leader is, and new requests do not leave it for that. */
+    Health standing() {
+        return health == Health.SILENT && isOnlySuspected && probing.get() && !owesProbe() ? Health.WELL : health;
+    }
+
+    /** Whether it has left a request unanswered, and then a probe. */
+    boolean owesProbe() {
+        return health == Health.SILENT && probing.get() && Dispatcher.nowMs() - probedAtMs >= PROBE_OVERDUE_MS;
+    }
+
+    /** A reply is overdue, and nothing else has come. */
+    void onOverdue() {
+        if (health != Health.SILENT) {
+            boolean wasWell = health == Health.WELL;
+            onSilent();
+            isOnlySuspected = wasWell;
+        }
+    }
+
+    /** Another node has served what this one was sent earlier, so its silence is not the whole cluster's. */
+    void onOvertaken() {
+        isOnlySuspected = false;
+    }
+
     void onSilent() {
+        isOnlySuspected = false;
         if (health == Health.WELL) {
             nextProbeAtMs = Dispatcher.nowMs();
         }
@@ -107,11 +135,16 @@ final class Node {
 
     /** If true, the caller must probe the node and then call {@link #onProbed}. */
     boolean claimProbe() {
-        return health != Health.WELL && Dispatcher.nowMs() >= nextProbeAtMs && probing.compareAndSet(false, true);
+        boolean isDue = health != Health.WELL && Dispatcher.nowMs() >= nextProbeAtMs && probing.compareAndSet(false, true);
+        if (isDue) {
+            probedAtMs = Dispatcher.nowMs();
+        }
+        return isDue;
     }
 
     void onProbed(Health found) {
         health = found;
+        isOnlySuspected = false;
         nextProbeAtMs = Dispatcher.nowMs() + PROBE_GAP_MS;
         probing.set(false);
     }

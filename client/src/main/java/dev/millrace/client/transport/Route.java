@@ -41,7 +41,7 @@ public final class Route {
             if (excluded.test(node)) {
                 continue;
             }
-            if (node.health() == Node.Health.WELL) {
+            if (node.standing() == Node.Health.WELL) {
                 return node;
             }
             if (best == null || node.health().compareTo(best.health()) < 0) {
