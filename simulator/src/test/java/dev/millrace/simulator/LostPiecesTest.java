@@ -9,7 +9,6 @@ import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.results.ReplicaRead;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.simulator.workload.WholeWindows;
-import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

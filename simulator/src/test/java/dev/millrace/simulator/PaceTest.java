@@ -115,13 +115,27 @@ final class PaceTest {
         List<Member> children = view().members().stream()
                 .filter(member -> view().topology().tree().parentOf(member) != null)
                 .toList();
-        List<Host> running = voters.stream().filter(voter -> !voter.equals(leader())).limit(2).toList();
+        List<Host> running = voters.stream()
+                .filter(voter -> !voter.equals(leader()))
+                .limit(2)
+                .toList();
         voters.stream().filter(voter -> !running.contains(voter)).forEach(voter -> suffer(voter, Trouble.PAUSED));
         world.runFor(550);
 
         for (Host voter : running) {
-            // Nodes of the --join list answer its greetings, and the four before it on the ring time their links with it.
-assertThat(children).filteredOn(child -> hosts.indexOf(hostAt(child.address())) > 16 && Math.floorMod(Objects.requireNonNull(ticksOf(voter).self()).id() - child.id(), 60) > 4).isNotEmpty().allMatch(child -> nodeOf(voter).messenger().silenceMs(child.address()) > 500);
+            // Nodes of the --join list answer its greetings, and the four before it on the ring time their links with
+            // it.
+            assertThat(children)
+                    .filteredOn(child -> hosts.indexOf(hostAt(child.address())) > 16
+                            && Math.floorMod(
+                                            Objects.requireNonNull(ticksOf(voter)
+                                                                    .self())
+                                                            .id()
+                                                    - child.id(),
+                                            60)
+                                    > 4)
+                    .isNotEmpty()
+                    .allMatch(child -> nodeOf(voter).messenger().silenceMs(child.address()) > 500);
         }
     }
 

@@ -196,7 +196,8 @@ public final class LineFeed {
             // One that leaves those requests and a probe unanswered has no heartbeat on its way.
             boolean isGone = node.owesProbe() && node.silentForMs() >= GONE_AFTER_MS << patience;
             boolean isOverdue =
-                    checksSinceHeartbeat++ >= Math.max(allowed << patience, isOnlyLate ? CHECKS_FOR_FIRST_LINE : 0) || isGone;
+                    checksSinceHeartbeat++ >= Math.max(allowed << patience, isOnlyLate ? CHECKS_FOR_FIRST_LINE : 0)
+                            || isGone;
             if (silentChecks++ >= CHECKS_BETWEEN_LINES << patience && isOverdue) {
                 node.onSilent();
                 losePatience("has sent nothing for " + (silentChecks - 1) * CHECK_MS + " ms");

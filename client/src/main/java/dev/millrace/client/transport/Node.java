@@ -135,7 +135,8 @@ final class Node {
 
     /** If true, the caller must probe the node and then call {@link #onProbed}. */
     boolean claimProbe() {
-        boolean isDue = health != Health.WELL && Dispatcher.nowMs() >= nextProbeAtMs && probing.compareAndSet(false, true);
+        boolean isDue =
+                health != Health.WELL && Dispatcher.nowMs() >= nextProbeAtMs && probing.compareAndSet(false, true);
         if (isDue) {
             probedAtMs = Dispatcher.nowMs();
         }

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.control;
 
-import java.util.Comparator;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.sequencer.Decision;
 import dev.millrace.cluster.ticks.Vouch;
@@ -10,6 +9,7 @@ import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Patience;
 import dev.millrace.cluster.view.Stranded.Sender;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -114,7 +114,8 @@ final class Doubts {
                 word.throughMs = Math.max(word.throughMs, producersThroughMs(view.member(id), word, nowMs));
             }
         });
-        boolean anyHasStalled = words.values().removeIf(word -> !word.isPresumed && word.silenceMsAt(nowMs) > STALLED_MS);
+        boolean anyHasStalled =
+                words.values().removeIf(word -> !word.isPresumed && word.silenceMsAt(nowMs) > STALLED_MS);
         if (words.keySet().removeAll(endedAt(nowMs)) || anyHasStalled) {
             decide.accept(new Decision.AllHeldUp(SilenceWatch.STALL, false));
         }

@@ -21,6 +21,8 @@ final class ProducerTrails {
     private static final long SKIPPED_AFTER_MS = 1000;
 
     private static final long LEAST_TURN_MS = 5000;
+    /** Its next request is not missed before its usual pause is over. A longer pause is not relied on. */
+    private static final long LONGEST_USUAL_PAUSE_MS = 80;
 
     private record Arrival(long atMs, boolean isOverheard) {
         static final Arrival NONE = new Arrival(NEVER, false);
@@ -38,6 +40,7 @@ final class ProducerTrails {
         Arrival wholeBefore = Arrival.NONE;
 
         long heardAtMs;
+        long usualPauseMs;
         /** After this it has missed its turn, having paused for twice as long as it did before. */
         long dueByMs;
 
@@ -49,6 +52,7 @@ final class ProducerTrails {
 
         void onRequest(long nowMs) {
             dueByMs = Math.max(dueByMs, nowMs + Math.max(LEAST_TURN_MS, 2 * (nowMs - heardAtMs)));
+            usualPauseMs = Math.min(LONGEST_USUAL_PAUSE_MS, (7 * usualPauseMs + nowMs - heardAtMs) / 8);
             heardAtMs = nowMs;
         }
 
@@ -102,11 +106,14 @@ final class ProducerTrails {
         lastLeadersTickMs = lastTickMs;
     }
 
-    /** When the last of its requests came that left no number missing, or {@link #NEVER}. */
-    long wholeAtMs(long producer) {
+    /** Until when none of its requests can have been stuck anywhere, or {@link #NEVER}. */
+    long clearThroughMs(long producer) {
         Trail trail = trails.get(producer);
-        Arrival whole = trail == null ? Arrival.NONE : trail.whole;
-        return whole.isOverheard ? Math.min(whole.atMs, lastLeadersTickMs) : whole.atMs;
+        if (trail == null) {
+            return NEVER;
+        }
+        Arrival whole = trail.whole;
+        return (whole.isOverheard ? Math.min(whole.atMs, lastLeadersTickMs) : whole.atMs) + trail.usualPauseMs;
     }
 
     /** Whether it had missed its turn by then, and so has probably finished. */

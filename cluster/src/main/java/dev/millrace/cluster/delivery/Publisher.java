@@ -1,6 +1,5 @@
 package dev.millrace.cluster.delivery;
 
-import dev.millrace.cluster.results.ReplicaRead.DoYouHearMe;
 import dev.millrace.cluster.control.AskLastWindows;
 import dev.millrace.cluster.delivery.FeedMessages.FollowShard;
 import dev.millrace.cluster.delivery.FeedMessages.KeepFollowing;
@@ -9,6 +8,7 @@ import dev.millrace.cluster.delivery.FeedMessages.ResultSpans;
 import dev.millrace.cluster.results.ReadReply;
 import dev.millrace.cluster.results.ReadResults;
 import dev.millrace.cluster.results.ReadRows;
+import dev.millrace.cluster.results.ReplicaRead.DoYouHearMe;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;

@@ -1,17 +1,17 @@
 package dev.millrace.cluster.reruns;
 
-import java.util.function.IntPredicate;
-import dev.millrace.cluster.view.Member;
-import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.coverage.Epoch;
 import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Topology;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 
 /** Asks for reruns of the batches that a shard's ended epochs still lack, and of those whose folder has fallen silent. */

@@ -1,7 +1,5 @@
 package dev.millrace.cluster.reruns;
 
-import java.util.function.IntPredicate;
-import java.util.function.Supplier;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.coverage.Epoch;
 import dev.millrace.cluster.log.BatchSource;
@@ -29,6 +27,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.DoubleSupplier;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

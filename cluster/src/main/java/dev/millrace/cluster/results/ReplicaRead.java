@@ -1,11 +1,11 @@
 package dev.millrace.cluster.results;
 
-import dev.millrace.cluster.runtime.Urgent;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.FadingSum;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.PeerHealth;
+import dev.millrace.cluster.runtime.Urgent;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
@@ -64,6 +64,7 @@ public final class ReplicaRead {
     private final Set<String> inReach = new HashSet<>();
     /** Those that have answered that they cannot give it. */
     private final Set<String> unable = new HashSet<>();
+
     private int steps;
     private long timeoutMs = FIRST_TIMEOUT_MS;
     private int rounds;
@@ -129,7 +130,13 @@ public final class ReplicaRead {
         for (String replica : context.replicas().get()) {
             if (!inReach.contains(replica)) {
                 context.messenger()
-                        .ask(replica, new DoYouHearMe(), DoYouHearMe.class, deadlineMs - nowMs(), heard -> inReach.add(replica), () -> {});
+                        .ask(
+                                replica,
+                                new DoYouHearMe(),
+                                DoYouHearMe.class,
+                                deadlineMs - nowMs(),
+                                heard -> inReach.add(replica),
+                                () -> {});
             }
         }
         return waitedMs >= OUT_OF_REACH_MS + 3 * context.messenger().health().patienceMs();

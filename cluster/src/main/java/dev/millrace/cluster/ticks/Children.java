@@ -1,13 +1,13 @@
 package dev.millrace.cluster.ticks;
 
-import dev.millrace.cluster.runtime.Fetch;
-import dev.millrace.cluster.ticks.TreeMessages.NoNews;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Fetch;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.Piece;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.ticks.TreeMessages.FollowTicks;
+import dev.millrace.cluster.ticks.TreeMessages.NoNews;
 import dev.millrace.cluster.ticks.TreeMessages.TickRun;
 import dev.millrace.cluster.ticks.TreeMessages.ViewPieceWanted;
 import dev.millrace.cluster.ticks.TreeMessages.WholeView;

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.ticks;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
@@ -8,6 +7,7 @@ import dev.millrace.cluster.ticks.TreeMessages.FollowTicks;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Topology;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -126,7 +126,8 @@ final class ParentLink {
 
     /** Without this, every node would go round the relays and voters during each election. They leave at different times. */
     void onNoNews(String from) {
-        long stayMs = STAY_WITHOUT_NEWS_MS + Math.floorMod(HashCommon.mix(environment.address().hashCode()), STAY_WITHOUT_NEWS_MS);
+        long stayMs = STAY_WITHOUT_NEWS_MS
+                + Math.floorMod(HashCommon.mix(environment.address().hashCode()), STAY_WITHOUT_NEWS_MS);
         if (is(from) && ticks.silenceMs() < stayMs) {
             onServed();
         }
@@ -209,7 +210,9 @@ final class ParentLink {
         if (reporter != null) {
             long nowMs = nowMs();
             long resendAtMs = submissions.isEmpty() ? Long.MAX_VALUE : nowMs + graceMs();
-            checkDueAtMs = Math.max(nowMs + 1, Math.min(Math.min(resendAtMs, tellChildrenAtMs()), Math.min(heartbeatAtMs, silentAtMs())));
+            checkDueAtMs = Math.max(
+                    nowMs + 1,
+                    Math.min(Math.min(resendAtMs, tellChildrenAtMs()), Math.min(heartbeatAtMs, silentAtMs())));
             nextCheck = environment.loop().schedule(checkDueAtMs - nowMs, this::check);
         }
     }

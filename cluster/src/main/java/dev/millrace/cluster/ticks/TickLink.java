@@ -1,10 +1,10 @@
 package dev.millrace.cluster.ticks;
 
-import dev.millrace.cluster.ticks.TreeMessages.NoNews;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.TreeMessages.FollowTicks;
+import dev.millrace.cluster.ticks.TreeMessages.NoNews;
 import dev.millrace.cluster.ticks.TreeMessages.OtherLog;
 import dev.millrace.cluster.ticks.TreeMessages.TickRun;
 import dev.millrace.cluster.ticks.TreeMessages.Upward;
@@ -167,7 +167,9 @@ public final class TickLink implements Ticks {
     public void check() {
         if (environment.address().equals(root.leader())) {
             children.adopt(view.topology().active().stream()
-                    .filter(member -> member.up() && (view.topology().tree().parentOf(member) == null || view.topology().isRelay(member)))
+                    .filter(member -> member.up()
+                            && (view.topology().tree().parentOf(member) == null
+                                    || view.topology().isRelay(member)))
                     .map(Member::address)
                     .filter(address -> !address.equals(environment.address()))
                     .toList());

@@ -1,12 +1,10 @@
 package dev.millrace.cluster.view;
 
-import java.util.stream.Stream;
-import java.util.Comparator;
-import java.util.Collections;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +62,8 @@ public final class Tree {
         others.removeIf(relay -> relay.id() == parent.id());
         Collections.rotate(others, member.id());
         others.sort(Comparator.comparing(relay -> relay.rack().equals(parent.rack())));
-        return Stream.concat(Stream.of(parent), others.stream().limit(STAND_INS)).toList();
+        return Stream.concat(Stream.of(parent), others.stream().limit(STAND_INS))
+                .toList();
     }
 
     /** The first fit member of its block. One that is fit itself looks only at lower ids. */

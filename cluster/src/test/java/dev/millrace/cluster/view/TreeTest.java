@@ -56,7 +56,9 @@ class TreeTest {
                 .mapToObj(id -> tree.relaysFor(view.member(id)).get(1))
                 .toList();
 
-        assertThat(standIns).isSubsetOf(tree.relays()).noneMatch(each -> each.rack().equals(view.member(32).rack()));
+        assertThat(standIns)
+                .isSubsetOf(tree.relays())
+                .noneMatch(each -> each.rack().equals(view.member(32).rack()));
         assertThat(standIns.stream().distinct()).hasSizeGreaterThan(8);
         assertThat(tree.relays()).allMatch(relay -> tree.relaysFor(relay).size() <= 1);
     }
