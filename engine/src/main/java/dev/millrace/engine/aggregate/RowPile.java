@@ -1,5 +1,6 @@
 package dev.millrace.engine.aggregate;
 
+import java.util.Arrays;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowPile implements AggregateState {
     private static final int BYTES_BESIDE_A_LAYER = 56;
+
+/** Copying so few costs less than the collector's work on another layer. */
+private static final int MOST_JOINED_BYTES = 2048;
 
     /** The length and the bytes are those of it and all that lie under it. */
     static final class Layer {
@@ -45,7 +49,7 @@ final class RowPile implements AggregateState {
     public void merge(Cells from, int[] fromCells, int[] cells, int count, Cells into, int offset) {
         for (int i = 0; i < count; i++) {
             for (byte[] rows : layersOf(topOf(from, fromCells[i] + offset))) {
-                add(rows, into, cells[i] + offset);
+                add(Bytes.of(rows), into, cells[i] + offset);
             }
         }
     }
@@ -62,7 +66,7 @@ final class RowPile implements AggregateState {
     @Override
     public void mergeWritten(ByteReader in, int[] cells, int first, int end, Cells into, int offset) {
         for (int i = first; i < end; i++) {
-            add(in.getBytes().toArray(), into, cells[i] + offset);
+            add(in.getBytes(), into, cells[i] + offset);
         }
     }
 
@@ -71,8 +75,12 @@ final class RowPile implements AggregateState {
         throw new IllegalStateException("rows have no value");
     }
 
-    private static void add(byte[] rows, Cells into, int at) {
-        into.attach(at, new Layer(rows, topOf(into, at)));
+    private static void add(Bytes rows, Cells into, int at) {
+        Layer top = topOf(into, at);
+if (top == null || (long) top.rows.length + rows.length() > MOST_JOINED_BYTES) { into.attach(at, new Layer(rows.toArray(), top)); return; }
+byte[] joined = Arrays.copyOf(top.rows, top.rows.length + rows.length());
+System.arraycopy(rows.array(), rows.offset(), joined, top.rows.length, rows.length());
+into.attach(at, new Layer(joined, top.under));
     }
 
     private static @Nullable Layer topOf(Cells cells, int at) {

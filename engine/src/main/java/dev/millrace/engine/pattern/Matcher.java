@@ -66,9 +66,12 @@ final class Matcher implements Alarm {
         host.attempt(work);
     }
 
-    boolean sees(long acceptedAt, long stepEnd) {
-        return acceptedAt >= acceptedFrom && host.gives(stepEnd);
-    }
+    boolean gives(long stepEnd) { return host.gives(stepEnd); }
+
+boolean sees(long acceptedAt, long stepEnd) { return acceptedAt >= acceptedFrom && gives(stepEnd); }
+
+/** Counts its share of some work against its limits. */
+void charge(long work) { attempt(() -> { search.work.effort.spend(work); return false; }); }
 
     void addFaults(long count) {
         host.addFaults(count);
@@ -99,7 +102,7 @@ final class Matcher implements Alarm {
                 Track track = offer.track;
                 expire(track, rows.times[offer.row]);
                 if (offer.mayBegin || !track.attempts.isEmpty()) {
-                    settle(track, stepper().step(track, rows, offer.row, offer.mayBegin), rows.times[offer.row] + 1);
+                    settle(track, stepper().step(track, rows, offer.row, offer.mayBegin), rows.times[offer.row]);
                 }
             }
             taken.forEach(offer -> dropIfIdle(offer.track));
@@ -188,38 +191,47 @@ final class Matcher implements Alarm {
         }
     }
 
-    /** Ends the attempts that no row of this time could go on with. One that the cluster may have kept waiting is told of. */
     private void expire(Track track, long time) {
-        while (track.deadline <= time) {
-            long deadline = track.deadline;
-            List<Attempt> left = new ArrayList<>(track.attempts);
-            search.work.effort.spend(left.size());
-            left.removeIf(attempt -> !attempt.isDone() && deadlineOf(attempt) == deadline);
-            if (marks.overlap(deadline - plan.pattern().withinMs(), deadline)) {
-                line.markMiss();
-            }
-            settle(track, left, deadline);
+        if (track.deadline <= time) {
+            settle(track, track.attempts, time);
         }
     }
 
-    /** Gives the matches that these attempts have decided, on the rows from before this time. The track keeps the rest. */
+    /**
+     * Ends the attempts that no row of this time could go on with, and gives the matches that nothing is ahead of any more. The track keeps the
+     * rest. An attempt whose rows the cluster may have held up is told of.
+     */
     private void settle(Track track, List<Attempt> attempts, long time) {
+        long decidedAt = time + 1;
+        long resume = 0;
         int first = 0;
-        while (first < attempts.size() && attempts.get(first).isDone()) {
-            Attempt match = attempts.get(first);
-            give(track.key, match, time);
-            while (first < attempts.size() && attempts.get(first).start < match.resume) {
-                first++;
+        for (; first < attempts.size(); first++) {
+            Attempt attempt = attempts.get(first);
+            if (attempt.start < resume) {
+                continue;
+            }
+            if (attempt.isDone()) {
+                give(track.key, attempt, decidedAt);
+                resume = attempt.resume;
+            } else if (deadlineOf(attempt) <= time) {
+                decidedAt = deadlineOf(attempt);
+                markIfInDoubt(attempt.startTime, decidedAt);
+            } else {
+                break;
             }
         }
         keep(track, first == 0 ? attempts : List.copyOf(attempts.subList(first, attempts.size())));
     }
 
-    private void give(Bytes key, Attempt match, long time) {
-        Bytes values = stepper().judge.measure(match.tallies);
-        if (marks.overlap(match.reach, time)) {
+    private void markIfInDoubt(long from, long to) {
+        if (marks.overlap(from, to)) {
             line.markMiss();
         }
+    }
+
+    private void give(Bytes key, Attempt match, long time) {
+        Bytes values = stepper().judge.measure(match.tallies);
+        markIfInDoubt(match.reach, time);
         if (values != null) {
             matches.add(new Match(key, values));
             matchBytes += BYTES_BESIDE_A_MATCH + values.length();

@@ -1,5 +1,6 @@
 package dev.millrace.engine.pattern;
 
+import java.util.function.LongPredicate;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.alarm.Alarm;
 import dev.millrace.engine.group.Sections;
@@ -64,7 +65,7 @@ public final class PatternSet {
     private Search newSearch(Sight sight, QueryPlan.Matches plan, KeyRange keys, PatternWorkspace work) {
         History history = sight.lags.isEmpty()
                 ? null
-                : new History(sight.lags, plan.recordTypes().size(), bytes -> historyBytes += bytes);
+                : new History(plan, bytes -> historyBytes += bytes);
         return new Search(plan, sight.acceptedFrom, history, keys, work, () -> {
             searches.remove(sight);
             if (history != null) {
@@ -74,17 +75,11 @@ public final class PatternSet {
     }
 
     /**
-     * Takes all the packed rows of the step that ends here, and returns the work that no pattern has been charged for.
+     * Takes all the packed rows of the step that ends here.
      *
-     * @param hasRoom asked between blocks. Once it fails, the set is about to be given up, and takes no more
+     * @param hasRoomFor asked between blocks, about the bytes that are held on the way. Once it fails, the set is about to be given up, and takes no more
      */
-    public long take(Bytes rows, long end, BooleanSupplier hasRoom) {
-        long done = 0;
-        for (Search search : searches.values()) {
-            done += search.take(rows, end, hasRoom);
-        }
-        return done;
-    }
+    public void take(Bytes rows, long end, LongPredicate hasRoomFor) { searches.values().forEach(search -> search.take(rows, end, hasRoomFor)); }
 
     /** Of what the patterns share. Each counts its own tracks. */
     public long retainedBytes() {
@@ -96,7 +91,7 @@ public final class PatternSet {
         for (Search search : searches.values()) {
             search.matchers().forEach(matcher -> matcher.forEachKey(action));
             if (search.history != null) {
-                search.history.forEachKey(action);
+                search.history.forEachKey((key, cell) -> action.accept(key));
             }
         }
     }

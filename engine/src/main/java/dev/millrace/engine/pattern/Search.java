@@ -1,5 +1,6 @@
 package dev.millrace.engine.pattern;
 
+import dev.millrace.records.encoding.RowsReader;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.pattern.PatternWorkspace.RowShape;
 import dev.millrace.records.ColumnBatch;
@@ -15,7 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each step's rows to those of its patterns that they concern. The patterns all see the same lags. */
@@ -23,7 +24,7 @@ final class Search {
     private static final long SCREENING_WORK = 12;
     private static final long SORTING_WORK = 100;
 
-    /** A block is so short that it makes at most about so many pairs of a row and a pattern. */
+    /** A block is so short that it makes at most about so many pairs of a row and a pattern, or new cells of the history. */
     private static final int MOST_PAIRS = 1 << 18;
 
     final Tracks tracks = new Tracks();
@@ -77,27 +78,31 @@ final class Search {
         return work.rowsOf(shape);
     }
 
-    /** As {@link PatternSet#take}. */
-    long take(Bytes packed, long end, BooleanSupplier hasRoom) {
+    /** As {@link PatternSet#take}. The patterns share the cost of what is done for them all. */
+    void take(Bytes packed, long end, LongPredicate hasRoomFor) {
+        if (openings.matchers().stream().noneMatch(matcher -> matcher.gives(end))) {
+            return;
+        }
         StepRows rows = rows();
         long began = work.shared.effort.work();
-        if (history == null) {
-            selectKeysInPlay(rows, packed);
-        } else {
-            rows.select(packed, acceptedFrom, number -> true);
-        }
-        work.shared.effort.add(SORTING_WORK * rows.selectedCount());
-        int most = Math.min(
-                ColumnBatch.MAX_ROWS, 1 + MOST_PAIRS / openings.matchers().size());
-        while (rows.next(most) && hasRoom.getAsBoolean()) {
-            handOut(rows, end);
+        BitSet inPlay = history == null ? rowsInPlay(rows, packed) : null;
+        int count = inPlay == null ? RowsReader.countRows(packed) : inPlay.cardinality();
+        long unpackedBytes = rows.bytesOfSelected(count);
+        if (count > 0 && hasRoomFor.test(unpackedBytes)) {
+            rows.select(packed, acceptedFrom, number -> inPlay == null || inPlay.get(number));
+            work.shared.effort.add(SORTING_WORK * count);
+            int most = Math.min(ColumnBatch.MAX_ROWS, 1 + MOST_PAIRS / Math.max(openings.matchers().size(), history == null ? 0 : history.cellsOfAKey));
+            while (rows.next(most) && hasRoomFor.test(unpackedBytes)) {
+                handOut(rows, end);
+            }
         }
         rows.release();
-        return work.shared.effort.work() - began;
+        long share = (work.shared.effort.work() - began) / openings.matchers().size();
+        openings.matchers().forEach(matcher -> matcher.charge(share));
     }
 
-    /** Those are the keys that have a track, or a row that may begin one. Others with the same hashes do no harm. */
-    private void selectKeysInPlay(StepRows rows, Bytes packed) {
+    /** Those of the keys that have a track, or a row that may begin one. Other keys with the same hashes do no harm. */
+private BitSet rowsInPlay(StepRows rows, Bytes packed) {
         IntSet beginning = new IntOpenHashSet(0, Hash.VERY_FAST_LOAD_FACTOR);
         IntList hashes = rows.scan(
                 packed, openings.uses, block -> openings.find(block, (row, slot) -> beginning.add(rows.hashes[row])));
@@ -108,15 +113,13 @@ final class Search {
                 inPlay.set(number);
             }
         }
-        if (!inPlay.isEmpty()) {
-            rows.select(packed, acceptedFrom, inPlay::get);
-        }
+        return inPlay;
     }
 
     /** Gives each pattern those of the rows in hand that it has a track for, or that may begin one. */
     private void handOut(StepRows rows, long end) {
         if (history != null) {
-            history.fill(rows);
+            work.shared.effort.add(history.fill(rows));
         }
         LongArrayList begins = new LongArrayList();
         openings.find(rows.batch, (row, slot) -> begins.add(Openings.pair(row, slot)));

@@ -98,9 +98,8 @@ final class StepRows {
                         : Long.compare(ties[one], ties[other]));
     }
 
-    int selectedCount() {
-        return order.length;
-    }
+    /** With the room that their columns grow by, and their order. */
+long bytesOfSelected(int count) { return 3L * Integer.BYTES * (wanted.length + 1) * count; }
 
     /** Takes up to so many more of the selected rows in hand. Returns false if there are none. */
     boolean next(int most) {

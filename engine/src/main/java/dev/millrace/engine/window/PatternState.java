@@ -22,6 +22,9 @@ final class PatternState extends FoldState {
     private final List<Bytes> piles = new ArrayList<>(1);
     private int pileBytes;
 
+/** What it found no room to unpack. That counts as if it were held, so that the fold is given up. */
+private long refusedBytes;
+
     PatternState(FoldIdentity identity) {
         super(identity);
     }
@@ -70,12 +73,8 @@ final class PatternState extends FoldState {
     @Override
     boolean closeWindow(StandingQuery query, Results results) {
         if (!piles.isEmpty()) {
-            effort += patterns.take(piles.size() == 1 ? piles.get(0) : TickRows.joined(piles), query.nextEnd, () -> {
-                recount(results.room);
-                return stateBytes <= results.room.mostStateBytes();
-            });
-            // A fold that took only some of its rows must still be too large when that is checked.
-            recount(results.room);
+            patterns.take(piles.size() == 1 ? piles.get(0) : TickRows.joined(piles), query.nextEnd, bytes -> hasRoomFor(bytes, results.room));
+recount(results.room);
             results.room.check();
             clear();
         }
@@ -84,7 +83,7 @@ final class PatternState extends FoldState {
 
     @Override
     long retainedBytes() {
-        return pileBytes + patterns.retainedBytes();
+        return pileBytes + refusedBytes + patterns.retainedBytes();
     }
 
     @Override
@@ -102,6 +101,7 @@ final class PatternState extends FoldState {
     void clear() {
         piles.clear();
         pileBytes = 0;
+refusedBytes = 0;
     }
 
     @Override
@@ -114,4 +114,10 @@ final class PatternState extends FoldState {
     void read(Bytes state, KeyRange keys) {
         patterns.read(state);
     }
+
+private boolean hasRoomFor(long bytes, Room room) {
+recount(room);
+if (stateBytes + bytes > room.mostStateBytes()) { refusedBytes = Math.max(refusedBytes, bytes); }
+return refusedBytes == 0;
+}
 }
