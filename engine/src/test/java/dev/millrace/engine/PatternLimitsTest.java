@@ -49,12 +49,13 @@ class PatternLimitsTest {
 
     /** They all read the same rows, and are enough to share an index. */
     @ParameterizedTest
-    @ValueSource(strings = {
-        "PATTERN ((A | B)+ C) DEFINE C AS SUM(POWER(2, A.v % 50)) < 0",
-        "AFTER MATCH SKIP TO NEXT ROW PATTERN (A+ B) DEFINE B AS v < 0",
-        "PATTERN ((A?){9000} B) DEFINE B AS COUNT(A.*) < 0",
-        "PATTERN (A) DEFINE A AS LPAD(t, 30000 + v, t) LIKE '%y%'"
-    })
+    @ValueSource(
+            strings = {
+                "PATTERN ((A | B)+ C) DEFINE C AS SUM(POWER(2, A.v % 50)) < 0",
+                "AFTER MATCH SKIP TO NEXT ROW PATTERN (A+ B) DEFINE B AS v < 0",
+                "PATTERN ((A?){9000} B) DEFINE B AS COUNT(A.*) < 0",
+                "PATTERN (A) DEFINE A AS LPAD(t, 30000 + v, t) LIKE '%y%'"
+            })
     void aCostlyPatternIsShedAndTheOthersGoOn(String costly) {
         List<String> clauses = new ArrayList<>(Collections.nCopies(10, BYSTANDER));
         clauses.add(costly);
@@ -62,8 +63,11 @@ class PatternLimitsTest {
         shard.limitTo(1 << 30, 8 << 20);
         shard.limitWork(20_000_000, queryId -> false);
 
-        assertThat(send(5000, 1, row -> row).queryIds()).containsExactly(LongStream.range(0, 10).toArray());
-        assertThat(shard.takeOutgrown()).singleElement().satisfies(outgrowth -> assertThat(outgrowth.cost().queryIds()).containsExactly(10));
+        assertThat(send(5000, 1, row -> row).queryIds())
+                .containsExactly(LongStream.range(0, 10).toArray());
+        assertThat(shard.takeOutgrown())
+                .singleElement()
+                .satisfies(outgrowth -> assertThat(outgrowth.cost().queryIds()).containsExactly(10));
         assertThat(shard.retainedBytes()).isLessThan(1 << 16);
         assertThat(send(10, 1, row -> row).windowCount()).isEqualTo(10);
     }
@@ -75,7 +79,10 @@ class PatternLimitsTest {
         shard.limitTo(4 << 20, 8 << 20);
 
         assertThat(send(30_000, 30_000, row -> row).windowCount()).isZero();
-        assertThat(shard.takeOutgrown()).singleElement().satisfies(outgrowth -> assertThat(outgrowth.cost().stateBytes()).isBetween(4L << 20, 12L << 20));
+        assertThat(shard.takeOutgrown())
+                .singleElement()
+                .satisfies(
+                        outgrowth -> assertThat(outgrowth.cost().stateBytes()).isBetween(4L << 20, 12L << 20));
         assertThat(shard.retainedBytes()).isZero();
     }
 
@@ -85,7 +92,9 @@ class PatternLimitsTest {
         shard.limitTo(1 << 20, 8 << 20);
 
         assertThat(send(50_000, 100, row -> 1).windowCount()).isZero();
-        assertThat(shard.takeOutgrown()).singleElement().satisfies(outgrowth -> assertThat(outgrowth.keyBounds()).hasSize(7));
+        assertThat(shard.takeOutgrown())
+                .singleElement()
+                .satisfies(outgrowth -> assertThat(outgrowth.keyBounds()).hasSize(7));
     }
 
     @Test
@@ -104,7 +113,12 @@ class PatternLimitsTest {
 
     private void add(List<String> clauses) {
         for (int id = 0; id < clauses.size(); id++) {
-            RegisteredQuery query = STREAM.query(id, START, 1, "SELECT * FROM s MATCH_RECOGNIZE (PARTITION BY k ORDER BY accepted_at MEASURES AVG(v) AS mean, FIRST(t) AS t " + clauses.get(id) + ")");
+            RegisteredQuery query = STREAM.query(
+                    id,
+                    START,
+                    1,
+                    "SELECT * FROM s MATCH_RECOGNIZE (PARTITION BY k ORDER BY accepted_at MEASURES AVG(v) AS mean, FIRST(t) AS t "
+                            + clauses.get(id) + ")");
             graph.add(query);
             shard.add(query);
         }
@@ -112,7 +126,9 @@ class PatternLimitsTest {
 
     /** Takes one step. */
     private ResultBlock send(int count, int keys, LongUnaryOperator values) {
-        List<Object[]> rows = LongStream.range(0, count).mapToObj(row -> new Object[] {row % keys, values.applyAsLong(row), "x"}).toList();
+        List<Object[]> rows = LongStream.range(0, count)
+                .mapToObj(row -> new Object[] {row % keys, values.applyAsLong(row), "x"})
+                .toList();
         MegaGraph.Fold fold = graph.open(Lane.LONG_PANES, time + STEP_MS);
         graph.fold(new LoggedRows(0, STREAM.schema(), time, offset, STREAM.encode(rows), new int[0]), List.of(fold));
         offset += count;

@@ -25,9 +25,10 @@ class RetainedBytesTest {
     private static final String SLIDING = TestStream.hop(1000, 60_000) + "GROUP BY window_end, ";
     private static final String MEASURED = SLIDING.replace("accepted_at", "ts");
 
-    private static final String PATTERN = "SELECT * FROM s MATCH_RECOGNIZE (PARTITION BY %s ORDER BY accepted_at MEASURES %s)";
+    private static final String PATTERN =
+            "SELECT * FROM s MATCH_RECOGNIZE (PARTITION BY %s ORDER BY accepted_at MEASURES %s)";
 
-private final MegaGraph graph = Engine.newGraph(1);
+    private final MegaGraph graph = Engine.newGraph(1);
     private final List<RegisteredQuery> queries = new ArrayList<>();
     private final Random random = new Random(1);
     private long offset;
@@ -45,8 +46,10 @@ private final MegaGraph graph = Engine.newGraph(1);
                 "ON s PER t RAISE WHEN v > 0 REPORT t AS what",
                 "ON s PER k RAISE WHEN v > 0 FOR 1 HOUR",
                 "ON s PER k RAISE WHEN v < 0",
-PATTERN.formatted("k", "AVG(v) AS mean, MAX(t) AS most PATTERN (A+ B) WITHIN INTERVAL '1' HOUR DEFINE B AS v < 0"),
-PATTERN.formatted("t", "v AS v PATTERN (A) DEFINE A AS t < PREV(t, 3) AND v < PREV(v, 50)"),
+                PATTERN.formatted(
+                        "k",
+                        "AVG(v) AS mean, MAX(t) AS most PATTERN (A+ B) WITHIN INTERVAL '1' HOUR DEFINE B AS v < 0"),
+                PATTERN.formatted("t", "v AS v PATTERN (A) DEFINE A AS t < PREV(t, 3) AND v < PREV(v, 50)"),
                 "ON s PER k RAISE WHEN SILENT FOR 1 HOUR",
                 "ON s PER t RAISE WHEN SILENT FOR 1 HOUR",
                 "ON TUMBLE(s, accepted_at, INTERVAL '1' SECOND) PER t RAISE WHEN COUNT(*) > 0");

@@ -1,12 +1,12 @@
 package dev.millrace.engine.aggregate;
 
-import java.util.Arrays;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.Aggregate;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class RowPile implements AggregateState {
     private static final int BYTES_BESIDE_A_LAYER = 56;
 
-/** Copying so few costs less than the collector's work on another layer. */
-private static final int MOST_JOINED_BYTES = 2048;
+    /** Copying so few costs less than the collector's work on another layer. */
+    private static final int MOST_JOINED_BYTES = 2048;
 
     /** The length and the bytes are those of it and all that lie under it. */
     static final class Layer {
@@ -77,10 +77,13 @@ private static final int MOST_JOINED_BYTES = 2048;
 
     private static void add(Bytes rows, Cells into, int at) {
         Layer top = topOf(into, at);
-if (top == null || (long) top.rows.length + rows.length() > MOST_JOINED_BYTES) { into.attach(at, new Layer(rows.toArray(), top)); return; }
-byte[] joined = Arrays.copyOf(top.rows, top.rows.length + rows.length());
-System.arraycopy(rows.array(), rows.offset(), joined, top.rows.length, rows.length());
-into.attach(at, new Layer(joined, top.under));
+        if (top == null || (long) top.rows.length + rows.length() > MOST_JOINED_BYTES) {
+            into.attach(at, new Layer(rows.toArray(), top));
+            return;
+        }
+        byte[] joined = Arrays.copyOf(top.rows, top.rows.length + rows.length());
+        System.arraycopy(rows.array(), rows.offset(), joined, top.rows.length, rows.length());
+        into.attach(at, new Layer(joined, top.under));
     }
 
     private static @Nullable Layer topOf(Cells cells, int at) {

@@ -121,7 +121,7 @@ final class History {
 
     /** How many short and long keys there are. Then for each key and each of its cells: 0 for no value, or 1 and a number, or 2 and a text. */
     void write(ByteWriter out) {
-out.putUnsigned(shortKeys.size()).putUnsigned(longKeys.size());
+        out.putUnsigned(shortKeys.size()).putUnsigned(longKeys.size());
         forEachKey((key, first) -> {
             out.putBytes(key.length() > Long.BYTES ? key : GroupKeys.withoutLastZeros(key));
             for (int cell = first; cell < first + cellsOfAKey; cell++) {
@@ -138,9 +138,9 @@ out.putUnsigned(shortKeys.size()).putUnsigned(longKeys.size());
     }
 
     void read(ByteReader in, KeyRange keys) {
-// Keys come in the order of their hashes, which would crowd a table that had yet to grow.
-shortKeys.ensureCapacity(in.getCount());
-longKeys.ensureCapacity(in.getCount());
+        // Keys come in the order of their hashes, which would crowd a table that had yet to grow.
+        shortKeys.ensureCapacity(in.getCount());
+        longKeys.ensureCapacity(in.getCount());
         while (in.remaining() > 0) {
             Bytes key = in.getBytes();
             int first = keys.contains(key) ? firstCellOf(key) : -1;
@@ -155,8 +155,8 @@ longKeys.ensureCapacity(in.getCount());
                 }
             }
         }
-shortKeys.trim();
-longKeys.trim();
+        shortKeys.trim();
+        longKeys.trim();
     }
 
     private void giveLags(Trail trail, int newest, StepRows rows, int row) {
@@ -207,7 +207,9 @@ longKeys.trim();
 
     private int firstCellOf(Bytes key) {
         boolean isShort = key.length() <= Long.BYTES;
-        int first = isShort ? shortKeys.getOrDefault(GroupKeys.prefixOf(key), cellCount) : longKeys.getOrDefault(key, cellCount);
+        int first = isShort
+                ? shortKeys.getOrDefault(GroupKeys.prefixOf(key), cellCount)
+                : longKeys.getOrDefault(key, cellCount);
         if (first < cellCount) {
             return first;
         }

@@ -66,12 +66,21 @@ final class Matcher implements Alarm {
         host.attempt(work);
     }
 
-    boolean gives(long stepEnd) { return host.gives(stepEnd); }
+    boolean gives(long stepEnd) {
+        return host.gives(stepEnd);
+    }
 
-boolean sees(long acceptedAt, long stepEnd) { return acceptedAt >= acceptedFrom && gives(stepEnd); }
+    boolean sees(long acceptedAt, long stepEnd) {
+        return acceptedAt >= acceptedFrom && gives(stepEnd);
+    }
 
-/** Counts its share of some work against its limits. */
-void charge(long work) { attempt(() -> { search.work.effort.spend(work); return false; }); }
+    /** Counts its share of some work against its limits. */
+    void charge(long work) {
+        attempt(() -> {
+            search.work.effort.spend(work);
+            return false;
+        });
+    }
 
     void addFaults(long count) {
         host.addFaults(count);

@@ -1,6 +1,5 @@
 package dev.millrace.engine.pattern;
 
-import java.util.function.LongPredicate;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.alarm.Alarm;
 import dev.millrace.engine.group.Sections;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /** The patterns of one fold, which read the same rows. */
 public final class PatternSet {
@@ -63,9 +63,7 @@ public final class PatternSet {
     }
 
     private Search newSearch(Sight sight, QueryPlan.Matches plan, KeyRange keys, PatternWorkspace work) {
-        History history = sight.lags.isEmpty()
-                ? null
-                : new History(plan, bytes -> historyBytes += bytes);
+        History history = sight.lags.isEmpty() ? null : new History(plan, bytes -> historyBytes += bytes);
         return new Search(plan, sight.acceptedFrom, history, keys, work, () -> {
             searches.remove(sight);
             if (history != null) {
@@ -79,7 +77,9 @@ public final class PatternSet {
      *
      * @param hasRoomFor asked between blocks, about the bytes that are held on the way. Once it fails, the set is about to be given up, and takes no more
      */
-    public void take(Bytes rows, long end, LongPredicate hasRoomFor) { searches.values().forEach(search -> search.take(rows, end, hasRoomFor)); }
+    public void take(Bytes rows, long end, LongPredicate hasRoomFor) {
+        searches.values().forEach(search -> search.take(rows, end, hasRoomFor));
+    }
 
     /** Of what the patterns share. Each counts its own tracks. */
     public long retainedBytes() {

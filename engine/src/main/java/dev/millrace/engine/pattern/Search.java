@@ -1,10 +1,10 @@
 package dev.millrace.engine.pattern;
 
-import dev.millrace.records.encoding.RowsReader;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.pattern.PatternWorkspace.RowShape;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
+import dev.millrace.records.encoding.RowsReader;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.QueryPlan;
 import it.unimi.dsi.fastutil.Hash;
@@ -91,7 +91,9 @@ final class Search {
         if (count > 0 && hasRoomFor.test(unpackedBytes)) {
             rows.select(packed, acceptedFrom, number -> inPlay == null || inPlay.get(number));
             work.shared.effort.add(SORTING_WORK * count);
-            int most = Math.min(ColumnBatch.MAX_ROWS, 1 + MOST_PAIRS / Math.max(openings.matchers().size(), history == null ? 0 : history.cellsOfAKey));
+            int most = Math.min(
+                    ColumnBatch.MAX_ROWS,
+                    1 + MOST_PAIRS / Math.max(openings.matchers().size(), history == null ? 0 : history.cellsOfAKey));
             while (rows.next(most) && hasRoomFor.test(unpackedBytes)) {
                 handOut(rows, end);
             }
@@ -102,7 +104,7 @@ final class Search {
     }
 
     /** Those of the keys that have a track, or a row that may begin one. Other keys with the same hashes do no harm. */
-private BitSet rowsInPlay(StepRows rows, Bytes packed) {
+    private BitSet rowsInPlay(StepRows rows, Bytes packed) {
         IntSet beginning = new IntOpenHashSet(0, Hash.VERY_FAST_LOAD_FACTOR);
         IntList hashes = rows.scan(
                 packed, openings.uses, block -> openings.find(block, (row, slot) -> beginning.add(rows.hashes[row])));

@@ -99,7 +99,9 @@ final class StepRows {
     }
 
     /** With the room that their columns grow by, and their order. */
-long bytesOfSelected(int count) { return 3L * Integer.BYTES * (wanted.length + 1) * count; }
+    long bytesOfSelected(int count) {
+        return 3L * Integer.BYTES * (wanted.length + 1) * count;
+    }
 
     /** Takes up to so many more of the selected rows in hand. Returns false if there are none. */
     boolean next(int most) {

@@ -16,7 +16,7 @@ import java.util.Set;
  */
 final class Stepper {
     private static final long ATTEMPT_WORK = 40;
-private static final long INSTRUCTION_WORK = 15;
+    private static final long INSTRUCTION_WORK = 15;
 
     private record Future(int instruction, List<Bytes> tallies) {}
 
@@ -116,7 +116,9 @@ private static final long INSTRUCTION_WORK = 15;
         if (!deciding.isEmpty()) {
             work.beginWalk(program.size());
         }
-        for (work.stack.push(from.instruction); !work.stack.isEmpty(); work.effort.add(INSTRUCTION_WORK * (1L + deciding.size()))) {
+        for (work.stack.push(from.instruction);
+                !work.stack.isEmpty();
+                work.effort.add(INSTRUCTION_WORK * (1L + deciding.size()))) {
             int instruction = work.stack.popInt();
             if (instruction == Program.DONE) {
                 work.stack.clear();

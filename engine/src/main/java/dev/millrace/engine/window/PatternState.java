@@ -22,8 +22,8 @@ final class PatternState extends FoldState {
     private final List<Bytes> piles = new ArrayList<>(1);
     private int pileBytes;
 
-/** What it found no room to unpack. That counts as if it were held, so that the fold is given up. */
-private long refusedBytes;
+    /** What it found no room to unpack. That counts as if it were held, so that the fold is given up. */
+    private long refusedBytes;
 
     PatternState(FoldIdentity identity) {
         super(identity);
@@ -73,8 +73,11 @@ private long refusedBytes;
     @Override
     boolean closeWindow(StandingQuery query, Results results) {
         if (!piles.isEmpty()) {
-            patterns.take(piles.size() == 1 ? piles.get(0) : TickRows.joined(piles), query.nextEnd, bytes -> hasRoomFor(bytes, results.room));
-recount(results.room);
+            patterns.take(
+                    piles.size() == 1 ? piles.get(0) : TickRows.joined(piles),
+                    query.nextEnd,
+                    bytes -> hasRoomFor(bytes, results.room));
+            recount(results.room);
             results.room.check();
             clear();
         }
@@ -101,7 +104,7 @@ recount(results.room);
     void clear() {
         piles.clear();
         pileBytes = 0;
-refusedBytes = 0;
+        refusedBytes = 0;
     }
 
     @Override
@@ -115,9 +118,11 @@ refusedBytes = 0;
         patterns.read(state);
     }
 
-private boolean hasRoomFor(long bytes, Room room) {
-recount(room);
-if (stateBytes + bytes > room.mostStateBytes()) { refusedBytes = Math.max(refusedBytes, bytes); }
-return refusedBytes == 0;
-}
+    private boolean hasRoomFor(long bytes, Room room) {
+        recount(room);
+        if (stateBytes + bytes > room.mostStateBytes()) {
+            refusedBytes = Math.max(refusedBytes, bytes);
+        }
+        return refusedBytes == 0;
+    }
 }
