@@ -9,6 +9,7 @@ class HedgingTest {
     private static final long SENT_AT_MS = 1000;
     private static final long NOW_MS = 1500;
     private static final int OVERDUE = 500;
+    private static final int BYTES = 2_952;
 
     private final Hedging hedging = new Hedging();
     private final Service own = new Service();
@@ -34,9 +35,27 @@ class HedgingTest {
         assertThat(copies()).isOne();
     }
 
+    @Test
+    void moreThatWerePassedOverAreCopiedUpToAFiftiethOfWhatWasServed() {
+        IntStream.range(0, 1000).forEach(reply -> hedging.onReply(100, BYTES));
+        own.onServed(NOW_MS - 10, NOW_MS);
+
+        assertThat(copies()).as("with the scout").isEqualTo(1000 / 50 + 1);
+    }
+
+    @Test
+    void allThatWerePassedOverAreCopiedJustAfterANodeIsLost() {
+        own.onServed(NOW_MS - 10, NOW_MS);
+        hedging.onNodeLost(NOW_MS - 1000);
+        assertThat(copies()).isOne();
+
+        hedging.onNodeLost(NOW_MS - 100);
+        assertThat(copies()).isEqualTo(OVERDUE);
+    }
+
     private long copies() {
         return IntStream.range(0, OVERDUE)
-                .filter(request -> hedging.mayCopy(SENT_AT_MS, own, other, NOW_MS))
+                .filter(request -> hedging.mayCopy(SENT_AT_MS, BYTES, own, other, NOW_MS))
                 .count();
     }
 }

@@ -86,7 +86,7 @@ final class ModelCall {
     private boolean mayCopyTo(ModelClient.Contact other) {
         Attempt latest = open.get(open.size() - 1);
         return client.hedging.mayCopy(
-                latest.sentAtMs() + allowanceMs, latest.contact().service, other.service, world.nowMs());
+                latest.sentAtMs() + allowanceMs, body.length(), latest.contact().service, other.service, world.nowMs());
     }
 
     private boolean isOpenAt(ModelClient.Contact contact) {
@@ -144,8 +144,11 @@ final class ModelCall {
 
     private void accept(Attempt attempt, Ack ack, @Nullable String next) {
         done = true;
+        client.hedging.onReply(Math.max(0, world.nowMs() - attempt.sentAtMs() - allowanceMs), body.length());
         body = Bytes.EMPTY;
-        client.hedging.onReply(Math.max(0, world.nowMs() - attempt.sentAtMs() - allowanceMs));
+        if (open.stream().anyMatch(overtaken -> overtaken.contact().isSilent())) {
+            client.hedging.onNodeLost(world.nowMs());
+        }
         if (next != null) {
             route.follow(next);
         }
