@@ -11,11 +11,14 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.Submission;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Fleet;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Operator;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.world.World;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -106,6 +109,21 @@ final class PaceTest {
         suffer(leader(), Trouble.PAUSED);
         suffer(hostAt(view().member(RELAY).address()), Trouble.PAUSED);
         assertThat(longestWaitIn(2000)).isLessThan(170);
+    }
+
+    @Test
+    void batchesGoRoundARelayWhoseWayUpHasStalled() {
+        start(60);
+        assertThat(world.runUntil(
+                        Objects.requireNonNull(healthy().node()).sql("CREATE STREAM s (id BIGINT)", null)::isDone,
+                        5000))
+                .isTrue();
+        Host child = hostAt(view().member(RELAY + 5).address());
+        Member relay = view().topology().tree().parentOf(view().member(RELAY + 5));
+        assertThat(isAcknowledgedWithin(child, 1000)).isTrue();
+
+        world.network().partitionOneWay(List.of(Objects.requireNonNull(relay).address()), List.of(leader().address()));
+        assertThat(isAcknowledgedWithin(child, 150)).isTrue();
     }
 
     @Test
@@ -284,6 +302,12 @@ final class PaceTest {
         start(nodes);
         hosts.forEach(host -> world.every(7, () -> host.machine().execute(() -> submitAt(host))));
         world.runFor(500);
+    }
+
+    private boolean isAcknowledgedWithin(Host entry, long limitMs) {
+        Bytes row = Bytes.of("{}".getBytes(StandardCharsets.UTF_8));
+        CompletableFuture<?> ack = Objects.requireNonNull(entry.node()).ingest("s", RecordFormat.NDJSON, row, null);
+        return world.runUntil(ack::isDone, limitMs) && !ack.isCompletedExceptionally();
     }
 
     private void submitAt(Host host) {

@@ -191,7 +191,12 @@ final class Call {
         Attempt latest = open.get(open.size() - 1);
         return dispatcher
                 .hedging()
-                .mayCopy(latest.sentAtMs + allowanceMs, request.body().length(), latest.node.service(), other.service(), Dispatcher.nowMs());
+                .mayCopy(
+                        latest.sentAtMs + allowanceMs,
+                        request.body().length(),
+                        latest.node.service(),
+                        other.service(),
+                        Dispatcher.nowMs());
     }
 
     private @Nullable Attempt attemptAt(Node node) {
@@ -355,7 +360,11 @@ final class Call {
             if (reply.isDone()) {
                 return;
             }
-            dispatcher.hedging().onReply(Math.max(0, Dispatcher.nowMs() - sentAtMs - allowanceMs), request.body().length());
+            dispatcher
+                    .hedging()
+                    .onReply(
+                            Math.max(0, Dispatcher.nowMs() - sentAtMs - allowanceMs),
+                            request.body().length());
             String next = nextNode();
             if (next != null && policy.spreads()) {
                 route.follow(next);
@@ -364,7 +373,9 @@ final class Call {
                 overtaken.giveUpIn(dispatcher, LOSER_TIMEOUT_MS + 10 * allowanceMs);
                 if (overtaken.sentAtMs < sentAtMs) {
                     overtaken.node.onOvertaken();
-                    if (overtaken.node.health() == Node.Health.SILENT && overtaken.node.silentForMs() > dispatcher.hedging().delayMs()) {
+                    if (overtaken.node.health() == Node.Health.SILENT
+                            && overtaken.node.silentForMs()
+                                    > dispatcher.hedging().delayMs()) {
                         dispatcher.hedging().onNodeLost(Dispatcher.nowMs());
                     }
                     dispatcher.later(dispatcher.hedging().delayMs(), overtaken::blameIfStillOpen);

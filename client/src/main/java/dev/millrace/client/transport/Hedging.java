@@ -29,7 +29,8 @@ public final class Hedging {
     }
 
     public void onReply(long tookMs, long requestBytes) {
-        savedBytes = Math.min(MOST_SAVED_BYTES, savedBytes + (requestBytes + REQUEST_OVERHEAD_BYTES) / SERVED_FOR_EACH_COPIED);
+        savedBytes = Math.min(
+                MOST_SAVED_BYTES, savedBytes + (requestBytes + REQUEST_OVERHEAD_BYTES) / SERVED_FOR_EACH_COPIED);
         replies = Math.min(REPLIES_REMEMBERED, replies + 1);
         // The cap lets lasting slowness raise the delay, but not one stall.
         usualReplyMs += (Math.min(tookMs, delayMs()) - usualReplyMs) / replies;

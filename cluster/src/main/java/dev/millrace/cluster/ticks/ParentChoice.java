@@ -66,6 +66,14 @@ final class ParentChoice {
         return isBack;
     }
 
+    /** The first candidate other than this one, or itself if there is none. */
+    String besides(String parent) {
+        return candidates.stream()
+                .filter(each -> !each.equals(parent))
+                .findFirst()
+                .orElse(parent);
+    }
+
     void endDetour() {
         detours = 0;
         retryingNatural = false;

@@ -8,6 +8,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Topology;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,9 @@ final class ParentLink {
     private static final int MOST_PATIENCE_DOUBLINGS = 3;
     /** Long enough for an election. A relay that has found no ticks by then may be cut off, where its children are not. */
     private static final long STAY_WITHOUT_NEWS_MS = 500;
+
+    /** TCP sends a lost packet again after 200 ms. */
+    private static final long SECOND_WAY_MS = 250;
 
     private static final long STAY_EAGER_MS = 3000;
     private static final long LEAST_REWIND_GAP_MS = 40;
@@ -49,6 +53,7 @@ final class ParentLink {
     private long rewoundAtMs;
     private long eagerUntilMs;
     private long toldChildrenAtMs = Long.MIN_VALUE;
+    private long secondWayUntilMs = Long.MIN_VALUE;
     private long checkDueAtMs;
     private long excusedUntilMs = Long.MIN_VALUE;
 
@@ -80,8 +85,25 @@ final class ParentLink {
         return address.equals(parent);
     }
 
-    String address() {
-        return parent;
+    /** Where to send what is for the leader. */
+    List<String> waysUp() {
+        String second = nowMs() < secondWayUntilMs ? choice.besides(parent) : parent;
+        return parent.equals(environment.address())
+                ? List.of()
+                : second.equals(parent) ? List.of(parent) : List.of(parent, second);
+    }
+
+    /**
+     * Ticks that come without this node's receipts show that a connection on the way up has stalled. Among hundreds one always has. In a
+     * small cluster the likelier cause is busy cores, which a second way would make busier.
+     */
+    void reviewWayUp() {
+        if (nowMs() >= secondWayUntilMs
+                && submissions.batchWaitMs() > graceMs() - view.topology().tickPeriodMs()
+                && !view.topology().relays().isEmpty()) {
+            secondWayUntilMs = nowMs() + SECOND_WAY_MS;
+            submissions.resendAll();
+        }
     }
 
     void hurry() {

@@ -122,6 +122,17 @@ final class Submissions {
         resend(entry -> true);
     }
 
+    /** How long ago the oldest batch that has no receipt was last sent, or 0. */
+    long batchWaitMs() {
+        for (Pending entry : pending.values()) {
+            if (entry.submission instanceof Submission.SyncedBatch
+                    || entry.submission instanceof Submission.StampedBatch) {
+                return clock.steadyMs() - entry.sentAtMs;
+            }
+        }
+        return 0;
+    }
+
     boolean isEmpty() {
         return pending.isEmpty();
     }

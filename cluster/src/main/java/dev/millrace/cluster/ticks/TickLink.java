@@ -68,7 +68,7 @@ public final class TickLink implements Ticks {
         submissions = new Submissions(environment.clock(), this::sendUp);
         ParentChoice choice = new ParentChoice(environment.address(), seeds, root, view, environment.clock());
         parent = new ParentLink(environment, messenger, this, choice, children, submissions);
-        uplink = new Uplink(environment, messenger, root, view.topology(), parent::address);
+        uplink = new Uplink(environment, messenger, root, view.topology(), parent::waysUp);
         download = new ViewDownload(environment.clock(), messenger, parent::onServed, this::onDownloaded);
         messenger.on(Upward.class, (from, message) -> passUp(message));
         messenger.on(FollowTicks.class, this::onFollow);
@@ -305,6 +305,7 @@ public final class TickLink implements Ticks {
                 submissions.resendAll();
             }
             parent.onNews(from);
+            parent.reviewWayUp();
         }
     }
 

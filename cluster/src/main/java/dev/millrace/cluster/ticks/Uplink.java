@@ -22,7 +22,7 @@ final class Uplink {
     private final Messenger messenger;
     private final Root root;
     private final Topology topology;
-    private final Supplier<String> parent;
+    private final Supplier<List<String>> ways;
     private final List<Envelope> envelopes = new ArrayList<>();
     private final List<NodeReport> reports = new ArrayList<>();
     private final List<Vouch> vouches = new ArrayList<>();
@@ -31,11 +31,11 @@ final class Uplink {
 
     private int hops;
 
-    Uplink(Environment environment, Messenger messenger, Root root, Topology topology, Supplier<String> parent) {
+    Uplink(Environment environment, Messenger messenger, Root root, Topology topology, Supplier<List<String>> ways) {
         this.messenger = messenger;
         this.root = root;
         this.topology = topology;
-        this.parent = parent;
+        this.ways = ways;
         nextFlush = new Reminder(environment.loop(), environment.clock(), this::flush);
     }
 
@@ -78,7 +78,7 @@ final class Uplink {
         hops = 0;
         if (leads()) {
             root.take(gathered.envelopes(), gathered.reports(), gathered.vouches());
-        } else if (!parent.get().equals(messenger.address())) {
+        } else {
             sendUp(gathered);
         }
     }
@@ -90,13 +90,13 @@ final class Uplink {
         for (Envelope envelope : gathered.envelopes()) {
             boolean isStatements = envelope.submission() instanceof Submission.Definitions;
             if (isStatements && hasStatements) {
-                messenger.send(parent.get(), new Upward(gathered.hops(), List.copyOf(part), List.of(), List.of()));
+                messenger.sendAll(ways.get(), new Upward(gathered.hops(), List.copyOf(part), List.of(), List.of()));
                 part.clear();
             }
             hasStatements |= isStatements;
             part.add(envelope);
         }
-        messenger.send(parent.get(), new Upward(gathered.hops(), part, gathered.reports(), gathered.vouches()));
+        messenger.sendAll(ways.get(), new Upward(gathered.hops(), part, gathered.reports(), gathered.vouches()));
     }
 
     private boolean leads() {
