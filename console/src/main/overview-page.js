@@ -35,6 +35,7 @@ export class OverviewPage {
     }
     drawTiles(byId("tiles"), this.#cluster, this.#alarms);
     drawProblems(overview.problems);
+    drawBackfills(overview.backfills);
     render(
       byId("graph-note"),
       `${counted(overview.queries, "query", "queries")} on ${counted(overview.streams, "stream")}`,
@@ -68,6 +69,16 @@ function drawProblems(problems) {
     byId("problems"),
     [...problems.slice(0, LISTED), ...more].map((problem) => html("li", {}, problem)),
   );
+}
+
+function drawBackfills(backfills) {
+  byId("backfills-card").hidden = backfills.length === 0;
+  render(byId("backfills-note"), backfills.length > LISTED ? `The oldest ${LISTED}; "millrace status" lists more` : "");
+  drawRanking(byId("backfills"), backfills, ["Progress", "Done", "Time read"], (each) => [
+    html("progress", { max: 100, value: each.percent, "aria-label": `Backfill of ${each.query}` }),
+    `${each.percent}%`,
+    duration(each.through - each.starts_at),
+  ]);
 }
 
 function drawDelays(parent, history, now) {
