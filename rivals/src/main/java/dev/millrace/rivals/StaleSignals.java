@@ -37,8 +37,8 @@ final class StaleSignals implements Router {
     }
 
     @Override
-    public boolean isHomeEnough(int tag) {
-        return rule.isHomeEnough(tag);
+    public boolean isHomeEnough(int tag, boolean sendsLittle) {
+        return rule.isHomeEnough(tag, sendsLittle);
     }
 
     @Override

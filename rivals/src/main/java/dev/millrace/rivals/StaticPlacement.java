@@ -29,11 +29,13 @@ final class StaticPlacement implements Router {
     }
 
     private @Nullable Member betterHome(int tag) {
-        return isHomeEnough(tag) ? null : node.homes().placeIn(tag).first();
+        return isFirstHome(tag) ? null : node.homes().placeIn(tag).first();
     }
 
     @Override
-    public boolean isHomeEnough(int tag) {
+    public boolean isHomeEnough(int tag, boolean sendsLittle) { return isFirstHome(tag); }
+
+private boolean isFirstHome(int tag) {
         return node.homes().placeIn(tag).rank() == 0;
     }
 }

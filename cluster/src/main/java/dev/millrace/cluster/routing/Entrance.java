@@ -79,8 +79,8 @@ public final class Entrance {
         loop = environment.loop();
         homes = new Homes(ticks.view(), address);
         peers = new PeerDelays(environment.clock(), messenger.health(), local::copyDelayMs);
-        producers = new Producers(environment, homes);
         occupancy = new Occupancy(clock, environment.cpuCount());
+        producers = new Producers(environment, homes, occupancy);
         router = rule.apply(new Router.Context(environment, messenger, ticks, homes, peers, occupancy, local::delayMs));
         forwarding = new Forwarding(environment, messenger, ticks, this::route);
     }
@@ -204,10 +204,10 @@ public final class Entrance {
                 goInOrder(request, best);
                 return;
             }
-            if (hasTurnedHeavy) {
-                seekBetterHome(producer);
-            } else if (!job.isSlight() && !costsAHop(producer) && router.isCrowded()) {
+            if (!job.isSlight() && !costsAHop(producer) && router.isCrowded()) {
                 producer.seekHome(router, true);
+            } else if (hasTurnedHeavy) {
+                seekBetterHome(producer);
             }
             if (producer.isMoving() && mayPass(request) && local.wouldWait(request)) {
                 hold(request, producer::afterSearch, () -> goInOrder(request, wayAfter(producer)));
@@ -223,7 +223,7 @@ public final class Entrance {
         }
 
         private void seekBetterHome(Producer taken) {
-            if (!costsAHop(taken) || !router.isHomeEnough(taken.tag())) {
+            if (!costsAHop(taken) || !router.isHomeEnough(taken.tag(), taken.sendsLittle())) {
                 taken.seekHome(router, false);
             }
         }
@@ -295,7 +295,7 @@ public final class Entrance {
             boolean comesBack = taker == null
                     || !homes.isSound(taker)
                     || peers.isLate(elsewhere)
-                    || (producer.takeReview() && router.isHomeEnough(job.tag()));
+                    || (producer.takeReview() && router.isHomeEnough(job.tag(), producer.sendsLittle()));
             if (comesBack) {
                 producer.moveTo(null);
                 return null;

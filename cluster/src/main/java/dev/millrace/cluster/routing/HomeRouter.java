@@ -37,9 +37,12 @@ public final class HomeRouter implements Router {
         search.find(move, then);
     }
 
-    /** Near the top of a tree, one partial fewer is not worth a hop for every request. */
+    /**
+     * Near the top of a tree, one partial fewer is not worth a hop for every request. A small request's hop costs more than taking it
+     * does, so that is paid only to keep a node outside the first pool from folding.
+     */
     @Override
-    public boolean isHomeEnough(int tag) {
-        return homes.placeIn(tag).rank() < ClusterView.COPIES;
+    public boolean isHomeEnough(int tag, boolean sendsLittle) {
+        return homes.placeIn(tag).rank() < (sendsLittle ? Homes.FIRST_POOL : ClusterView.COPIES);
     }
 }

@@ -25,6 +25,9 @@ final class HomeSearch {
     /** And it joins its key's others at their first home if that would then have no more than this. */
     private static final double REUNION = 1.1;
 
+    /** Such a home has room for a producer of any size. With more, it might at once send a large one away again for relief. */
+    private static final double NEARLY_IDLE = (1 - RELIEF) * Occupancy.ROOMY;
+
     private static final double NO_ROOM = Double.MAX_VALUE;
 
     /**
@@ -105,7 +108,7 @@ final class HomeSearch {
             place = node.homes().placeIn(move.tag());
         }
 
-        /** Each refusal doubles the stride, so a few questions get past any number of full homes. */
+        /** Each refusal doubles the stride, so a few questions get past any number of full homes. Searches that began together part by chance. */
         void askFrom(int first, int stride) {
             int end = move.isForRelief() ? place.ranked().size() : place.rank();
             for (int rank = first; rank < end; rank++) {
@@ -114,7 +117,7 @@ final class HomeSearch {
                     return;
                 }
             }
-            restsUntilMs = move.isForRelief() && first <= end ? nowMs() + REST_MS : restsUntilMs;
+            restsUntilMs = move.isForRelief() ? nowMs() + REST_MS : restsUntilMs;
             finish(null);
         }
 
@@ -127,7 +130,11 @@ final class HomeSearch {
         }
 
         private double mostShareAt(int rank) {
-            return Math.max(Occupancy.ROOMY, ownShare * (move.isForRelief() ? RELIEF : rank == 0 ? REUNION : 0));
+            if (move.isForRelief()) {
+                return Math.max(Occupancy.ROOMY, RELIEF * ownShare);
+            }
+            double roomy = Math.max(Occupancy.ROOMY, NEARLY_IDLE + occupancy.shareOf(move.cores()));
+            return rank == 0 ? Math.max(roomy, REUNION * ownShare) : roomy;
         }
 
         private void ask(int rank, int stride) {
@@ -138,7 +145,7 @@ final class HomeSearch {
                     occupancy.expect(-move.cores());
                     finish(home);
                 } else {
-                    askFrom(rank + stride, 2 * stride);
+                    askFrom(rank + 1 + node.environment().random().nextInt(stride), 2 * stride);
                 }
             };
             node.messenger()

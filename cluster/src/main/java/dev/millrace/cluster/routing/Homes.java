@@ -12,10 +12,18 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** For each tag, all sound nodes as a binary tree, ranked by rendezvous hashing. Every node finds the same trees unaided. */
+/**
+ * For each tag, all sound nodes in a rank order, which is also a binary tree. Every node finds the same orders unaided.
+ *
+ * <p>Windows wait for the slowest node that folds, and every node stores each one's batches in its ticks. So all tags share a first
+ * <em>pool</em> of homes, and the next pool, which doubles their number, gets producers only when that has no room. Within a pool the
+ * order is by rendezvous hashing.
+ */
 public final class Homes {
     /** Of requests whose rows have nothing in common. */
     public static final int NO_TAG = 0;
+
+    static final int FIRST_POOL = 24;
 
     private static final int TAGS = 1024;
 
@@ -69,11 +77,18 @@ public final class Homes {
         return member.isAvailable() && !view.isDegraded(member);
     }
 
+    private static Comparator<Member> orderOf(int tag) {
+        return Comparator.comparingLong(
+                member -> HashCommon.murmurHash3((long) tag << Integer.SIZE | (member.id() + 1)));
+    }
+
     static Place placeIn(int tag, List<Member> sound, String address) {
         List<Member> ranked = new ArrayList<>(sound);
-        ranked.sort(Comparator.comparingLong(
-                member -> HashCommon.murmurHash3((long) tag << Integer.SIZE | (member.id() + 1))));
         int count = ranked.size();
+        ranked.sort(orderOf(TAGS));
+        for (int from = 0, to = FIRST_POOL; from < count; from = to, to *= 2) {
+            ranked.subList(from, Math.min(to, count)).sort(orderOf(tag));
+        }
         if (count == 0) {
             return new Place(0, ranked, List.of());
         }

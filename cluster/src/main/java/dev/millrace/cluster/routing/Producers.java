@@ -35,21 +35,24 @@ final class Producers {
 
     private static final long WEIGHED_OVER_MS = 100;
 
-    /** A key's producers that each send this much would, if they all turned heavy, bury their home before a reply could move them. */
-    private static final long SIZEABLE_BYTES = HEAVY_BYTES / 32;
+    /** A key's producers that each send this much would, if they all turned heavy, fill their home's link before any could be moved. */
+    private static final long SIZEABLE_BYTES = HEAVY_BYTES / 8;
 
-    /** So a large cluster gives their key several homes beforehand. It has reducers for the partials that this adds. */
-    private static final int NODES_PER_HOME = 24;
+    /** So a large cluster gives their key so many homes beforehand. It has reducers for the partials that this adds. */
+    private static final int HOMES_OF_A_BUSY_KEY = 8;
 
     private final Environment environment;
     private final Homes homes;
+    private final Occupancy occupancy;
+
     private final MemoryAccount.Share.Holding memory;
     private final long mostProducers;
     private final Map<String, Producer> byId = new ConcurrentHashMap<>();
     private long sweepAtMs = Long.MIN_VALUE;
 
-    Producers(Environment environment, Homes homes) {
+    Producers(Environment environment, Homes homes, Occupancy occupancy) {
         this.homes = homes;
+        this.occupancy = occupancy;
         this.environment = environment;
         MemoryAccount.Share share = environment.memory().share(MemoryUse.INGEST);
         memory = share.newHolding();
@@ -111,6 +114,7 @@ final class Producers {
         private int tag = Homes.NO_TAG;
         private boolean isHeavy;
         private boolean isSizeable;
+
         private long recentBytes;
         private long weighedAtMs = nowMs();
         private int lastTagRead = UNSEEN;
@@ -131,7 +135,11 @@ final class Producers {
             return tag;
         }
 
-        boolean follows() {
+        
+
+        boolean sendsLittle() { return !isSizeable; }
+
+boolean follows() {
             return follows;
         }
 
@@ -155,15 +163,26 @@ final class Producers {
         /** Returns whether it has just turned heavy, and so has a tag of its own. It can then still move before a queue forms. */
         boolean weigh(int bodyBytes, double requestCpuMs) {
             long nowMs = nowMs();
+            long gapMs = nowMs - weighedAtMs;
             cpuMs.add(requestCpuMs, nowMs);
-            recentBytes = recentBytes * WEIGHED_OVER_MS / (WEIGHED_OVER_MS + nowMs - weighedAtMs) + bodyBytes;
+            recentBytes = recentBytes * WEIGHED_OVER_MS / (WEIGHED_OVER_MS + gapMs) + bodyBytes;
             weighedAtMs = nowMs;
             boolean wasHeavy = isHeavy;
             isHeavy = recentBytes >= (wasHeavy ? HEAVY_BYTES / 2 : HEAVY_BYTES);
-            isSizeable = recentBytes >= (isSizeable ? SIZEABLE_BYTES / 4 : SIZEABLE_BYTES);
+            isSizeable = recentBytes >= (isSizeable ? SIZEABLE_BYTES / 2 : SIZEABLE_BYTES);
             boolean hasTurned = isHeavy && !wasHeavy && tag != ownTag && !isUnread();
             tag = isHeavy ? ownTag : tag;
+            if (hasTurned) {
+                expectToTake(requestCpuMs / (double) Math.max(gapMs, WEIGHED_OVER_MS / 2));
+            }
             return hasTurned;
+        }
+
+        /** Its mean would take a while to show that, and meanwhile any home would seem to have room for it. */
+        private void expectToTake(double cores) {
+            double moreCores = Math.max(0, cores - cpuMs.perMsAt(nowMs()));
+            cpuMs.add(moreCores * Occupancy.MEMORY_MS, nowMs());
+            occupancy.expect(moreCores);
         }
 
         /** Moves it to the home that the router finds, unless it is moving already. */
@@ -202,7 +221,7 @@ final class Producers {
         }
 
         private int shareOf(int read) {
-            int share = isSizeable ? ownTag % Math.max(1, homes.sound().size() / NODES_PER_HOME) : 0;
+            int share = isSizeable && homes.sound().size() > Homes.FIRST_POOL ? ownTag % HOMES_OF_A_BUSY_KEY : 0;
             return share == 0 ? read : Homes.tagOf(HashCommon.murmurHash3(share << Short.SIZE | read));
         }
 

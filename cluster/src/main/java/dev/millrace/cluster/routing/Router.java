@@ -30,7 +30,7 @@ public interface Router {
     }
 
     /** Whether to keep a producer here, if going elsewhere would mean passing each of its requests on. */
-    default boolean isHomeEnough(int tag) {
+    default boolean isHomeEnough(int tag, boolean sendsLittle) {
         return true;
     }
 

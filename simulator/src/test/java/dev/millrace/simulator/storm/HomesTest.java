@@ -36,6 +36,7 @@ class HomesTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aRegionGathersAtItsHomes(boolean follow) {
+paddingBytes = follow ? 0 : 20_000;
         offer(4500, follow, producer -> 7);
         long[] before = folded();
         long passedBefore = passedOn();
@@ -44,6 +45,18 @@ class HomesTest {
         // Those that are passed on gather at the first home, and those that enter beside it stay there.
         assertThat(busySince(before)).hasSize(follow ? 1 : 3);
         assertThat(passedOn() == passedBefore).isEqualTo(follow);
+        cluster.settleAndCheck();
+        assertThat(errors).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {NODES, 100})
+    void smallRequestsArePassedOnOnlyIntoTheFirstPool(int nodes) {
+        cluster = new CountingCluster(1, nodes, "default", 1, 1);
+
+        offer(3000, false, producer -> 7);
+
+        assertThat(passedOn() > 0).isEqualTo(nodes > NODES);
         cluster.settleAndCheck();
         assertThat(errors).isEmpty();
     }
@@ -76,10 +89,25 @@ class HomesTest {
         cluster = new CountingCluster(1, 48, "default", 1, 1);
         offer(4500, true, producer -> 7);
         assertThat(IntStream.of(entries).distinct()).hasSize(1);
-        paddingBytes = 10_000;
-        offer(4500, true, producer -> 7);
 
-        assertThat(IntStream.of(entries).distinct()).hasSize(2);
+        paddingBytes = 20_000;
+        offer(4500, true, producer -> 7);
+        assertThat(IntStream.of(entries).distinct()).hasSizeBetween(4, 8);
+
+        paddingBytes = 3000;
+        offer(4500, true, producer -> 7);
+        assertThat(IntStream.of(entries).distinct()).hasSize(1);
+        cluster.settleAndCheck();
+        assertThat(errors).isEmpty();
+    }
+
+    @Test
+    void aLargeClusterKeepsALightLoadOnItsFirstPool() {
+        cluster = new CountingCluster(1, 100, "default", 1, 1);
+
+        offer(4500, true, producer -> producer);
+
+        assertThat(IntStream.of(entries).distinct().count()).isBetween(16L, 24L);
         cluster.settleAndCheck();
         assertThat(errors).isEmpty();
     }

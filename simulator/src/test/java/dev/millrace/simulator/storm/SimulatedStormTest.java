@@ -103,6 +103,17 @@ class SimulatedStormTest {
     }
 
     @Test
+    void manySmallProducersOfOneTagFillNoNode() throws IOException {
+        Hardware hardware = new Hardware(8, 8, 1, 1024, 2, 1000, 1000, 500, 1000, 0, 0);
+
+        StormOutcome outcome =
+                run(hardware, new Load(500_000, 4000, 1000, 0, 0, 1000, 20, 100, true), List.of(), line -> line);
+
+        assertThat(outcome.bySecond()).allMatch(second -> second.cores() < 0.7);
+        assertThat(outcome.report().failures()).isEmpty();
+    }
+
+    @Test
     void theCommandEndsWithTheBenchmarksJson() throws IOException {
         StringWriter out = new StringWriter();
         String arguments = "--nodes 3 --rate 2e4 --warmup 0 --seconds 1 --queries 20 --producers 40 --json";
@@ -147,7 +158,11 @@ class SimulatedStormTest {
     private StormOutcome run(
             Hardware hardware, boolean shuffled, List<Strike> strikes, UnaryOperator<ResultLine> onTheWay)
             throws IOException {
-        Load load = new Load(200_000, 1000, 3000, 0, 0, 40, 20, 100, shuffled);
+        return run(hardware, new Load(200_000, 1000, 3000, 0, 0, 40, 20, 100, shuffled), strikes, onTheWay);
+    }
+
+    private StormOutcome run(Hardware hardware, Load load, List<Strike> strikes, UnaryOperator<ResultLine> onTheWay)
+            throws IOException {
         return SimulatedStorm.run(
                 new SimulatedStorm.Plan(1, 2500, load, 100, 4, Routers.DEFAULT, hardware, strikes),
                 new CostTable(hardware.cpuSlowdown()),
