@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param shardBudget the units of work a second that the large queries of an ordinary shard may cost together, past
  *     which the costliest are split off
  * @param awaitsInit whether a new cluster is founded only on an operator's word
- * @param leastFoldersReduced once so many nodes fold, their partials go through reducers
+ * @param dealsEverything partials go through reducers however few and small they are, so that a small test can reach those
  */
 public record NodeOptions(
         List<String> join,
@@ -20,15 +20,12 @@ public record NodeOptions(
         String router,
         long shardBudget,
         boolean awaitsInit,
-        int leastFoldersReduced) {
+        boolean dealsEverything) {
     /** About 50 ms of a core. */
     public static final long DEFAULT_SHARD_BUDGET = 300_000;
 
-    /** With fewer, a replica merges their partials in less time than another hop would take. See journal/reducers.md. */
-    public static final int DEFAULT_LEAST_FOLDERS_REDUCED = 32;
-
     public NodeOptions(List<String> join, @Nullable String rack, String router, long shardBudget, boolean awaitsInit) {
-        this(join, rack, router, shardBudget, awaitsInit, DEFAULT_LEAST_FOLDERS_REDUCED);
+        this(join, rack, router, shardBudget, awaitsInit, false);
     }
 
     /** For a node that founds a cluster unasked. */

@@ -92,7 +92,7 @@ final class Parts {
         messenger = new Messenger(environment);
         SequencerState state = new SequencerState();
         control = new Controllers(
-                environment.clock(), messenger, state.view(), options.shardBudget(), options.leastFoldersReduced());
+                environment.clock(), messenger, state.view(), options.shardBudget(), options.dealsEverything());
         sequencer = new Sequencer(environment, state, control);
         ticks = new TickLink(environment, messenger, sequencer, options.join());
         ticks.addListener(new LevelWatch(environment, messenger, ticks.view()));

@@ -95,6 +95,7 @@ final class SelfReport {
                 parts.messenger.recentPeers(),
                 parts.slowness.measureMs(),
                 steps,
+                parts.dealing.sizes().largestAt(parts.ticks.view().time()),
                 parts.delays.reportedCounts(),
                 parts.shards.progress(),
                 Stream.of(

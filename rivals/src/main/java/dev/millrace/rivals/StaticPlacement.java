@@ -33,9 +33,11 @@ final class StaticPlacement implements Router {
     }
 
     @Override
-    public boolean isHomeEnough(int tag, boolean sendsLittle) { return isFirstHome(tag); }
+    public boolean isHomeEnough(int tag, boolean sendsLittle) {
+        return isFirstHome(tag);
+    }
 
-private boolean isFirstHome(int tag) {
+    private boolean isFirstHome(int tag) {
         return node.homes().placeIn(tag).rank() == 0;
     }
 }

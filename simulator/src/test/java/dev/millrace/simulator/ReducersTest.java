@@ -65,14 +65,14 @@ class ReducersTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"31, 0", "33, 11"})
+    @CsvSource({"31, 0", "33, 8"})
     void byDefaultOnlyManyFoldersHaveReducersAndOnlyWhileTheyFold(int nodes, int hands) {
         scene = new Scene(nodes, PER_KEY);
         begin();
-        assertThat(plan().hands()).isEqualTo(hands);
+        assertThat(plan().handsOf(Lane.WHOLE_SECONDS)).isEqualTo(hands);
         assertThat(plan().memberIds()).doesNotHaveDuplicates();
         scene.world.runFor(13_000);
-        assertThat(plan().hands()).isZero();
+        assertThat(plan().handsOf(Lane.WHOLE_SECONDS)).isZero();
         checkEveryWindow();
     }
 
@@ -202,14 +202,15 @@ class ReducersTest {
     /** Never the subscriber's node. */
     private List<Host> victimsOf(Role role) {
         ReducerPlan plan = view().reducers().of(Lane.WHOLE_SECONDS, requestsByEnd.lastKey());
-        assertThat(plan.hands()).isEqualTo(2);
+        assertThat(plan.handsOf(Lane.WHOLE_SECONDS)).isEqualTo(2);
         Stream<List<Integer>> choices = switch (role) {
             case FOLDER ->
                 IntStream.range(0, NODES)
                         .filter(id -> !plan.memberIds().contains(id))
                         .mapToObj(List::of);
             case REDUCER -> plan.memberIds().stream().map(List::of);
-            case BOTH_REDUCERS -> IntStream.range(0, plan.hands()).mapToObj(plan::reducersOf);
+            case BOTH_REDUCERS ->
+                IntStream.range(0, plan.handsOf(Lane.WHOLE_SECONDS)).mapToObj(plan::reducersOf);
         };
         return choices.map(ids -> ids.stream().map(this::hostOf).toList())
                 .filter(hosts -> !hosts.contains(scene.fleet.hosts().get(0)))

@@ -49,7 +49,7 @@ public final class Controllers implements Control {
     private long lastReviewTime;
 
     /** The view is the sequencer's own. */
-    public Controllers(Clock clock, Messenger messenger, ClusterView view, long shardBudget, int leastFoldersReduced) {
+    public Controllers(Clock clock, Messenger messenger, ClusterView view, long shardBudget, boolean dealsEverything) {
         this.clock = clock;
         this.messenger = messenger;
         this.view = view;
@@ -63,7 +63,7 @@ public final class Controllers implements Control {
         health = new NodeHealth(view, reports);
 
         placement = new PlacementController(view, reports, health::isLastinglySlow, shardBudget);
-        reducers = new ReducerChoice(view, reports, leastFoldersReduced);
+        reducers = new ReducerChoice(view, reports, dealsEverything);
         voters = new VoterChoice(view, reports);
         farewells = new Farewells(view, messenger);
         statements = new StatementGate(view, reports, clock);

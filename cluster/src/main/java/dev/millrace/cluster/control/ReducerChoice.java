@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -22,24 +23,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Chooses how many hands an epoch has, and their reducers. The leader chooses for everybody, so folders cannot herd onto a node that merely
+ * Chooses the reducers of each epoch's hands. The leader chooses for everybody, so folders cannot herd onto a node that merely
  * looked idle. A reducer keeps its seat while it keeps up, since its connections are open and its code is compiled.
  */
 final class ReducerChoice {
-    private static final int FOLDERS_PER_HAND = 2;
-
-    /** Each hand takes two nodes. The rest leave room to choose. */
-    private static final int NODES_PER_HAND = 3;
-
-    private static final int FEWEST_HANDS = 2;
-
-    /** Every folder sends a message to each reducer for each epoch. */
-    private static final int MOST_HANDS = 64;
-
-    /** A node counts as a folder for this long after it last took records in. */
-    private static final long FOLDS_FOR_MS = 2000;
-
-    private static final long SHRINK_AFTER_MS = 10_000;
 
     /** Reports must have had time to show what the last choice did. */
     private static final long SETTLES_IN_MS = 2000;
@@ -47,24 +34,19 @@ final class ReducerChoice {
     /** Each duty that results wait for at an epoch's end weighs as much as this much backlog. */
     private static final long DUTY_MS = 10;
 
-    private record Intake(long records, long grewAt) {}
-
     private final ClusterView view;
     private final Reports reports;
-    private final int leastFolders;
-    private final Map<Integer, Intake> intakes = new HashMap<>();
-    private long neededAt;
+    private final HandCounts counts;
     private long chosenAt;
 
-    ReducerChoice(ClusterView view, Reports reports, int leastFolders) {
+    ReducerChoice(ClusterView view, Reports reports, boolean dealsEverything) {
         this.view = view;
         this.reports = reports;
-        this.leastFolders = leastFolders;
+        counts = new HandCounts(dealsEverything);
     }
 
     void onLeaderChanged() {
-        intakes.clear();
-        neededAt = view.time();
+        counts.keepAllAt(view.time());
     }
 
     /** Call a few times a second, with the time of the tick that is being made. */
@@ -75,41 +57,27 @@ final class ReducerChoice {
                         && reports.silenceMs(member.address())
                                 < 2 * view.topology().usualReportPeriodMs())
                 .toList();
-        int hands = handsFor(countFolders(), heard.size());
-        if (hands >= current.hands()) {
-            neededAt = view.time();
-        } else if (view.time() - neededAt < SHRINK_AFTER_MS) {
-            hands = current.hands();
-        }
-        ReducerPlan plan = hands == 0 || heard.isEmpty() ? ReducerPlan.NONE : seat(current, hands, heard);
+        List<Integer> hands = counts.review(current, epochSizes(), heard.size(), view.time());
+        ReducerPlan plan = heard.isEmpty()
+                ? ReducerPlan.NONE
+                : new ReducerPlan(seat(current, Collections.max(hands), heard), hands);
         if (!plan.equals(current)) {
             chosenAt = time;
             make.accept(new Change.ReducersChosen(time, plan));
         }
     }
 
-    private int handsFor(int folders, int nodes) {
-        int affordable = Math.min(MOST_HANDS, Math.min(folders / FOLDERS_PER_HAND, nodes / NODES_PER_HAND));
-        return folders < leastFolders ? 0 : Math.max(FEWEST_HANDS, affordable);
+    private List<List<NodeReport.EpochSize>> epochSizes() {
+        return view.topology().active().stream()
+                .filter(Member::up)
+                .map(reports::of)
+                .filter(Objects::nonNull)
+                .map(report -> report.health().epochSizes())
+                .filter(sizes -> !sizes.isEmpty())
+                .toList();
     }
 
-    private int countFolders() {
-        int folders = 0;
-        for (Member member : view.topology().active()) {
-            NodeReport report = reports.of(member);
-            if (report != null) {
-                long records = report.health().recordsEntered();
-                Intake intake = intakes.merge(
-                        member.id(),
-                        new Intake(records, Long.MIN_VALUE),
-                        (old, unused) -> old.records() == records ? old : new Intake(records, view.time()));
-                folders += intake.grewAt() > view.time() - FOLDS_FOR_MS ? 1 : 0;
-            }
-        }
-        return folders;
-    }
-
-    private ReducerPlan seat(ReducerPlan current, int hands, List<Member> heard) {
+    private List<Integer> seat(ReducerPlan current, int hands, List<Member> heard) {
         Map<Integer, Long> delays = delaysOf(heard);
         List<Integer> earlier = current.memberIds().stream()
                 .limit((long) hands * ReducerPlan.COPIES)
@@ -144,7 +112,7 @@ final class ReducerChoice {
                 chosen.add(best.id());
             }
         }
-        return new ReducerPlan(List.copyOf(chosen));
+        return List.copyOf(chosen);
     }
 
     /** By id. A node that is degraded, or has yet to become ready, goes behind all that are not. */

@@ -72,11 +72,14 @@ final class Collecting {
         return joinsLeft > 0 && versions.size() <= 1;
     }
 
-    List<Hand> awaitedHands() {
-        return IntStream.range(0, first.count())
+    /** Counting round from this index. There is one until they are joined. */
+    Hand firstAwaitedFrom(int start) {
+        return IntStream.range(start, start + first.count())
+                .map(index -> index % first.count())
                 .filter(index -> versions.values().stream().noneMatch(hands -> hands.containsKey(index)))
                 .mapToObj(index -> new Hand(first.lane(), first.epochEnd(), index, first.count()))
-                .toList();
+                .findFirst()
+                .orElseThrow();
     }
 
     Inquiry inquiryOf(Hand hand, String address) {

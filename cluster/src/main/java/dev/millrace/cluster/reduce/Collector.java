@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -94,10 +95,10 @@ public final class Collector implements Ticks.Listener {
      */
     public Need needOf(ShardId shard, long end, Epoch account, List<BatchRef> missing, long patienceMs) {
         ReducerPlan plan = view.reducers().of(shard.lane(), end);
-        if (shard.isForked() || plan.hands() == 0 || missing.isEmpty()) {
+        if (shard.isForked() || plan.handsOf(shard.lane()) == 0 || missing.isEmpty()) {
             return new Need(Way.DIRECT, missing);
         }
-        Collecting epoch = epochOf(shard.lane(), end, plan.hands());
+        Collecting epoch = epochOf(shard.lane(), end, plan.handsOf(shard.lane()));
         if (epoch.wasJoinedAfter(clock.steadyMs() - patienceMs)) {
             return new Need(Way.THROUGH_REDUCERS, List.of());
         }
@@ -109,31 +110,27 @@ public final class Collector implements Ticks.Listener {
         return new Need(Way.THROUGH_REDUCERS, among(missing, account.batchesAt(lacking)));
     }
 
-    /** What the better reducer of each hand lacks. Null if some hand will come from neither. */
+    /**
+     * What the better reducer of one awaited hand lacks, or null if that will come from neither. A folder that is late is late for every
+     * hand, so asking them all would only slow them. What concerns one hand shows once the others have come.
+     */
     private @Nullable BitSet lackedByReducers(Collecting epoch, ReducerPlan plan, long patienceMs) {
-        BitSet all = new BitSet();
-        for (Hand hand : epoch.awaitedHands()) {
-            boolean mayCome = false;
-            BitSet least = null;
-            for (String address : plan.addressesOf(hand.index(), view)) {
-                Inquiry inquiry = epoch.inquiryOf(hand, address);
-                inquiry.askIfDue(messenger, clock, patienceMs, view.time(), this::ownPartitions);
-                if (!inquiry.isUnable() && !(inquiry.isAwaited() && rollCall.isSilent(address, 2 * patienceMs))) {
-                    mayCome = true;
-                    BitSet lacking = inquiry.lacking();
-                    if (lacking != null && (least == null || lacking.cardinality() < least.cardinality())) {
-                        least = lacking;
-                    }
+        Member self = ticks.self();
+        Hand hand = epoch.firstAwaitedFrom(self == null ? 0 : self.id());
+        boolean mayCome = false;
+        BitSet least = null;
+        for (String address : plan.addressesOf(hand.index(), view)) {
+            Inquiry inquiry = epoch.inquiryOf(hand, address);
+            inquiry.askIfDue(messenger, clock, patienceMs, view.time(), this::ownPartitions);
+            if (!inquiry.isUnable() && !(inquiry.isAwaited() && rollCall.isSilent(address, 2 * patienceMs))) {
+                mayCome = true;
+                BitSet lacking = inquiry.lacking();
+                if (lacking != null && (least == null || lacking.cardinality() < least.cardinality())) {
+                    least = lacking;
                 }
             }
-            if (!mayCome) {
-                return null;
-            }
-            if (least != null) {
-                all.or(least);
-            }
         }
-        return all;
+        return mayCome ? Objects.requireNonNullElseGet(least, BitSet::new) : null;
     }
 
     /** Both are in the order of the log. */

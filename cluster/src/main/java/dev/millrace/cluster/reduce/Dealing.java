@@ -26,6 +26,7 @@ public final class Dealing {
     private final Clock clock;
     private final MemoryAccount.Share memory;
     private final List<WorkQueue> queues;
+    private final EpochSizes sizes = new EpochSizes();
     private long batchesDealt;
 
     public Dealing(Environment environment, Messenger messenger, ClusterView view) {
@@ -40,7 +41,7 @@ public final class Dealing {
 
     /** Reducers take only partials that speak for all of a lane's founding shards. */
     public boolean takes(LanePartial partial) {
-        return planOf(partial).hands() > 0
+        return planOf(partial).handsOf(partial.lane()) > 0
                 && !partial.isForForks()
                 && partial.pieces().size() == ClusterView.PARTITIONS;
     }
@@ -52,12 +53,16 @@ public final class Dealing {
         memory.take(bytes);
         batchesDealt += partial.covered().length;
         Collections.min(queues, Comparator.comparingInt(WorkQueue::size))
-                .submit(() -> deal(partial, origin, plan.hands()), hands -> {
+                .submit(() -> deal(partial, origin, plan.handsOf(partial.lane())), hands -> {
                     memory.giveBack(bytes);
                     hands.forEach(dealt ->
                             messenger.sendAll(plan.addressesOf(dealt.hand().index(), view), dealt));
                     sent.run();
                 });
+    }
+
+    public EpochSizes sizes() {
+        return sizes;
     }
 
     public long batchesDealt() {

@@ -83,12 +83,12 @@ public final class Reducer implements Ticks.Listener {
         long end = lane.epochEnd(tick.acceptedAt());
         ReducerPlan plan = view.reducers().of(lane, end);
         Member self = ticks.self();
-        for (int index = 0; index < plan.hands(); index++) {
+        for (int index = 0; index < plan.handsOf(lane); index++) {
             if (previousTime <= lane.epochStart(end - 1)
                     && self != null
                     && plan.reducersOf(index).contains(self.id())) {
                 reductions
-                        .computeIfAbsent(new Hand(lane, end, index, plan.hands()), Reduction::new)
+                        .computeIfAbsent(new Hand(lane, end, index, plan.handsOf(lane)), Reduction::new)
                         .follow();
                 ticks.hurry();
             }

@@ -89,6 +89,7 @@ public final class Outbox {
 
     /** Takes a partial of this node's own live batches. */
     public void sendFirstRun(LanePartial partial) {
+        dealing.sizes().add(partial);
         boolean isDealt = dealing.takes(partial);
         if (isDealt || combiner.send(partial)) {
             boolean hasRoom = memory.usedBytes() + partial.byteCount() < memory.limitBytes() / 4;

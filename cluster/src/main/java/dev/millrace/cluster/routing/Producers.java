@@ -135,11 +135,11 @@ final class Producers {
             return tag;
         }
 
-        
+        boolean sendsLittle() {
+            return !isSizeable;
+        }
 
-        boolean sendsLittle() { return !isSizeable; }
-
-boolean follows() {
+        boolean follows() {
             return follows;
         }
 

@@ -61,6 +61,7 @@ public record NodeReport(
      * @param tablesSavedThrough its disk has every table through this time
      * @param liveTablesSavedThrough the same for those that have not been dropped
      * @param slownessMs see {@link SlownessMeter}
+     * @param epochSizes of its partials for a recent epoch of each lane that can have reducers. Empty unless it folds
      * @param resultDelays the windows that it has handed to subscribers, by delay. Empty until there is one
      */
     public record Health(
@@ -77,12 +78,30 @@ public record NodeReport(
             int peers,
             long slownessMs,
             List<StepCounts> steps,
+            List<EpochSize> epochSizes,
             long[] resultDelays,
             List<ShardProgress> shards,
             List<String> problems,
             Accounts accounts) {
         public static final Health UNKNOWN = new Health(
-                false, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), new long[0], List.of(), List.of(), Accounts.UNKNOWN);
+                false,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                List.of(),
+                List.of(),
+                new long[0],
+                List.of(),
+                List.of(),
+                Accounts.UNKNOWN);
     }
 
     /**
@@ -128,6 +147,9 @@ public record NodeReport(
             return new Usage(0, 0, roomBytes, 0, List.of(), List.of());
         }
     }
+
+    /** The bytes of one epoch's partials: in all, and for the shard that gets most. */
+    public record EpochSize(long bytes, long largestPieceBytes) {}
 
     public record QueryCount(long queryId, long count) {}
 }

@@ -1,15 +1,18 @@
 package dev.millrace.cluster.view;
 
 import dev.millrace.engine.Lane;
+import java.util.Collections;
 import java.util.List;
 
-/** Who reduces an epoch's partials: {@link #COPIES} members for each hand, one hand after another. */
-public record ReducerPlan(List<Integer> memberIds) {
+/**
+ * Who reduces an epoch's partials.
+ *
+ * @param memberIds {@link #COPIES} for each hand, one hand after another
+ * @param handsByLane how many of the first hands each of {@link #LANES} uses
+ */
+public record ReducerPlan(List<Integer> memberIds, List<Integer> handsByLane) {
     /** Both do all the work, so that the loss of one costs no time. */
     public static final int COPIES = 2;
-
-    /** Partials go straight to the replicas. */
-    public static final ReducerPlan NONE = new ReducerPlan(List.of());
 
     /** So long after its end, an epoch has no reducers any more. */
     public static final long LASTS_MS = 5000;
@@ -17,8 +20,11 @@ public record ReducerPlan(List<Integer> memberIds) {
     public static final List<Lane> LANES =
             Lane.ORDINARY.stream().filter(lane -> !lane.closesEveryTick()).toList();
 
-    public int hands() {
-        return memberIds.size() / COPIES;
+    /** Partials go straight to the replicas. */
+    public static final ReducerPlan NONE = new ReducerPlan(List.of(), Collections.nCopies(LANES.size(), 0));
+
+    public int handsOf(Lane lane) {
+        return LANES.contains(lane) ? handsByLane.get(LANES.indexOf(lane)) : 0;
     }
 
     public List<Integer> reducersOf(int hand) {

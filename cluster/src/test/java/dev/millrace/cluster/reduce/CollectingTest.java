@@ -36,7 +36,8 @@ class CollectingTest {
     void aSecondCopyOfAHandStandsInForNoOther() {
         assertThat(add(0, FIRST_RUN, true, 3)).isNull();
         assertThat(add(0, FIRST_RUN, true, 3)).isNull();
-        assertThat(epoch.awaitedHands()).extracting(Hand::index).containsExactly(1);
+        assertThat(List.of(0, 1))
+                .allMatch(start -> epoch.firstAwaitedFrom(start).index() == 1);
     }
 
     @Test

@@ -95,7 +95,7 @@ public final class Fleet {
         Host host = new Host(
                 machine,
                 () -> new NodeOptions(
-                        seeds, rack, Routers.DEFAULT, shape.shardBudget(), false, shape.leastFoldersReduced()),
+                        seeds, rack, Routers.DEFAULT, shape.shardBudget(), false, shape.dealsEverything()),
                 webhooks.from(machine.address()));
 
         hosts.add(host);

@@ -7,7 +7,7 @@ import dev.millrace.cluster.NodeOptions;
  *
  * @param racks 0 if every node is a failure domain of its own
  * @param memoryBytes what the queues and caches are sized by
- * @param leastFoldersReduced as in {@link NodeOptions}
+ * @param dealsEverything as in {@link NodeOptions}
  */
 public record Shape(
         int nodes,
@@ -16,7 +16,7 @@ public record Shape(
         long memoryBytes,
         long heapBytes,
         long shardBudget,
-        int leastFoldersReduced) {
+        boolean dealsEverything) {
     /** Far below a real heap, so that a small load fills the caches and queues. */
     private static final long LEAST_MEMORY_BYTES = 128 << 10;
 
@@ -24,7 +24,7 @@ public record Shape(
     private static final long AMPLE_HEAP_BYTES = 64 << 20;
 
     public Shape(int nodes, int racks, int mostCpus, long memoryBytes, long heapBytes, long shardBudget) {
-        this(nodes, racks, mostCpus, memoryBytes, heapBytes, shardBudget, NodeOptions.DEFAULT_LEAST_FOLDERS_REDUCED);
+        this(nodes, racks, mostCpus, memoryBytes, heapBytes, shardBudget, false);
     }
 
     public Shape(int nodes, int racks, int mostCpus, long memoryBytes, long shardBudget) {
@@ -55,7 +55,7 @@ public record Shape(
     }
 
     public Shape withHeap(long bytes) {
-        return new Shape(nodes, racks, mostCpus, bytes, bytes, shardBudget, leastFoldersReduced);
+        return new Shape(nodes, racks, mostCpus, bytes, bytes, shardBudget, dealsEverything);
     }
 
     private static int sizeFor(int roll, Dice dice) {
@@ -67,12 +67,12 @@ public record Shape(
     }
 
     public Shape withShardBudget(long budget) {
-        return new Shape(nodes, racks, mostCpus, memoryBytes, heapBytes, budget, leastFoldersReduced);
+        return new Shape(nodes, racks, mostCpus, memoryBytes, heapBytes, budget, dealsEverything);
     }
 
     /** However few nodes fold. */
     public Shape withReducers() {
-        return new Shape(nodes, racks, mostCpus, memoryBytes, heapBytes, shardBudget, 1);
+        return new Shape(nodes, racks, mostCpus, memoryBytes, heapBytes, shardBudget, true);
     }
 
     public static Shape ofNodes(int nodes) {

@@ -36,7 +36,7 @@ class HomesTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aRegionGathersAtItsHomes(boolean follow) {
-paddingBytes = follow ? 0 : 20_000;
+        paddingBytes = follow ? 0 : 20_000;
         offer(4500, follow, producer -> 7);
         long[] before = folded();
         long passedBefore = passedOn();
