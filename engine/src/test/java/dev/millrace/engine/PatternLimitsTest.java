@@ -86,6 +86,22 @@ class PatternLimitsTest {
         assertThat(shard.retainedBytes()).isZero();
     }
 
+    /** Shedding the costly one makes room again, but only after the other has been denied its rows. */
+    @Test
+    void aPatternThatWasDeniedRowsNeverGoesOn() {
+        add(List.of(
+                "PATTERN (A B) DEFINE B AS LPAD(t, 30000 + v, t) LIKE '%y%'",
+                "PATTERN (A) DEFINE A AS PREV(v) = 7 OR PREV(v, 50) = 7"));
+        shard.limitTo(2_700_000, 8 << 20);
+        shard.limitWork(20_000_000, queryId -> false);
+        send(1200, 1200, row -> row);
+        assertThat(shard.takeOutgrown()).isEmpty();
+
+        assertThat(send(2500, 2500, row -> row).windowCount()).isZero();
+        assertThat(shard.takeOutgrown())
+                .anySatisfy(outgrowth -> assertThat(outgrowth.cost().queryIds()).contains(1));
+    }
+
     @Test
     void rowsThatFitOnlyWhileTheyArePackedNameTheKeysToCutThemAt() {
         add(List.of("PATTERN (A)"));

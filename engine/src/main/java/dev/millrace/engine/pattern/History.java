@@ -87,10 +87,7 @@ final class History {
 
     /** Sets the lags of the rows in hand, which are in order, and keeps what later ones will need of them. Returns the work. */
     long fill(StepRows rows) {
-        int[] starts = new int[rows.batch.rowCount()];
-        for (int row = 0; row < starts.length; row++) {
-            starts[row] = firstCellOf(rows.key(row));
-        }
+        int[] starts = firstCellsOf(rows);
         for (Trail trail : trails) {
             ColumnVector values = rows.batch.column(trail.column);
             for (int row = 0; row < starts.length; row++) {
@@ -203,6 +200,22 @@ final class History {
         hasValue[cell] = true;
         texts[cell] = text;
         grow(BYTES_BESIDE_AN_OBJECT + (long) text.length());
+    }
+
+    /** Short keys are looked up in a loop of their own, so that the cache misses overlap. No long key begins as a short one does. */
+    private int[] firstCellsOf(StepRows rows) {
+        long[] prefixes = new long[rows.batch.rowCount()];
+        int[] starts = new int[prefixes.length];
+        for (int row = 0; row < starts.length && !shortKeys.isEmpty(); row++) {
+            prefixes[row] = GroupKeys.prefixOf(rows.key(row));
+        }
+        for (int row = 0; row < starts.length; row++) {
+            starts[row] = shortKeys.getOrDefault(prefixes[row], -1);
+        }
+        for (int row = 0; row < starts.length; row++) {
+            starts[row] = starts[row] < 0 ? firstCellOf(rows.key(row)) : starts[row];
+        }
+        return starts;
     }
 
     private int firstCellOf(Bytes key) {

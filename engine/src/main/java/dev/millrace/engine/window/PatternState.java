@@ -22,7 +22,7 @@ final class PatternState extends FoldState {
     private final List<Bytes> piles = new ArrayList<>(1);
     private int pileBytes;
 
-    /** What it found no room to unpack. That counts as if it were held, so that the fold is given up. */
+    /** What it found no room to unpack. That counts as if it were held, and as enough by itself to have the fold given up. */
     private long refusedBytes;
 
     PatternState(FoldIdentity identity) {
@@ -121,7 +121,7 @@ final class PatternState extends FoldState {
     private boolean hasRoomFor(long bytes, Room room) {
         recount(room);
         if (stateBytes + bytes > room.mostStateBytes()) {
-            refusedBytes = Math.max(refusedBytes, bytes);
+            refusedBytes = Math.max(bytes, room.mostStateBytes() + 1);
         }
         return refusedBytes == 0;
     }
