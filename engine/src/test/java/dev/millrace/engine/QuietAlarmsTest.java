@@ -13,7 +13,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Many alarms that are mostly quiet, whose ticks come as several partials in any order, against a plain model of each. */
 class QuietAlarmsTest {
@@ -21,19 +21,22 @@ class QuietAlarmsTest {
 
     private static final class Model {
         final int site;
-        int level;
-        final Set<Long> raised = new HashSet<>();
+        final int clearsAbove;
+int level;
+final Set<Long> raised = new HashSet<>();
         final List<String> changes = new ArrayList<>();
         long faults;
 
-        Model(int site, int level) {
+        Model(int site, int level, int clearsAbove) {
+this.clearsAbove = clearsAbove;
             this.site = site;
             this.level = level;
         }
 
         void take(long key, long value) {
-            faults += value == 0 ? 1 : 0;
-            if ((value != 0 && 1000 / value > level) ? raised.add(key) : value > 500 && raised.remove(key)) {
+            boolean raises = value != 0 && 1000 / value > level;
+faults += (value == 0 ? 1 : 0) + (!raises && raised.contains(key) && value % 100 == 99 ? 1 : 0);
+            if (raises ? raised.add(key) : value % 100 != 99 && value > clearsAbove && raised.remove(key)) {
                 changes.add(key + (raised.contains(key) ? " raised" : " cleared"));
             }
         }
@@ -44,10 +47,12 @@ class QuietAlarmsTest {
     private final WindowShard shard = Engine.newShard(Lane.ALERTS);
     private final List<Model> models = new ArrayList<>();
     private long offset;
+private int keyCount;
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
-    void giveTheChangesAndFaultsOfAlarmsThatAreAlwaysWoken(int seed) {
+    @CsvSource({"1, 2", "2, 2", "3, 2", "4, 9", "5, 200"})
+    void giveTheChangesAndFaultsOfAlarmsThatAreAlwaysWoken(int seed, int keys) {
+keyCount = keys;
         Random random = new Random(seed);
         Map<Long, List<Window>> windows = new HashMap<>();
         for (long time = 1000; time < 1400; time++) {
@@ -83,7 +88,7 @@ class QuietAlarmsTest {
     }
 
     private void addAlarm(long startsAt, Random random) {
-        Model model = new Model(random.nextInt(SITES), 30 + random.nextInt(100));
+        Model model = new Model(random.nextInt(SITES), 30 + random.nextInt(100), random.nextBoolean() ? 500 : 970);
         RegisteredQuery alarm = alarmOf(model, models.size(), startsAt);
         models.add(model);
         graph.add(alarm);
@@ -95,15 +100,14 @@ class QuietAlarmsTest {
                 id,
                 startsAt,
                 1,
-                "ON s PER k WHERE site = %d RAISE WHEN 1000 / v > %d CLEAR WHEN v > 500"
-                        .formatted(model.site, model.level),
+                "ON s PER k WHERE site = %d RAISE WHEN 1000 / v > %d CLEAR WHEN v + 0 / (v %% 100 - 99) > %d".formatted(model.site, model.level, model.clearsAbove),
                 name -> stream.schema());
     }
 
     /** It is folded, and taken by the models, before any alarm that starts later is added. */
     private Bytes fold(long time, int count, Random random) {
         List<Object[]> rows = Stream.generate(
-                        () -> new Object[] {random.nextLong(SITES), random.nextLong(2), random.nextLong(1000)})
+                        () -> new Object[] {random.nextLong(SITES), random.nextLong(keyCount), random.nextLong(1000)})
                 .limit(1L + count)
                 .toList();
         for (Object[] row : rows) {
