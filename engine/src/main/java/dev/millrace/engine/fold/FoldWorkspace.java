@@ -48,7 +48,7 @@ final class FoldWorkspace {
 
     final Pairs queued = new Pairs();
 
-    /** The states of those runs that have an expression: each is a form, as the key, a run, and in place of a row its number. */
+    /** The states of those runs that have an expression: a form as the key, a run's start and length as the detail, and the state's number as the row. */
     final WordList unevaluated = new WordList();
 
     final Runs runsByForm = new Runs();

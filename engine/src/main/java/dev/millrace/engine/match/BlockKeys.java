@@ -23,7 +23,7 @@ final class BlockKeys {
 
     private final RowEvaluator evaluator;
     private final List<long[]> keyBuffers = new ArrayList<>();
-    private final List<int[]> intBuffers = new ArrayList<>();
+    private final List<int[]> partBuffers = new ArrayList<>();
     private final IntArrayList known = new IntArrayList();
     private final IntArrayList faults = new IntArrayList();
     private final RowEvaluator.FaultListener faultListener = (position, count) -> {
@@ -31,9 +31,9 @@ final class BlockKeys {
         faults.add((int) count);
     };
     private int usedKeyBuffers;
-    private int usedIntBuffers;
+    private int usedPartBuffers;
     private long[][] keys = new long[0][];
-    private int[][] codes = {};
+    
     private int[][] parts = {};
     private Dimensions dimensions = new Dimensions();
     private ColumnBatch batch = new ColumnBatch(List.of(), 0);
@@ -63,8 +63,6 @@ final class BlockKeys {
     void begin(Dimensions ofIndex, ColumnBatch block, int[] selected, int selectedCount) {
         for (int i = 0; i < known.size(); i++) {
             keys[known.getInt(i)] = null;
-            codes[Codes.scaleOf(known.getInt(i), false)] = null;
-            codes[Codes.scaleOf(known.getInt(i), true)] = null;
             parts[known.getInt(i)] = null;
             works[known.getInt(i)] = 0;
         }
@@ -72,10 +70,10 @@ final class BlockKeys {
         known.clear();
         searched.clear();
         usedKeyBuffers = 0;
-        usedIntBuffers = 0;
+        usedPartBuffers = 0;
         if (keys.length < ofIndex.limit()) {
             keys = new long[2 * ofIndex.limit()][];
-            codes = new int[Codes.scaleOf(keys.length, false)][];
+            
             parts = new int[keys.length][];
             works = new long[keys.length];
         }
@@ -108,46 +106,6 @@ final class BlockKeys {
 
     Dimensions dimensions() {
         return dimensions;
-    }
-
-    /** By scale, for those that have been {@linkplain #findCodes found}. */
-    int[][] knownCodes() {
-        return codes;
-    }
-
-    void findCodes(int scale) {
-        if (codes[scale] != null) {
-            return;
-        }
-        int dimension = scale / 2;
-        long[] whole = keys(dimension);
-        int[] found = takeIntBuffer();
-        if (scale == Codes.scaleOf(dimension, true)) {
-            for (int i = 0; i < blockCount; i++) {
-                found[blockRows[i]] = Codes.exactOf(whole[blockRows[i]]);
-            }
-        } else {
-            long pivot = pivotOf(dimension);
-            for (int i = 0; i < blockCount; i++) {
-                found[blockRows[i]] = Codes.of(whole[blockRows[i]], pivot);
-            }
-        }
-        codes[scale] = found;
-    }
-
-    /** A dimension that has none gets the median of this block's values. */
-    long pivotOf(int id) {
-        Dimension dimension = dimensions.get(id);
-        if (dimension.pivot == Keys.NULL) {
-            long[] whole = keys(id);
-            long[] values = Arrays.stream(blockRows, 0, blockCount)
-                    .mapToLong(row -> whole[row])
-                    .filter(key -> key >= Keys.LOWEST)
-                    .sorted()
-                    .toArray();
-            dimension.pivot = values.length == 0 ? 0 : values[values.length / 2];
-        }
-        return dimension.pivot;
     }
 
     long[] keys(int dimension) {
@@ -362,15 +320,11 @@ final class BlockKeys {
         }
     }
 
-    private int[] takeIntBuffer() {
-        if (usedIntBuffers == intBuffers.size()) {
-            intBuffers.add(new int[ColumnBatch.MAX_ROWS]);
-        }
-        return intBuffers.get(usedIntBuffers++);
-    }
-
     private int[] beginParts(Dimension dimension) {
-        int[] lists = takeIntBuffer();
+        if (usedPartBuffers == partBuffers.size()) {
+partBuffers.add(new int[ColumnBatch.MAX_ROWS]);
+}
+int[] lists = partBuffers.get(usedPartBuffers++);
         long[] tags = dimension.uses == 0 ? LongArrays.EMPTY_ARRAY : tagsOf(dimension);
         TextMemo memo = dimension.memo;
         memo.begin(tags, blockRows, blockCount);

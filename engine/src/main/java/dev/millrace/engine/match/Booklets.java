@@ -24,6 +24,11 @@ final class Booklets {
     private int used = HEADER;
     private int droppedInts;
 
+/** How often codes could not tell, and how often for each int before new pivots are worth a try. */
+long unsureCount;
+
+private double patience = 1.0 / 8;
+
     /** By term, where the last of its mentions ends, or 0. */
     private int[] lastMentions = IntArrays.EMPTY_ARRAY;
 
@@ -57,7 +62,7 @@ final class Booklets {
     }
 
     /** The leaf, which is among these words, has none. */
-    void make(int leaf, long[] words, Cell cell, BlockKeys block) {
+    void make(int leaf, long[] words, Cell cell, BlockCodes block) {
         int from = Tree.addressOf(leaf);
         int size = Leaves.size(words, from);
         int at = used;
@@ -103,6 +108,28 @@ final class Booklets {
             }
             lastMentions[term] = 0;
         }
+    }
+
+    void onUnsure() {
+        unsureCount++;
+    }
+
+    /**
+     * Gives the action each leaf that has a booklet, if codes have failed rows at about the cost of making them all again. Returns whether it
+     * did. Some keys suit no pivot, so each time it waits longer.
+     */
+    boolean giveUpIfCoarse(IntConsumer dropping) {
+        if (unsureCount <= patience * (used + Pairs.CAPACITY)) {
+            return false;
+        }
+        unsureCount = 0;
+        patience *= 8;
+        for (int at = HEADER; at < used; at += lengthOf(ints, at)) {
+            if (leafOf(at) != Tree.NO_NODE) {
+                dropping.accept(leafOf(at));
+            }
+        }
+        return true;
     }
 
     /** Closes the gaps, once they are a third of the room. The action is given each leaf that has a booklet. */

@@ -20,7 +20,11 @@ final class Codes {
         return 2 * dimension + (isExact ? 1 : 0);
     }
 
-    static boolean areExactWithin(long low, long high) {
+    static int dimensionOf(int scale) {
+return scale / 2;
+}
+
+static boolean areExactWithin(long low, long high) {
         return Long.compareUnsigned(high - low, Integer.MAX_VALUE) < 0;
     }
 

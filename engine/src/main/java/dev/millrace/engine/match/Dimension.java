@@ -57,7 +57,7 @@ final class Dimension {
     /** Those that its {@link Kind#WILDNESS} follows from. */
     int[] watched = IntArrays.EMPTY_ARRAY;
 
-    /** A key that early rows had, from which {@link Codes} count. It is NULL until one is needed, and then stays. */
+    /** A key that rows have had, from which {@link Codes} count. It is NULL until a booklet needs one. */
     long pivot = Keys.NULL;
 
     /** While no term uses it, its columns may not be decoded, and every row is taken to have NULL. */

@@ -138,7 +138,12 @@ final class Dimensions {
         }
     }
 
-    boolean isMostlyUnused() {
+    /** Only while there is no booklet. */
+void forgetPivots() {
+bySource.values().forEach(dimension -> dimension.pivot = Keys.NULL);
+}
+
+boolean isMostlyUnused() {
         return bySource.size() > 2 * usedCount + MOST_EXPRESSIONS;
     }
 

@@ -38,7 +38,7 @@ final class Dispatcher {
         int[] ints = tree.booklets().ints;
         long[] visited = visits.words;
         long[] into = candidates.makeRoom(MOST_CANDIDATES + Pages.MOST_ENTRIES);
-        int[][] known = work.block.knownCodes();
+        int[][] known = work.codes.of(visits);
         int filled = 0;
         for (int i = 0; i < visits.count; i++) {
             int at = Tree.addressOf(Walk.nodeOf(visited[i]));
@@ -49,7 +49,7 @@ final class Dispatcher {
             do {
                 long verdicts = Pages.passedBy(row, ints, page, known);
                 if (verdicts == Pages.UNPREPARED) {
-                    Pages.prepare(ints, page, work.block);
+                    Pages.prepare(ints, page, work.codes);
                     continue;
                 }
                 int unsure = (int) (verdicts >>> Integer.SIZE);
@@ -122,7 +122,8 @@ final class Dispatcher {
     /** Adds a candidate for each of some entries of a booklet, counted from the first of one page. Returns how many there are then. */
     private int listUnsure(int booklet, int first, int entries, int row, long[] into, int filled) {
         int leaf = Tree.addressOf(tree.booklets().leafOf(booklet));
-        int count = filled;
+        tree.booklets().onUnsure();
+int count = filled;
         for (int left = entries; left != 0; left &= left - 1) {
             long entry = Leaves.entry(tree.words(), leaf, first + Integer.numberOfTrailingZeros(left));
             into[count++] = entry | Pages.CANDIDATE | Entries.LISTS | row;

@@ -45,7 +45,7 @@ final class Pages {
 
     /** @param tests a bit for each of the box's that is left */
     static void set(
-            int[] ints, int page, int position, long outcome, long[] box, int tests, Cell cell, BlockKeys block) {
+            int[] ints, int page, int position, long outcome, long[] box, int tests, Cell cell, BlockCodes block) {
         ints[page] |= bitOf(position);
         ints[page + 1 + 2 * position] = (int) (outcome >>> Integer.SIZE);
         ints[page + 2 + 2 * position] = (int) outcome;
@@ -89,13 +89,13 @@ final class Pages {
         return (long) (passed & (unsure >>> Short.SIZE)) << Integer.SIZE | passed;
     }
 
-    static void prepare(int[] ints, int page, BlockKeys block) {
+    static void prepare(int[] ints, int page, BlockCodes block) {
         for (int at = firstTest(ints, page); at < end(ints, page); at += TEST_INTS) {
-            block.findCodes((char) ints[at]);
+            block.find((char) ints[at]);
         }
     }
 
-    private static int placeOf(int[] ints, int page, long[] box, int at, int test, Cell cell, BlockKeys block) {
+    private static int placeOf(int[] ints, int page, long[] box, int at, int test, Cell cell, BlockCodes block) {
         int dimension = Box.dimension(box, at);
         long first = RangeTests.firstOf(box, at, test);
         long last = RangeTests.lastOf(box, at, test);

@@ -90,7 +90,8 @@ public final class PredicateIndex {
             route.match(rows, count, work, sink);
         }
         if (terms.liveCount() > 0) {
-            tree.compactBooklets();
+            tree.tidyBooklets();
+work.codes.begin();
             work.seen.clear(terms.limit());
             Dispatcher out = new Dispatcher(tree, terms, residuals, work, sink);
             Walk walk = new Walk(tree, splitter, work, out);

@@ -132,7 +132,7 @@ final class Tree {
     }
 
     /** The link to a leaf's booklet, which is made if need be. */
-    int bookletOf(int leaf, BlockKeys block) {
+    int bookletOf(int leaf, BlockCodes block) {
         if (Leaves.booklet(words(), addressOf(leaf)) == 0) {
             enterCell(leaf);
             booklets.make(leaf, words(), cell, block);
@@ -142,7 +142,10 @@ final class Tree {
     }
 
     /** Only between blocks. */
-    void compactBooklets() {
+    void tidyBooklets() {
+if (booklets.giveUpIfCoarse(this::unlinkBooklet)) {
+dimensions.forgetPivots();
+}
         booklets.compactIfSparse(words(), this::relink);
     }
 
@@ -215,9 +218,8 @@ final class Tree {
         if (leaf == NO_NODE) {
             leaf = newNode(owner, label, Leaves.HEADER + 1, LEAF_TAG);
             Leaves.clear(words(), addressOf(leaf));
-        } else if (dropBooklet(leaf)) {
-            relink(leaf);
         }
+unlinkBooklet(leaf);
         if (Leaves.HEADER + size(leaf) == lengthOf(leaf)) {
             int full = leaf;
             leaf = newNode(owner, label, lengthOf(full) + 1, LEAF_TAG);
@@ -254,9 +256,7 @@ final class Tree {
 
     /** Gives a leaf other entries, and returns its link. */
     int refill(int leaf, LongArrayList entries) {
-        if (dropBooklet(leaf)) {
-            relink(leaf);
-        }
+        unlinkBooklet(leaf);
         Leaves.clear(words(), addressOf(leaf));
         int link = leaf;
         for (int i = 0; i < entries.size(); i++) {
@@ -415,7 +415,13 @@ final class Tree {
         setLink(owner(leaf), label(leaf), linkForRows(leaf));
     }
 
-    /** Returns whether it had one. */
+    private void unlinkBooklet(int leaf) {
+if (dropBooklet(leaf)) {
+relink(leaf);
+}
+}
+
+/** Returns whether it had one. */
     private boolean dropBooklet(int leaf) {
         int booklet = Leaves.booklet(words(), addressOf(leaf));
         if (booklet != 0) {

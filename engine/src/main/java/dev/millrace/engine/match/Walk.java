@@ -128,12 +128,19 @@ final class Walk {
             int[] links = work.links;
             int[] sent = work.round.rows;
             int found = 0;
-            for (; done < count && found + lists[starts[rows[done]]] <= Pairs.CAPACITY; done++) {
+            for (; done < count && found + lists[starts[rows[done]]] < Pairs.CAPACITY - 1; done++) {
                 int row = rows[done];
-                for (int at = starts[row] + 1, end = at + lists[starts[row]]; at < end; at++) {
-                    sent[found] = row;
-                    links[found++] = lists[at];
+                int list = starts[row];
+                // Two are copied whether it has them or not, since a loop whose length varies is mispredicted.
+                links[found] = lists[Math.min(list + 1, lists.length - 1)];
+                links[found + 1] = lists[Math.min(list + 2, lists.length - 1)];
+                sent[found] = row;
+                sent[found + 1] = row;
+                for (int part = 2; part < lists[list]; part++) {
+                    sent[found + part] = row;
+                    links[found + part] = lists[list + 1 + part];
                 }
+                found += lists[list];
             }
             for (int i = 0; i < found; i++) {
                 links[i] = table.get(links[i]);
@@ -288,7 +295,7 @@ final class Walk {
     private void openBooklets(long[] visits, int count) {
         for (int i = 0; i < count; i++) {
             if (Tree.oneIfBooklet(nodeOf(visits[i])) == 0) {
-                visits[i] = visitOf(tree.bookletOf(nodeOf(visits[i]), block), WordList.row(visits[i]));
+                visits[i] = visitOf(tree.bookletOf(nodeOf(visits[i]), work.codes), WordList.row(visits[i]));
             }
         }
     }

@@ -10,6 +10,7 @@
  *
  * <p>Terms are kept in a tree that cuts the space of rows into <em>cells</em>. Each leaf lists the terms that a row in its cell
  * can pass, which interval arithmetic decides for a formula. A leaf is split only once rows have wasted more tests in it than a split
- * costs, so the tree follows the real data, and the terms that rows stay away from cost nothing.
+ * costs, so the tree follows the real data, and the terms that rows stay away from cost nothing. Rows read a compact copy of a leaf, which is its
+ * {@linkplain dev.millrace.engine.match.Booklets booklet}.
  */
 package dev.millrace.engine.match;

@@ -1,5 +1,6 @@
 package dev.millrace.engine.match;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
@@ -45,5 +46,21 @@ class CodesTest {
             rig.batch.column(1).doubles[row] = row < 40 ? 1e9 + Math.ulp(1e9) * (row % 3 - 1) : 1;
         }
         rig.matchAndCheck(IntStream.range(0, 100).toArray());
+    }
+
+    @Test
+    void aPivotThatIsFarFromLaterRowsIsReplaced() {
+        IndexRig rig = new IndexRig("n BIGINT");
+        rig.add("n BETWEEN %d AND %d".formatted(FAR + 3, FAR + 5), 0);
+        rig.matchAndCheck(new int[] {0});
+        Arrays.setAll(rig.batch.column(0).longs, row -> FAR + row);
+        int[] rows = IntStream.range(0, 100).toArray();
+
+        rig.matchAndCheck(rows);
+        assertThat(rig.unsureCount()).isEqualTo(rows.length);
+        for (int block = 0; block < 5; block++) {
+            rig.matchAndCheck(rows);
+        }
+        assertThat(rig.unsureCount()).isZero();
     }
 }

@@ -50,7 +50,11 @@ final class IndexRig implements MatchSink {
         batch = schema.newBatch();
     }
 
-    int add(String text, int template) {
+    long unsureCount() {
+return index.tree.booklets().unsureCount;
+}
+
+int add(String text, int template) {
         Expr filter = schema.compile(text);
         return folds.add(
                 new Fold(text, filter, index.add(filter, template, folds.next(), PredicateIndex.Shortcut.BY_LADDER)));
