@@ -1,5 +1,7 @@
 package dev.millrace.records.encoding;
 
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.records.wire.ByteReader;
@@ -36,10 +38,28 @@ class TextPoolTest {
     @Test
     void textsHaveTheSamePlacesInEveryProcess() {
         String[] texts = new String[8];
-        Arrays.setAll(texts, at -> "meter " + at);
+Arrays.setAll(texts, at -> at + " meter");
 
         assertThat(Arrays.stream(decode(texts)).mapToInt(TextPool::placeOf).toArray())
-                .containsExactly(3, 3, 9, 13, 11, 11, 5, 9);
+                .containsExactly(8, 9, 0, 10, 11, 1, 12, 13);
+    }
+
+    @Test
+    void commonTextsKeepTheirTagsAmongFarMoreRareOnesThanThereArePlaces() {
+        pool.limitTo(256 * 128);
+        Set<Long> tagsOfCommon = new HashSet<>();
+        int untagged = 0;
+        for (int round = 0; round < 1000; round++) {
+            String[] texts = new String[20];
+            String rare = " rare " + round;
+            Arrays.setAll(texts, at -> at == 0 ? "common" : at + rare);
+            long tag = decode(texts)[0];
+            tagsOfCommon.add(tag);
+            untagged += tag == TextPool.NO_TAG ? 1 : 0;
+        }
+        // Were every rare text taken in, it would be pushed out about 70 times.
+        assertThat(tagsOfCommon).hasSizeLessThan(30);
+        assertThat(untagged).isLessThan(200);
     }
 
     private long[] decode(String[] texts) {
