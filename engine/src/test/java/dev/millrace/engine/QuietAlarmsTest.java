@@ -22,20 +22,20 @@ class QuietAlarmsTest {
     private static final class Model {
         final int site;
         final int clearsAbove;
-int level;
-final Set<Long> raised = new HashSet<>();
+        int level;
+        final Set<Long> raised = new HashSet<>();
         final List<String> changes = new ArrayList<>();
         long faults;
 
         Model(int site, int level, int clearsAbove) {
-this.clearsAbove = clearsAbove;
+            this.clearsAbove = clearsAbove;
             this.site = site;
             this.level = level;
         }
 
         void take(long key, long value) {
             boolean raises = value != 0 && 1000 / value > level;
-faults += (value == 0 ? 1 : 0) + (!raises && raised.contains(key) && value % 100 == 99 ? 1 : 0);
+            faults += (value == 0 ? 1 : 0) + (!raises && raised.contains(key) && value % 100 == 99 ? 1 : 0);
             if (raises ? raised.add(key) : value % 100 != 99 && value > clearsAbove && raised.remove(key)) {
                 changes.add(key + (raised.contains(key) ? " raised" : " cleared"));
             }
@@ -47,12 +47,12 @@ faults += (value == 0 ? 1 : 0) + (!raises && raised.contains(key) && value % 100
     private final WindowShard shard = Engine.newShard(Lane.ALERTS);
     private final List<Model> models = new ArrayList<>();
     private long offset;
-private int keyCount;
+    private int keyCount;
 
     @ParameterizedTest
     @CsvSource({"1, 2", "2, 2", "3, 2", "4, 9", "5, 200"})
     void giveTheChangesAndFaultsOfAlarmsThatAreAlwaysWoken(int seed, int keys) {
-keyCount = keys;
+        keyCount = keys;
         Random random = new Random(seed);
         Map<Long, List<Window>> windows = new HashMap<>();
         for (long time = 1000; time < 1400; time++) {
@@ -100,7 +100,8 @@ keyCount = keys;
                 id,
                 startsAt,
                 1,
-                "ON s PER k WHERE site = %d RAISE WHEN 1000 / v > %d CLEAR WHEN v + 0 / (v %% 100 - 99) > %d".formatted(model.site, model.level, model.clearsAbove),
+                "ON s PER k WHERE site = %d RAISE WHEN 1000 / v > %d CLEAR WHEN v + 0 / (v %% 100 - 99) > %d"
+                        .formatted(model.site, model.level, model.clearsAbove),
                 name -> stream.schema());
     }
 

@@ -3,7 +3,6 @@ package dev.millrace.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.records.Limits;
-import dev.millrace.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** The delay through as many queries over queries as are allowed. */
@@ -13,8 +12,7 @@ final class DeepLayersTest {
         assertThat(delayMs(2)).isLessThan(11L * Limits.LAYERS);
     }
 
-    /** Nodes of one core tick every 25 ms. */
-    @KnownBug("D3")
+    /** Nodes of one core would otherwise tick every 25 ms. */
     @Test
     void theTopLayerIsPrompt() {
         assertThat(delayMs(1)).isLessThan(300);

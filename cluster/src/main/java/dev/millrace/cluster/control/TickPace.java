@@ -4,6 +4,7 @@ import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.DerivedStream;
 import dev.millrace.cluster.view.Topology;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -22,6 +23,9 @@ final class TickPace {
 
     /** Late windows and slow nodes may need the CPU that quick ticks take. A longer period would spare them little more. */
     private static final long WHILE_STRAINED_MS = 25;
+
+    /** Each layer of queries waits for a tick. Past so many, small nodes must spend their CPU on quick ones, or the top layer is late. */
+    private static final int MOST_LAYERS_AT_LEISURE = 6;
 
     private static final long QUICKEN_AFTER_MS = 2000;
 
@@ -44,7 +48,11 @@ final class TickPace {
         long slownessMs = view.shardsLateMs() > 0
                 ? WHILE_STRAINED_MS
                 : reports.median(view, report -> report.health().slownessMs());
-        long periodMs = periodFor(senders.size(), reports.median(view, NodeReport::cores), slownessMs);
+        int layers = view.derived().all().stream()
+                .mapToInt(DerivedStream::depth)
+                .max()
+                .orElse(0);
+        long periodMs = periodFor(senders.size(), reports.median(view, NodeReport::cores), slownessMs, layers);
         senders.clear();
         long currentMs = view.topology().tickPeriodMs();
         if (periodMs >= currentMs) {
@@ -57,10 +65,10 @@ final class TickPace {
     }
 
     /** Ticks gain little by coming faster than a message gets through a node, which is also how a full machine shows. */
-    static long periodFor(int senders, long cores, long slownessMs) {
+    static long periodFor(int senders, long cores, long slownessMs, int layers) {
         return Topology.TICK_PERIODS_MS.stream()
                 .filter(periodMs -> senders * 1000L <= MOST_BATCHES_A_SECOND * periodMs
-                        && periodMs * Math.max(1, cores) >= CORE_MS_A_PERIOD
+                        && (periodMs * Math.max(1, cores) >= CORE_MS_A_PERIOD || layers > MOST_LAYERS_AT_LEISURE)
                         && periodMs >= Math.min(slownessMs, WHILE_STRAINED_MS))
                 .findFirst()
                 .orElse(Topology.IDLE_TICK_MS);

@@ -19,6 +19,6 @@ class TickPaceTest {
         "3, 4, 200, 25"
     })
     void thePeriodIsTheShortestThatAllCanAfford(int senders, int cores, long slownessMs, long periodMs) {
-        assertThat(TickPace.periodFor(senders, cores, slownessMs)).isEqualTo(periodMs);
+        assertThat(TickPace.periodFor(senders, cores, slownessMs, 0)).isEqualTo(periodMs);
     }
 }

@@ -108,7 +108,8 @@ final class StateQueue implements StateForm.Listener {
                 form.addPlain(
                         block, matches.rows, matches.ids, count, hasOneCell, cells, Programs.offsetOf(step), work);
             } else {
-                work.unevaluated.add(WordList.word(WordList.key(step), runs.start(run) * Pairs.CAPACITY + count - 1) | state);
+                work.unevaluated.add(
+                        WordList.word(WordList.key(step), runs.start(run) * Pairs.CAPACITY + count - 1) | state);
             }
         }
         work.effort.add((long) count * stateCount * Template.STATE_WORK);
@@ -127,12 +128,12 @@ final class StateQueue implements StateForm.Listener {
             for (; next < to; next++) {
                 long listed = work.runsByForm.words[next];
                 int first = WordList.detail(listed) / Pairs.CAPACITY;
-int end = count + 1 + WordList.detail(listed) % Pairs.CAPACITY;
+                int end = count + 1 + WordList.detail(listed) % Pairs.CAPACITY;
                 if (end > Pairs.CAPACITY) {
                     break;
                 }
                 int at = programs.startOf(WordList.key(runs.words[first]));
-long step = programs.pool.words[at + 1 + WordList.row(listed)];
+                long step = programs.pool.words[at + 1 + WordList.row(listed)];
                 spread(runs.words, first - count, count, end, step, at);
                 count = end;
             }

@@ -4,8 +4,8 @@ import dev.millrace.records.ColumnBatch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.ArrayList;
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The {@link Codes} of one block's rows. Each scale is worked out when it is first needed, and only for the rows that visit leaves if those are few. */
 final class BlockCodes {
@@ -75,7 +75,8 @@ final class BlockCodes {
         Dimension dimension = dimensions().get(id);
         if (dimension.pivot == Keys.NULL) {
             long[] keys = block.keys(id);
-            long[] values = IntStream.range(0, block.rowCount()).mapToLong(position -> keys[block.row(position)])
+            long[] values = IntStream.range(0, block.rowCount())
+                    .mapToLong(position -> keys[block.row(position)])
                     .filter(key -> key >= Keys.LOWEST)
                     .sorted()
                     .toArray();

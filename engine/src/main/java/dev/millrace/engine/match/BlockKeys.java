@@ -33,7 +33,7 @@ final class BlockKeys {
     private int usedKeyBuffers;
     private int usedPartBuffers;
     private long[][] keys = new long[0][];
-    
+
     private int[][] parts = {};
     private Dimensions dimensions = new Dimensions();
     private ColumnBatch batch = new ColumnBatch(List.of(), 0);
@@ -73,7 +73,7 @@ final class BlockKeys {
         usedPartBuffers = 0;
         if (keys.length < ofIndex.limit()) {
             keys = new long[2 * ofIndex.limit()][];
-            
+
             parts = new int[keys.length][];
             works = new long[keys.length];
         }
@@ -322,9 +322,9 @@ final class BlockKeys {
 
     private int[] beginParts(Dimension dimension) {
         if (usedPartBuffers == partBuffers.size()) {
-partBuffers.add(new int[ColumnBatch.MAX_ROWS]);
-}
-int[] lists = partBuffers.get(usedPartBuffers++);
+            partBuffers.add(new int[ColumnBatch.MAX_ROWS]);
+        }
+        int[] lists = partBuffers.get(usedPartBuffers++);
         long[] tags = dimension.uses == 0 ? LongArrays.EMPTY_ARRAY : tagsOf(dimension);
         TextMemo memo = dimension.memo;
         memo.begin(tags, blockRows, blockCount);

@@ -24,10 +24,10 @@ final class Booklets {
     private int used = HEADER;
     private int droppedInts;
 
-/** How often codes could not tell, and how often for each int before new pivots are worth a try. */
-long unsureCount;
+    /** How often codes could not tell, and how often for each int before new pivots are worth a try. */
+    long unsureCount;
 
-private double patience = 1.0 / 8;
+    private double patience = 1.0 / 8;
 
     /** By term, where the last of its mentions ends, or 0. */
     private int[] lastMentions = IntArrays.EMPTY_ARRAY;

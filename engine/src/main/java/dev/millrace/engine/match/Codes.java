@@ -21,10 +21,10 @@ final class Codes {
     }
 
     static int dimensionOf(int scale) {
-return scale / 2;
-}
+        return scale / 2;
+    }
 
-static boolean areExactWithin(long low, long high) {
+    static boolean areExactWithin(long low, long high) {
         return Long.compareUnsigned(high - low, Integer.MAX_VALUE) < 0;
     }
 

@@ -139,11 +139,11 @@ final class Dimensions {
     }
 
     /** Only while there is no booklet. */
-void forgetPivots() {
-bySource.values().forEach(dimension -> dimension.pivot = Keys.NULL);
-}
+    void forgetPivots() {
+        bySource.values().forEach(dimension -> dimension.pivot = Keys.NULL);
+    }
 
-boolean isMostlyUnused() {
+    boolean isMostlyUnused() {
         return bySource.size() > 2 * usedCount + MOST_EXPRESSIONS;
     }
 

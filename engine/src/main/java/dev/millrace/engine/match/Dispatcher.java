@@ -123,7 +123,7 @@ final class Dispatcher {
     private int listUnsure(int booklet, int first, int entries, int row, long[] into, int filled) {
         int leaf = Tree.addressOf(tree.booklets().leafOf(booklet));
         tree.booklets().onUnsure();
-int count = filled;
+        int count = filled;
         for (int left = entries; left != 0; left &= left - 1) {
             long entry = Leaves.entry(tree.words(), leaf, first + Integer.numberOfTrailingZeros(left));
             into[count++] = entry | Pages.CANDIDATE | Entries.LISTS | row;

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 public final class MatchWorkspace {
     final RowEvaluator evaluator;
     final BlockKeys block;
-final BlockCodes codes;
+    final BlockCodes codes;
 
     /** Rows on their way down a tree, those that take a step now, and those that have got to a leaf. */
     final WordList pending = new WordList();
@@ -47,7 +47,7 @@ final BlockCodes codes;
     public MatchWorkspace(RowEvaluator evaluator) {
         this.evaluator = evaluator;
         block = new BlockKeys(evaluator);
-codes = new BlockCodes(block);
+        codes = new BlockCodes(block);
     }
 
     /** Room for some rows. */

@@ -91,7 +91,7 @@ public final class PredicateIndex {
         }
         if (terms.liveCount() > 0) {
             tree.tidyBooklets();
-work.codes.begin();
+            work.codes.begin();
             work.seen.clear(terms.limit());
             Dispatcher out = new Dispatcher(tree, terms, residuals, work, sink);
             Walk walk = new Walk(tree, splitter, work, out);

@@ -143,9 +143,9 @@ final class Tree {
 
     /** Only between blocks. */
     void tidyBooklets() {
-if (booklets.giveUpIfCoarse(this::unlinkBooklet)) {
-dimensions.forgetPivots();
-}
+        if (booklets.giveUpIfCoarse(this::unlinkBooklet)) {
+            dimensions.forgetPivots();
+        }
         booklets.compactIfSparse(words(), this::relink);
     }
 
@@ -219,7 +219,7 @@ dimensions.forgetPivots();
             leaf = newNode(owner, label, Leaves.HEADER + 1, LEAF_TAG);
             Leaves.clear(words(), addressOf(leaf));
         }
-unlinkBooklet(leaf);
+        unlinkBooklet(leaf);
         if (Leaves.HEADER + size(leaf) == lengthOf(leaf)) {
             int full = leaf;
             leaf = newNode(owner, label, lengthOf(full) + 1, LEAF_TAG);
@@ -416,12 +416,12 @@ unlinkBooklet(leaf);
     }
 
     private void unlinkBooklet(int leaf) {
-if (dropBooklet(leaf)) {
-relink(leaf);
-}
-}
+        if (dropBooklet(leaf)) {
+            relink(leaf);
+        }
+    }
 
-/** Returns whether it had one. */
+    /** Returns whether it had one. */
     private boolean dropBooklet(int leaf) {
         int booklet = Leaves.booklet(words(), addressOf(leaf));
         if (booklet != 0) {

@@ -51,10 +51,10 @@ final class IndexRig implements MatchSink {
     }
 
     long unsureCount() {
-return index.tree.booklets().unsureCount;
-}
+        return index.tree.booklets().unsureCount;
+    }
 
-int add(String text, int template) {
+    int add(String text, int template) {
         Expr filter = schema.compile(text);
         return folds.add(
                 new Fold(text, filter, index.add(filter, template, folds.next(), PredicateIndex.Shortcut.BY_LADDER)));

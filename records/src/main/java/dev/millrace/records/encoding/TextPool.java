@@ -57,7 +57,7 @@ public final class TextPool {
     private long written;
     private long tagsGiven;
     private long misses;
-private long missesAtGrowth;
+    private long missesAtGrowth;
     private int mostPlaces = 1 << PLACE_BITS;
 
     /** Different tags of texts that are in the pool together have different places, all small while the pool is. */
@@ -86,7 +86,8 @@ private long missesAtGrowth;
             for (int i = 0; i < count; i++) {
                 int length = ends[i] - starts[i];
                 intoTexts[first + i] = new String(array, starts[i], length, StandardCharsets.UTF_8);
-                intoTags[first + i] = length > LONGEST_TEXT ? NO_TAG : tagOf(hashes[i], places[i], array, starts[i], length);
+                intoTags[first + i] =
+                        length > LONGEST_TEXT ? NO_TAG : tagOf(hashes[i], places[i], array, starts[i], length);
             }
         }
     }
@@ -100,7 +101,7 @@ private long missesAtGrowth;
             starts[i] = text.offset();
             ends[i] = text.offset() + text.length();
             hashes[i] = TextDictionary.hashOf(SEED, array, starts[i], Math.min(ends[i], starts[i] + LONGEST_TEXT));
-}
+        }
         return array;
     }
 
@@ -129,7 +130,9 @@ private long missesAtGrowth;
         if ((chosen < 0 || written > ring.length) && lot % MISSES_FOR_AN_ADMISSION != 0) {
             return NO_TAG;
         } else if (chosen < 0) {
-            chosen = place >= 0 ? place : bucketOf(hash) * PLACES_IN_A_BUCKET + lot / MISSES_FOR_AN_ADMISSION % PLACES_IN_A_BUCKET;
+            chosen = place >= 0
+                    ? place
+                    : bucketOf(hash) * PLACES_IN_A_BUCKET + lot / MISSES_FOR_AN_ADMISSION % PLACES_IN_A_BUCKET;
         }
         int shift = chosen % PLACES_IN_A_BUCKET * Byte.SIZE;
         marks[bucketOf(hash)] = (marks[bucketOf(hash)] & ~(0xFFL << shift)) | (long) markOf(hash) << shift;
@@ -178,6 +181,6 @@ private long missesAtGrowth;
         ring = new byte[RING_BYTES_FOR_A_PLACE * placeCount()];
         written = 0;
         missesAtGrowth = misses;
-marks = new long[placeCount() / PLACES_IN_A_BUCKET];
+        marks = new long[placeCount() / PLACES_IN_A_BUCKET];
     }
 }

@@ -1,14 +1,14 @@
 package dev.millrace.records.encoding;
 
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -38,7 +38,7 @@ class TextPoolTest {
     @Test
     void textsHaveTheSamePlacesInEveryProcess() {
         String[] texts = new String[8];
-Arrays.setAll(texts, at -> at + " meter");
+        Arrays.setAll(texts, at -> at + " meter");
 
         assertThat(Arrays.stream(decode(texts)).mapToInt(TextPool::placeOf).toArray())
                 .containsExactly(8, 9, 0, 10, 11, 1, 12, 13);

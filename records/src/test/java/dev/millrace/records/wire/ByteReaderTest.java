@@ -13,13 +13,15 @@ class ByteReaderTest {
     void readsANumberOfEachLengthWhateverFollowsItAndNeverPastItsEnd(long following) {
         for (int bits = 0; bits < Long.SIZE; bits++) {
             for (long number : new long[] {(1L << bits) - 1, 1L << bits, 0xA5C396E1D2B47869L >>> bits}) {
-                Bytes all = new ByteWriter().putUnsigned(number).putLong(following).view();
+                Bytes all =
+                        new ByteWriter().putUnsigned(number).putLong(following).view();
                 int length = all.length() - Long.BYTES;
                 ByteReader in = new ByteReader(all);
 
                 assertThat(in.getUnsigned()).isEqualTo(number);
                 assertThat(in.getLong()).isEqualTo(following);
-                assertThat(new ByteReader(Bytes.of(all.slice(0, length).toArray())).getUnsigned()).isEqualTo(number);
+                assertThat(new ByteReader(Bytes.of(all.slice(0, length).toArray())).getUnsigned())
+                        .isEqualTo(number);
                 assertThatThrownBy(new ByteReader(all.slice(0, length - 1))::getUnsigned)
                         .isInstanceOf(MalformedBytesException.class);
             }
