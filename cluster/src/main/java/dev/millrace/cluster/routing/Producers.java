@@ -6,6 +6,7 @@ import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.encoding.ConstantColumns;
+import dev.millrace.records.encoding.KeyPrefixes;
 import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
@@ -23,7 +24,7 @@ final class Producers {
     private static final long MOVE_TAKES_MS = 250;
 
     private static final long SWEEP_GAP_MS = 30_000;
-    private static final int ENTRY_BYTES = 256;
+    private static final int ENTRY_BYTES = 384;
 
     /** It has at most this part of the requests' memory. Further producers are taken where they enter. */
     private static final int MEMORY_SHARE = 16;
@@ -106,6 +107,7 @@ final class Producers {
         private volatile @Nullable String elsewhere;
         private final Pipeline pipeline = new Pipeline(environment.clock(), environment.loop());
         private final FadingSum cpuMs = new FadingSum(Occupancy.MEMORY_MS);
+        private final KeyPrefixes prefixes = new KeyPrefixes();
         private final int ownTag;
 
         /** Null unless a home is being sought for it. */
@@ -215,7 +217,8 @@ final class Producers {
 
         /** A tag that changes from request to request is none. A heavy producer has one of its own, so a hot key's producers spread. */
         void readTag(Bytes rows) {
-            int read = Homes.tagOf(ConstantColumns.hashOf(rows));
+            int constants = ConstantColumns.hashOf(rows);
+            int read = Homes.tagOf(constants != 0 ? constants : prefixes.add(rows));
             tag = isHeavy ? ownTag : shareOf(isUnread() || read == lastTagRead ? read : Homes.NO_TAG);
             lastTagRead = read;
         }
