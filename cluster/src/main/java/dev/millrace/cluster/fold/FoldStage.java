@@ -46,6 +46,7 @@ public final class FoldStage {
     private final FoldLine line;
     private final ForkFolds forks;
     private final WorkerDemand demand;
+    private final Practice practice;
     private final int workerCount;
     private final List<FoldWorker> workers = new ArrayList<>();
 
@@ -62,6 +63,7 @@ public final class FoldStage {
                 Math.min(
                         Math.min(MOST_WORKERS, environment.cpuCount()),
                         Budget.foundingWorkersIn(environment.memory())));
+        practice = new Practice(workerCount);
         tables.onProgress(() -> {
             if (line.queue.awaitsTables()) {
                 run();
@@ -132,6 +134,7 @@ public final class FoldStage {
             Consumer<MegaGraph> standingQueries = FoundingQueries.in(view);
 
             LongSupplier cpuNanos = environment.clock()::threadCpuNanos;
+            practice.onChanges(view.catalog().queries().size());
             while (workers.size() < workerCount) {
                 FoldWorker worker =
                         new FoldWorker(environment.newCpuQueue(), ClusterView.PARTITIONS, cpuNanos, environment);
@@ -146,6 +149,7 @@ public final class FoldStage {
         if (!tick.changes().isEmpty() && !workers.isEmpty()) {
             List<Backlog.Update> changes = FoundingQueries.after(tick, view);
             workers.forEach(worker -> worker.changeSoon(changes));
+            practice.onChanges(changes.size());
         }
         int most = tick.batches().isEmpty() ? CHANGES_AN_EMPTY_TICK : CHANGES_A_TICK;
         workers.forEach(worker -> worker.catchUp(most));
@@ -213,6 +217,27 @@ public final class FoldStage {
             }
             line.settle(job, task);
             run();
+            if (job != null && workers.contains(worker)) {
+                practice.onFolded(workers.indexOf(worker), job.rows());
+            }
+            if (job != null && !job.spare() && task.outgrew == null && line.unfinishedWork() == 0) {
+                practise(job.batches().subList(0, 1));
+            }
         });
+    }
+
+    /** Has an idle worker fold the batch into partials that go nowhere, if one is due to. */
+    private void practise(List<LoadedBatch> batch) {
+        long nowMs = environment.clock().steadyMs();
+        FoldJob job = new FoldJob(batch, Scope.FOUNDING, true, nowMs, partial -> {}, () -> {});
+        int chosen = workers.isEmpty() ? Practice.NOBODY : practice.choose(demand.workersFor(0), job.rows(), nowMs);
+        if (chosen != Practice.NOBODY) {
+            MemoryAccount.Share memory = environment.memory().share(MemoryUse.FOLDS);
+            memory.take(FoldJob.bytesOf(batch));
+            workers.get(chosen).step(line.taskFor(job), Long.MAX_VALUE, step -> {
+                memory.giveBack(FoldJob.bytesOf(batch));
+                run();
+            });
+        }
     }
 }
