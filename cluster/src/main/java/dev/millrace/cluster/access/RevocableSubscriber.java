@@ -26,6 +26,11 @@ final class RevocableSubscriber implements Subscriber {
     }
 
     @Override
+    public boolean holdsLinesUp() {
+        return subscriber.holdsLinesUp();
+    }
+
+    @Override
     public void deliver(List<ResultLine> lines, Runnable sent) {
         if (ended) {
             return;

@@ -13,6 +13,11 @@ final class Allowance {
 
     private static final int MOST_BYTES = 8 << 20;
 
+    /** It starts with this part of the share. With less, a subscriber that resumes needs many reads of each shard for a few seconds of windows. */
+    private static final int FIRST_PART = 1024;
+
+    private static final int MOST_FIRST_BYTES = 256 << 10;
+
     /** A socket's buffers take the first few hundred kB whether anybody reads or not. */
     private static final int SENT_PER_EARNED = 4;
 
@@ -34,7 +39,8 @@ final class Allowance {
 
     /** How much it may fetch ahead of its subscriber. */
     int bytes() {
-        long earned = LEAST_BYTES + sentBytes / SENT_PER_EARNED;
+        long first = Math.max(LEAST_BYTES, Math.min(MOST_FIRST_BYTES, share.limitBytes() / FIRST_PART));
+ long earned = first + sentBytes / SENT_PER_EARNED;
         long spare = Math.max(evenBytes() / 2, (share.limitBytes() - share.usedBytes() + heldBytes()) / 4);
         return (int) Math.max(LEAST_BYTES, Math.min(MOST_BYTES, Math.min(earned, spare)));
     }

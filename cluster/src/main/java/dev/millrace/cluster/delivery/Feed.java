@@ -29,6 +29,7 @@ import java.util.function.LongSupplier;
 final class Feed {
     private static final long NOWHERE = -1;
     private static final int MOST_EARLY_SPANS = 64;
+    private static final int WARMED_TOGETHER = 32;
 
     interface Seconds {
         /** Runs the action, which hands out the feed's windows of the whole second with this end. */
@@ -55,12 +56,16 @@ final class Feed {
     private List<Leg> waiting = new ArrayList<>();
 
     private long position = NOWHERE;
+    private long unbrokenAfter = NOWHERE;
     private long version;
     private long oldestAcceptedVersion;
     private long confirmedVersion;
 
     /** Each asking lists all the queries, so a crowd of new subscriptions shares the next review's. */
     private boolean askedSinceReview;
+
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
+    private long warmed;
 
     /** Versions must be positive and rise, and no earlier feed or start of this node may have used them. */
     Feed(
@@ -95,6 +100,11 @@ final class Feed {
         return position;
     }
 
+    /** It has brought every window since this time, of the queries that it was bringing. */
+    long unbrokenAfter() {
+        return unbrokenAfter;
+    }
+
     boolean isUnused() {
         return legs.isEmpty();
     }
@@ -124,12 +134,17 @@ final class Feed {
         legs.remove(leg);
     }
 
-    /** Whether spans now include the queries of this version. If not, the leg is woken when that may have changed. */
+    /** Whether spans now include the queries of this version. */
+    boolean brings(long wanted) {
+        return confirmedVersion >= wanted;
+    }
+
+    /** The same. If not, the leg is woken when that may have changed. */
     boolean awaitVersion(Leg leg, long wanted) {
-        if (confirmedVersion < wanted) {
+        if (!brings(wanted)) {
             waiting.add(leg);
         }
-        return confirmedVersion >= wanted;
+        return brings(wanted);
     }
 
     boolean hasEarlySpans() {
@@ -161,6 +176,7 @@ final class Feed {
             return;
         }
         List<Leg> passed = span.from() > position ? detachLegsBefore(span.from()) : List.of();
+        unbrokenAfter = span.from() > position ? span.from() : unbrokenAfter;
         oldestAcceptedVersion = span.version();
         confirmedVersion = span.version();
         if (span.to() > position) {
@@ -204,6 +220,9 @@ final class Feed {
 
     private void dispatch(ResultBlock block, long after, long through) {
         for (int window = 0; window < block.windowCount(); window++) {
+            if (window % WARMED_TOGETHER == 0) {
+                warm(block.queryIds(), window, Math.min(block.windowCount(), window + WARMED_TOGETHER));
+            }
             long end = block.windowEnds()[window];
             List<Strand> wanting = end > after && end <= through ? strands.of(block.queryIds()[window]) : List.of();
             if (!wanting.isEmpty()) {
@@ -215,6 +234,32 @@ final class Feed {
                 }
             }
         }
+    }
+
+    /**
+     * A window's way to its subscription is a chain of objects that were last touched a second ago. Following several chains a link at a time
+     * lets the processor fetch them side by side.
+     */
+    private void warm(long[] queryIds, int from, int to) {
+        List<List<Strand>> wanting = new ArrayList<>(to - from);
+        for (int window = from; window < to; window++) {
+            wanting.add(strands.of(queryIds[window]));
+        }
+        Strand[] firsts = new Strand[to - from];
+        int count = 0;
+        for (List<Strand> each : wanting) {
+            if (!each.isEmpty()) {
+                firsts[count++] = each.get(0);
+            }
+        }
+        long read = 0;
+        for (int i = 0; i < count; i++) {
+            read += firsts[i].through();
+        }
+        for (int i = 0; i < count; i++) {
+            read += firsts[i].queryId();
+        }
+        warmed = read;
     }
 
     private List<Leg> detachLegsBefore(long time) {

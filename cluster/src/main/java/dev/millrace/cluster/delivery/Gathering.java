@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * here for the last, so that a subscriber gets them in one write and not in eight.
  */
 final class Gathering {
-    /** A shard that is late holds up the others' windows for no longer. */
-    private static final long LONGEST_MS = 10;
+    /** A shard that is late holds up the others' windows for no longer than this after the last of them. */
+    private static final long LONGEST_GAP_MS = 10;
 
     private final Loop loop;
     private List<Runnable> waiting = new ArrayList<>();
@@ -29,6 +29,9 @@ final class Gathering {
         moreIsComing = false;
         if (isLast) {
             release();
+        } else if (deadline != null) {
+            deadline.cancel();
+            deadline = loop.schedule(LONGEST_GAP_MS, this::release);
         }
     }
 
@@ -39,7 +42,7 @@ final class Gathering {
 
     void await(Runnable then) {
         if (deadline == null) {
-            deadline = loop.schedule(LONGEST_MS, this::release);
+            deadline = loop.schedule(LONGEST_GAP_MS, this::release);
         }
         waiting.add(then);
     }

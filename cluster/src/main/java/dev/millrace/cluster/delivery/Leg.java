@@ -1,5 +1,6 @@
 package dev.millrace.cluster.delivery;
 
+import org.jspecify.annotations.Nullable;
 import dev.millrace.cluster.results.ReadReply;
 import dev.millrace.cluster.results.StoredWindow;
 import dev.millrace.cluster.view.QueryInfo;
@@ -36,6 +37,9 @@ final class Leg {
 
     private final long feedVersion;
     private State state = State.PAUSED;
+
+    /** Only while it reads. */
+    private @Nullable Meanwhile meanwhile;
     /** The earliest of the strands' cursors. */
     private long readThrough;
 
@@ -65,6 +69,14 @@ final class Leg {
         return isLive() ? Math.max(readThrough, feed.position()) : readThrough;
     }
 
+    void onLiveWindow(Strand strand, StoredWindow window) {
+        if (isLive()) {
+            strand.takeIfNew(window);
+        } else if (meanwhile != null) {
+            meanwhile.add(strand, window);
+        }
+    }
+
     /** Leaves the live flow. Nothing more comes until {@link #advance}. */
     void detach() {
         if (isLive()) {
@@ -79,13 +91,13 @@ final class Leg {
         if (state != State.PAUSED && state != State.JOINING) {
             return;
         }
-        if (subscription.isBacklogged() || strands.iterator().next().isFarAhead()) {
-            pause();
-            return;
-        }
         // The earliest strand may have left since the last page.
         readThrough = earliestCursor();
-        if (readThrough < feed.position()) {
+        boolean isBehind = readThrough < feed.position();
+        // A live leg is not held to the allowance, so one that is level need not fall behind again for that.
+        if ((isBehind ? subscription.isBacklogged() : subscription.isSlow()) || strands.iterator().next().isFarAhead()) {
+            pause();
+        } else if (isBehind) {
             read();
         } else {
             state = feed.awaitVersion(this, feedVersion) ? State.LIVE : State.JOINING;
@@ -124,12 +136,15 @@ final class Leg {
         List<Strand> leading = earliestOfEachQuery();
         List<QueryInfo> queries = leading.stream().map(Strand::life).toList();
         List<Bookmark> bookmarks = leading.stream().map(Strand::bookmark).toList();
+        int pageBytes = subscription.pageBytes(queries.size());
+        meanwhile = feed.brings(feedVersion) ? new Meanwhile(feed, pageBytes) : null;
         reader.read(
                 feed.shard(),
                 queries,
                 bookmarks,
-                subscription.pageBytes(queries.size()),
+                pageBytes,
                 subscription.isForUser(),
+                () -> !isClosed(),
                 page -> onPage(queries, page),
                 this::fail);
     }
@@ -171,6 +186,11 @@ final class Leg {
         for (QueryStop stop : page.stops()) {
             byQuery.of(stop.queryId()).forEach(strand -> strand.onStop(stop));
         }
+        if (meanwhile != null && meanwhile.continuesFrom(earliestCursor())) {
+            meanwhile.handOver();
+            strands.forEach(strand -> strand.skipThrough(feed.position()));
+        }
+        meanwhile = null;
         readThrough = earliestCursor();
         pause();
         strands.iterator().next().onMoved();

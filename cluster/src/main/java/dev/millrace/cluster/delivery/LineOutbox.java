@@ -147,11 +147,13 @@ final class LineOutbox {
         return lineBytes + pieceBytes + unaskedBytes;
     }
 
+    /** A node that is itself too busy to write would only be busier if it had to read the same windows from a store. So that counts only if memory is at stake. */
     boolean isLate() {
-        return waitingSinceMs() <= clock.steadyMs() - LATE_MS;
+        return (isUnread() && (subscriber.holdsLinesUp() || allowance.isOverItsPart()))
+                || (!behind.isEmpty() && behind.element().atMs <= clock.steadyMs() - LATE_MS);
     }
 
-    /** Whether it is late because of the subscriber, and not because rows are still being fetched. */
+    /** Whether lines that were handed over long ago have yet to leave. */
     boolean isUnread() {
         return unreadSinceMs() <= clock.steadyMs() - LATE_MS;
     }

@@ -208,7 +208,12 @@ final class OpenSubscription implements Subscription {
 
     /** Whether to wait for the subscriber before fetching more. */
     boolean isBacklogged() {
-        return closed || outbox.isLate() || outbox.bytes() >= allowance.bytes();
+        return isSlow() || outbox.bytes() >= allowance.bytes();
+    }
+
+    /** Whether it is to have no live windows either. */
+    boolean isSlow() {
+        return closed || outbox.isLate();
     }
 
     /** Every leg may have a page on its way, so they share the subscription's memory. */

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.delivery;
 
+import java.util.function.BooleanSupplier;
 import dev.millrace.cluster.view.ShardId;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -14,7 +15,7 @@ import java.util.PriorityQueue;
 final class ReadTurns {
     private static final int UNDER_WAY = 8;
 
-    private record Turn(long place, long ticket, Runnable read) {}
+    private record Turn(long place, long ticket, BooleanSupplier isWanted, Runnable read) {}
 
     private static final class Line {
         final PriorityQueue<Turn> waiting = new PriorityQueue<>(
@@ -25,20 +26,23 @@ final class ReadTurns {
     private final Map<ShardId, Line> lines = new HashMap<>();
     private long tickets;
 
-    /** The read must call {@link #finish}, on a later turn of the loop. */
-    void await(ShardId shard, long place, Runnable read) {
+    /** The read must call {@link #finish}, on a later turn of the loop. It is left out if nobody wants it by then. */
+    void await(ShardId shard, long place, BooleanSupplier isWanted, Runnable read) {
         Line line = lines.computeIfAbsent(shard, any -> new Line());
         if (line.underWay < UNDER_WAY) {
             line.underWay++;
             read.run();
         } else {
-            line.waiting.add(new Turn(place, tickets++, read));
+            line.waiting.add(new Turn(place, tickets++, isWanted, read));
         }
     }
 
     void finish(ShardId shard) {
         Line line = Objects.requireNonNull(lines.get(shard));
         Turn next = line.waiting.poll();
+        while (next != null && !next.isWanted().getAsBoolean()) {
+            next = line.waiting.poll();
+        }
         if (next != null) {
             next.read().run();
         } else if (--line.underWay == 0) {

@@ -85,6 +85,7 @@ final class RetentionCheck {
                 doubts.stream().map(Doubt::cursor).toList(),
                 1,
                 true,
+                () -> true,
                 page -> onPage(doubts, page),
                 otherwise);
     }

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.delivery;
 
+import java.util.function.BooleanSupplier;
 import dev.millrace.cluster.results.ReadReply;
 import dev.millrace.cluster.results.ReadResults;
 import dev.millrace.cluster.results.ReadRows;
@@ -23,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 /** Reads stored results for a subscriber: it keeps trying for a while, and names what went wrong. */
 final class StoredReader {
 
-    /** A read that has waited long for its turn still gets this long. */
-    private static final long LEAST_PATIENCE_MS = 500;
-
     private final Environment environment;
     private final ClusterView view;
     private final Feeds feeds;
@@ -47,7 +45,7 @@ final class StoredReader {
     }
 
     /**
-     * Exactly one of the callbacks runs. A page is given only if nothing after the cursors was deleted.
+     * Exactly one of the callbacks runs, unless the page ceases to be wanted. A page is given only if nothing after the cursors was deleted.
      *
      * @param queries in rising order of id
      */
@@ -57,6 +55,7 @@ final class StoredReader {
             List<Bookmark> bookmarks,
             int maxBytes,
             boolean isForUser,
+            BooleanSupplier isWanted,
             Consumer<ReadReply.Page> onPage,
             Consumer<MillraceException> onError) {
         long[] afters = bookmarks.stream().mapToLong(Bookmark::place).toArray();
@@ -80,7 +79,7 @@ final class StoredReader {
                 onError.accept(purged);
             }
         };
-        ask(shard, request.start(), request, reply -> checked.accept((ReadReply.Page) reply), onError);
+        ask(shard, request.start(), request, isWanted, reply -> checked.accept((ReadReply.Page) reply), onError);
     }
 
     /** Rows that have been deleted since their stub was sent count as out of reach. The subscriber learns more when it resumes. */
@@ -89,6 +88,7 @@ final class StoredReader {
                 request.shard(),
                 request.place(),
                 request,
+                () -> true,
                 reply -> onPiece.accept(((ReadReply.Piece) reply).bytes()),
                 onError);
     }
@@ -127,30 +127,18 @@ final class StoredReader {
     }
 
     private void ask(
-            ShardId shard, long place, Record request, Consumer<ReadReply> then, Consumer<MillraceException> onError) {
-        long deadlineMs = environment.clock().steadyMs() + Delivery.CUT_OFF_MS;
-        turns.await(
-                shard,
-                place,
-                () -> askNow(
-                        shard,
-                        request,
-                        Math.max(
-                                LEAST_PATIENCE_MS,
-                                deadlineMs - environment.clock().steadyMs()),
-                        then,
-                        onError));
+            ShardId shard, long place, Record request, BooleanSupplier isWanted, Consumer<ReadReply> then, Consumer<MillraceException> onError) {
+        turns.await(shard, place, isWanted, () -> askNow(shard, request, then, onError));
     }
 
     private void askNow(
             ShardId shard,
             Record request,
-            long patienceMs,
             Consumer<ReadReply> then,
             Consumer<MillraceException> onError) {
         ReplicaRead.Context context =
                 new ReplicaRead.Context(environment, messenger, view, () -> feeds.rankedReplicas(shard));
-        ReplicaRead.start(context, request, patienceMs, request instanceof ReadRows ? haste : null, reply -> {
+        ReplicaRead.start(context, request, Delivery.CUT_OFF_MS, request instanceof ReadRows ? haste : null, reply -> {
             turns.finish(shard);
             if (reply instanceof ReadReply.Missing missing
                     && !view.replicas(shard.partition()).isEmpty()) {

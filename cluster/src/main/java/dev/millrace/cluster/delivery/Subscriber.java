@@ -7,6 +7,11 @@ public interface Subscriber {
     /** Takes the lines in order. Once they have left this node, it calls {@code sent} from any thread. */
     void deliver(List<ResultLine> lines, Runnable sent);
 
+    /** Whether lines that have not left are waiting for it. If not, they wait only for this node's own threads. */
+    default boolean holdsLinesUp() {
+        return true;
+    }
+
     /** The limits on subscriptions are for users. The node's own are bounded by the limits on what they serve. */
     default boolean isUser() {
         return true;

@@ -60,6 +60,7 @@ final class LineStream {
     private boolean isInAccount;
     private boolean writing;
     private boolean ended;
+    private volatile boolean awaitsClient;
     private long chunksLeft = Long.MAX_VALUE;
 
     LineStream(Outlet outlet, Runnable onEnd) throws IOException {
@@ -74,6 +75,11 @@ final class LineStream {
     /** Netty's encoder makes three buffers of a chunk, which costs more than a short line does. */
     void frameChunksFor(ChannelHandlerContext encoder) {
         pastEncoder = encoder;
+    }
+
+    /** Whether the socket has been full since nothing was last waiting. Safe from any thread. */
+    boolean awaitsClient() {
+        return awaitsClient;
     }
 
     /** The connection's thread, on which everything else here must be called. */
@@ -144,6 +150,8 @@ final class LineStream {
             };
             if (outlet.flush(write(sink.chunk), bytes, afterWaiting)) {
                 onWritten(finished);
+            } else {
+                awaitsClient = true;
             }
         } catch (IOException | RuntimeException | OutOfMemoryError failure) {
             fail(failure);
@@ -182,6 +190,8 @@ final class LineStream {
         writing = !waiting.isEmpty();
         if (writing) {
             turns.await(turn);
+        } else if (awaitsClient) {
+            awaitsClient = false;
         }
         try {
             finished.forEach(Runnable::run);

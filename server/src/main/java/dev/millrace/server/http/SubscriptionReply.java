@@ -19,7 +19,7 @@ final class SubscriptionReply implements Reply.Streamed, Subscriber {
     private final boolean framed;
     private @Nullable ResultText text;
     private @Nullable Subscription subscription;
-    private @Nullable LineStream stream;
+    private volatile @Nullable LineStream stream;
 
     /** Of the lines that wait here. What is raised is in no other account, and the rest only while the subscription lasts. */
     private long raisedBytes;
@@ -63,6 +63,11 @@ final class SubscriptionReply implements Reply.Streamed, Subscriber {
     @Override
     public void cancel() {
         Objects.requireNonNull(subscription).cancel();
+    }
+
+    @Override
+    public boolean holdsLinesUp() {
+        return Objects.requireNonNull(stream).awaitsClient();
     }
 
     @Override

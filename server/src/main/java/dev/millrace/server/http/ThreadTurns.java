@@ -11,9 +11,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Shares one thread among its connections, by start-time fair queuing. One that has lately had little of the thread goes first,
  * so a live subscriber does not wait for thousands that read history. The thread polls its sockets between turns.
+ *
+ * <p>A turn of writing lasts as long as it has had to wait. So on a thread that is always busy, results get half of it, however many requests come.
  */
 final class ThreadTurns {
-    private static final long TURN_NANOS = 500_000;
+    private static final long SHORTEST_TURN_NANOS = 500_000;
+    private static final long LONGEST_TURN_NANOS = 50_000_000;
     private static final FastThreadLocal<ThreadTurns> WRITING = new FastThreadLocal<>();
     private static final FastThreadLocal<ThreadTurns> READING = new FastThreadLocal<>();
 
@@ -32,6 +35,7 @@ final class ThreadTurns {
     }
 
     private final EventLoop thread;
+    private final long longestTurnNanos;
     private final PriorityQueue<Taker> waiting = new PriorityQueue<>((one, other) -> one.dueAtNanos != other.dueAtNanos
             ? Long.compare(one.dueAtNanos, other.dueAtNanos)
             : Long.compare(one.ticket, other.ticket));
@@ -43,24 +47,26 @@ final class ThreadTurns {
     private long latestDueNanos;
     private long tickets;
     private boolean running;
+    private long askedAtNanos;
 
-    private ThreadTurns(EventLoop thread) {
+    private ThreadTurns(EventLoop thread, long longestTurnNanos) {
+        this.longestTurnNanos = longestTurnNanos;
         this.thread = thread;
     }
 
     /** For streamed replies. Call it on that thread. */
     static ThreadTurns forWriting(EventLoop thread) {
-        return of(WRITING, thread);
+        return of(WRITING, thread, LONGEST_TURN_NANOS);
     }
 
     /** For bytes that were put aside: a stranger's, or requests that had to wait for earlier ones. Call it on that thread. */
     static ThreadTurns forReading(EventLoop thread) {
-        return of(READING, thread);
+        return of(READING, thread, SHORTEST_TURN_NANOS);
     }
 
-    private static ThreadTurns of(FastThreadLocal<ThreadTurns> ofThread, EventLoop thread) {
+    private static ThreadTurns of(FastThreadLocal<ThreadTurns> ofThread, EventLoop thread, long longestTurnNanos) {
         if (!ofThread.isSet()) {
-            ofThread.set(new ThreadTurns(thread));
+            ofThread.set(new ThreadTurns(thread, longestTurnNanos));
         }
         return ofThread.get();
     }
@@ -70,8 +76,13 @@ final class ThreadTurns {
         arrived.add(taker);
         if (!running) {
             running = true;
-            Sockets.afterPolling(thread, this::takeTurn);
+            askForTurn();
         }
+    }
+
+    private void askForTurn() {
+        askedAtNanos = System.nanoTime();
+        Sockets.afterPolling(thread, this::takeTurn);
     }
 
     /** A step that fails must not take the others' turns with it. */
@@ -81,7 +92,7 @@ final class ThreadTurns {
         } finally {
             running = !waiting.isEmpty() || !arrived.isEmpty();
             if (running) {
-                Sockets.afterPolling(thread, this::takeTurn);
+                askForTurn();
             } else {
                 nowNanos = latestDueNanos;
             }
@@ -91,13 +102,14 @@ final class ThreadTurns {
     private void runSteps() {
         long beganNanos = System.nanoTime();
         long lastNanos = beganNanos;
-        for (Taker next = next(); next != null; next = lastNanos - beganNanos < TURN_NANOS ? next() : null) {
+        long turnNanos = Math.max(SHORTEST_TURN_NANOS, Math.min(longestTurnNanos, beganNanos - askedAtNanos));
+        for (Taker next = next(); next != null; next = lastNanos - beganNanos < turnNanos ? next() : null) {
             nowNanos = next.dueAtNanos;
             next.step.run();
             long tookNanos = System.nanoTime() - lastNanos;
             lastNanos += tookNanos;
             // A pause of the whole process is not the taker's doing.
-            next.dueAtNanos += Math.min(tookNanos, TURN_NANOS);
+            next.dueAtNanos += Math.min(tookNanos, SHORTEST_TURN_NANOS);
             latestDueNanos = Math.max(latestDueNanos, next.dueAtNanos);
         }
     }

@@ -24,6 +24,11 @@ public final class WholeWindows implements Subscriber {
     }
 
     @Override
+    public boolean holdsLinesUp() {
+        return subscriber.holdsLinesUp();
+    }
+
+    @Override
     public void deliver(List<ResultLine> lines, Runnable sent) {
         List<ResultLine> whole = new ArrayList<>();
         for (ResultLine line : lines) {

@@ -1,5 +1,6 @@
 package dev.millrace.simulator.delivery;
 
+import dev.millrace.cluster.delivery.Subscriber;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.delivery.Cursor;
@@ -23,6 +24,9 @@ final class Reader {
     MillraceException error;
     long longestStallMs;
     long longestDelayMs;
+
+    /** While it is blocked, that is its node's doing. */
+    boolean isBlameless;
 
     private final Rig rig;
     private final Map<String, Long> firstCursors = new LinkedHashMap<>();
@@ -50,11 +54,19 @@ final class Reader {
         List<Cursor> cursors = firstCursors.keySet().stream()
                 .map(name -> new Cursor(name, cursorOf(name)))
                 .toList();
-        connection = rig.node(nodeId).subscribe(cursors, (batch, sent) -> {
+        connection = rig.node(nodeId).subscribe(cursors, new Subscriber() {
+        @Override
+        public boolean holdsLinesUp() {
+            return !isBlameless;
+        }
+
+        @Override
+        public void deliver(List<ResultLine> batch, Runnable sent) {
             if (current == attempt) {
-                batch.forEach(this::take);
+                batch.forEach(Reader.this::take);
                 unsent.add(sent);
                 setBlocked(blocked);
+ }
             }
         });
         var unused = connection.whenComplete((subscription, failure) -> {
