@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * back on the loop. Whoever submits keeps {@link #size} within a limit of its own.
  */
 public final class WorkQueue {
+    /** Handing a task to another thread and back costs about a fifth of this. */
+    private static final long BRIEF_NANOS = 250_000;
+
     private final Executor executor;
     private final Executor sequels;
     private final Loop loop;
@@ -25,6 +28,7 @@ public final class WorkQueue {
 
     private int unfinished;
     private volatile long runnableAtNanos;
+    private volatile boolean wasBrief;
 
     WorkQueue(Executor executor, Loop loop, Timings timings, Timings.Queue kind) {
         this.timings = timings;
@@ -40,14 +44,40 @@ public final class WorkQueue {
 
     private <T extends @Nullable Object> void submit(Class<?> code, Supplier<T> task, Consumer<T> then) {
         unfinished++;
-        post(code, () -> {
+        post(code, () -> giveBack(code, task.get(), then));
+    }
+
+    /**
+     * The same, for a task that is expected to be brief. If the last such was, and no other task is under way, it runs at once on the loop. Its
+     * result still comes on a later turn.
+     */
+    public <T extends @Nullable Object> void submitBrief(Supplier<T> task, Consumer<T> then) {
+        Supplier<T> timed = () -> {
+            long beganNanos = timings.nowNanos();
             T result = task.get();
-            long doneAtNanos = timings.nowNanos();
-            loop.execute(() -> {
-                timings.leave(Timings.Queue.LOOP, doneAtNanos);
-                unfinished--;
-                timings.charge(code, () -> then.accept(result));
-            });
+            wasBrief = timings.nowNanos() - beganNanos <= BRIEF_NANOS;
+            return result;
+        };
+        if (wasBrief && isEmpty()) {
+            unfinished++;
+            timings.charge(task.getClass(), () -> giveBack(task.getClass(), timed.get(), then));
+        } else {
+            submit(task.getClass(), timed, then);
+        }
+    }
+
+    private boolean isEmpty() {
+        synchronized (tasks) {
+            return tasks.isEmpty();
+        }
+    }
+
+    private <T extends @Nullable Object> void giveBack(Class<?> code, T result, Consumer<T> then) {
+        long doneAtNanos = timings.nowNanos();
+        loop.execute(() -> {
+            timings.leave(Timings.Queue.LOOP, doneAtNanos);
+            unfinished--;
+            timings.charge(code, () -> then.accept(result));
         });
     }
 

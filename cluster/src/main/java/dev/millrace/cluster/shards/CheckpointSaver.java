@@ -120,7 +120,17 @@ final class CheckpointSaver {
         }
         saving = checkpoint;
         unsaved = null;
-        results.save(() -> writeBelowFloor(checkpoint));
+        Runnable write = () -> {
+            if (!closed) {
+                results.save(() -> writeBelowFloor(checkpoint));
+            }
+        };
+        long waitMs = CheckpointSchedule.writeAt(shard, checkpoint.time()) - ticks.view().time();
+        if (waitMs > 0 && waitMs <= ShardRun.LULL_MS && awaitingCheckpoint.isEmpty()) {
+            loop.schedule(waitMs, write);
+        } else {
+            write.run();
+        }
     }
 
     private void writeBelowFloor(Checkpoint checkpoint) {

@@ -1,5 +1,7 @@
 package dev.millrace.cluster.shards;
 
+import dev.millrace.engine.Lane;
+import dev.millrace.cluster.view.ShardId;
 /** When a shard takes a checkpoint. All its replicas choose the same times, unless one is asked for a fresh one. */
 final class CheckpointSchedule {
     private static final long GAP_MS = 10_000;
@@ -21,7 +23,17 @@ final class CheckpointSchedule {
 
     CheckpointSchedule(int partition, long startTime) {
         lastTime = startTime;
-        phaseMs = PHASE_MS + partition * STAGGER_MS;
+        phaseMs = phaseOf(partition);
+    }
+
+    /** A shard of whole seconds can take one only as its windows go out. If that is in its usual turn, it is written when they have. */
+    static long writeAt(ShardId shard, long time) {
+        boolean isInTurn = Math.floorMod(time - phaseOf(shard.partition()), GAP_MS) < STAGGER_MS;
+        return isInTurn && shard.lane() == Lane.WHOLE_SECONDS && !shard.isForked() ? time + ShardRun.LULL_MS : time;
+    }
+
+    private static long phaseOf(int partition) {
+        return PHASE_MS + partition * STAGGER_MS;
     }
 
     void hasten() {

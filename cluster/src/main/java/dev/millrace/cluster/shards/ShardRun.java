@@ -395,7 +395,8 @@ final class ShardRun {
     }
 
     private boolean isOurTurnFor(long epochEnd) {
-        long delayMs = turnDelayMs();
+        Member self = ticks.self();
+        long delayMs = self == null ? 0 : ticks.view().topology().closingDelayMs(self.address(), shard);
         return delayMs == 0 || ticks.view().time() >= epochEnd + delayMs;
     }
 

@@ -51,6 +51,9 @@ final class Windows {
     private static final int MOST_QUEUED_ADVANCES = 4;
     private static final int PARTS_OF_A_FAILED_FOLD = 8;
 
+    /** A few dozen rows. */
+    private static final long BRIEF_MERGE_BYTES = 2 << 10;
+
     /** Any heap has this to spare for a moment. */
     private static final long LEAST_SCRATCH_BYTES = 16 << 20;
 
@@ -124,6 +127,7 @@ final class Windows {
     private final Runnable onRoom;
     private List<Runnable> steps = new ArrayList<>();
     private boolean changedSinceAdvance = true;
+    private boolean hasOnlyMerged;
     private long reportedThrough;
     private long preparedFor;
     private boolean wasBusy;
@@ -276,11 +280,12 @@ final class Windows {
         inboxes.take(partial.length());
         mergingBytes.addAndGet(partial.length());
         growingBytes.addAndGet(STATE_PER_PARTIAL_BYTE * partial.length());
-        step(() -> {
+        changedSinceAdvance = true;
+        steps.add(attempted(() -> {
             limit(limits, epochEnd);
             shard.merge(epochEnd, partial);
             counter.accept(Work.MERGED_BYTE, partial.length());
-        });
+        }));
         steps.add(() -> {
             inboxes.giveBack(partial.length());
             chargeState();
@@ -357,10 +362,13 @@ final class Windows {
         }
         StepLimits.Limits applied = limiter.limitsAfter(from, retainedBytes);
         boolean closesEpoch = id.lane().epochStart(to) > from;
+        boolean isBrief = isBriefAdvance(to);
         changedSinceAdvance = false;
+        hasOnlyMerged = true;
         wasBusy = true;
         growingBytes.addAndGet(growthBytes);
         submit(
+                isBrief,
                 () -> {
                     limit(applied, to);
                     long closingBytes = shard.retainedBytes();
@@ -394,6 +402,16 @@ final class Windows {
         if (checkpointTickIndex != null) {
             checkpoint(to, checkpointTickIndex);
         }
+    }
+
+    /** Whether it has only a few rows of alerts to pass on, with nothing falling due. */
+    private boolean isBriefAdvance(long to) {
+        return !id.isForked()
+                && !id.lane().hasWindows()
+                && hasOnlyMerged
+                && mergingBytes() <= BRIEF_MERGE_BYTES
+                && queue.size() == 0
+                && to < latest.nextWindowEnd();
     }
 
     /** Only straight after an advance to this time, or a restore. */
@@ -476,27 +494,31 @@ final class Windows {
     }
 
     private <T> void submit(Supplier<T> task, Consumer<T> then) {
-        submit(task, () -> {}, then);
+        submit(false, task, () -> {}, then);
     }
 
     /** {@code release} follows the task on the queue, even one that fails. {@code then} does not. */
-    private <T> void submit(Supplier<T> task, Runnable release, Consumer<T> then) {
+    private <T> void submit(boolean isBrief, Supplier<T> task, Runnable release, Consumer<T> then) {
         List<Runnable> first = takeSteps();
-        queue.<@Nullable T>submit(
-                () -> {
+        Supplier<@Nullable T> work = () -> {
                     first.forEach(Runnable::run);
                     T result = attempt(task);
                     chargeState();
                     release.run();
                     return result;
-                },
-                result -> {
+                };
+        Consumer<@Nullable T> onDone = result -> {
                     stalledCalls = 0;
                     if (result != null) {
                         then.accept(result);
                         onRoom.run();
                     }
-                });
+                };
+        if (isBrief) {
+            queue.<@Nullable T>submitBrief(work, onDone);
+        } else {
+            queue.<@Nullable T>submit(work, onDone);
+        }
     }
 
     private Runnable attempted(Runnable work) {
@@ -585,6 +607,7 @@ final class Windows {
 
     private void step(Runnable step) {
         steps.add(attempted(step));
+        hasOnlyMerged = false;
         changedSinceAdvance = true;
     }
 

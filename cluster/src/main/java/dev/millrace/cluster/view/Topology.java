@@ -20,6 +20,8 @@ public final class Topology {
     /** How much later each turn closes an epoch. It is about as long as the first takes to close and deliver it. */
     public static final long TURN_MS = 80;
 
+    private static final long SPARES_SPREAD_MS = 60;
+
     /** A fork is cut to a size that takes longer, and its standbys must leave the cores and links to the primaries. */
     private static final long FORKS_TURN_MS = 250;
 
@@ -99,6 +101,17 @@ public final class Topology {
     /** How long after an epoch's end this replica's turn comes. */
     public long turnDelayMs(String address, ShardId shard) {
         return turnOf(address, shard) * (shard.isForked() ? FORKS_TURN_MS : TURN_MS);
+    }
+
+    /**
+     * When the replica closes the epoch. A node's spares are spread around their turn, since together they would take every core, and records
+     * and alerts would wait for them.
+     */
+    public long closingDelayMs(String address, ShardId shard) {
+        long delayMs = turnDelayMs(address, shard);
+        return delayMs == 0 || shard.isForked()
+                ? delayMs
+                : delayMs + Math.round((turns.get().placeInTurn(address, shard.partition()) - 0.5) * SPARES_SPREAD_MS);
     }
 
     /** There is at most one tick in each such period. With no submission waiting, ticks are {@link #IDLE_TICK_MS} apart. */

@@ -36,6 +36,20 @@ record Turns(Map<Integer, List<String>> byPartition) {
         return Math.max(0, byPartition.getOrDefault(partition, List.of()).indexOf(address));
     }
 
+    /** Between 0 and 1: where the partition comes among those in which the node has the same turn. One that is alone comes in the middle. */
+    double placeInTurn(String address, int foundingPartition) {
+        int turn = of(address, foundingPartition);
+        int before = 0;
+        int all = 0;
+        for (int partition = 0; partition < ClusterView.PARTITIONS; partition++) {
+            if (of(address, partition) == turn) {
+                all++;
+                before += partition < foundingPartition ? 1 : 0;
+            }
+        }
+        return (before + 0.5) / all;
+    }
+
     /** Adds the weight to the one that it puts first. */
     private static List<String> order(ClusterView view, int partition, Map<String, Integer> weights, int weight) {
         List<Member> replicas = view.replicaMembers(partition);
