@@ -13,6 +13,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [bounded-folds](bounded-folds.md): Folds that give up
 - [bounded-window-steps](bounded-window-steps.md): Bounding a shard's steps
 - [broad-load](broad-load.md): No forks for a load that many share
+- [catching-up](catching-up.md): Subscribers that catch up
 - [cheap-requests](cheap-requests.md): What a request costs
 - [checking-counted-or-told](checking-counted-or-told.md): Checking that each row counts or is told
 - [checks-after-the-fixes](checks-after-the-fixes.md): A review of the checks after the fixes
@@ -90,6 +91,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [promise-check-0.4.0](promise-check-0.4.0.md): A promise check of 0.4.0
 - [promise-checker](promise-checker.md): A second, black-box checker
 - [promises-again](promises-again.md): Checking every promise again
+- [prompt-in-overload](prompt-in-overload.md): Keeping accepted records prompt in an overload
 - [queries-over-queries](queries-over-queries.md): Queries over queries
 - [quiet-alarms](quiet-alarms.md): Alarms that keep no key are not woken
 - [raft-on-the-loop](raft-on-the-loop.md): MicroRaft on the node's loop

@@ -46,6 +46,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One node: makes its {@link Parts}, starts them, and brings clients' calls onto the loop. Make it on the loop. */
@@ -72,6 +73,11 @@ public final class Node implements Backend {
     /** For what the node cannot judge itself. Call it on the loop. */
     public void beReadyOnlyWhen(BooleanSupplier condition) {
         self.requireForReadiness(condition);
+    }
+
+    /** Tells it how many connections have sent records and have no reply yet. Call it on the loop. */
+    public void countCallersWith(IntSupplier count) {
+        parts.admission.countCallersWith(count);
     }
 
     /** Completes when this node can be stopped with no election to follow, and no needless mark. Safe from any thread. */

@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -84,8 +85,7 @@ public final class RunningNode implements AutoCloseable {
                 new PeerNetwork(config.address(), loop, bulkLoop, memory, tls),
                 disk,
                 memory,
-                // Spare threads keep a short fold from queueing behind the shards that close at a whole second.
-                Pools.newComputePool("cpu", 2 * cores - 1, onFailure),
+                newCpuPool(cores, onFailure),
                 cores,
                 new FairScheduler(
                         Pools.newLowPriorityPool("background", onFailure),
@@ -98,6 +98,7 @@ public final class RunningNode implements AutoCloseable {
             Node made = new Node(environment, config.toOptions(means.shardBudget()), new HttpReceivers());
             made.beReadyOnlyWhen(warm::isDone);
             made.ticks().addListener(records);
+            made.countCallersWith(http::callers);
             http.serve(identity == null ? new OpenGate(made) : made.newTokenGate(identity.firstToken()));
             Stream.of(httpLoops, producerLoop)
                     .distinct()
@@ -147,6 +148,14 @@ public final class RunningNode implements AutoCloseable {
         do {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
         } while (!diskPool.isIdle() && System.nanoTime() - deadlineNanos < 0);
+    }
+
+    /**
+     * Spare threads keep a short fold from queueing behind the shards that close at a whole second. On one core the thread gives way to nobody,
+     * or sockets and compilers could leave it too little to close windows on time.
+     */
+    private static Executor newCpuPool(int cores, Consumer<Throwable> onFailure) {
+        return cores == 1 ? Pools.newPool("cpu", 1, onFailure) : Pools.newComputePool("cpu", 2 * cores - 1, onFailure);
     }
 
     private EventLoopGroup own(EventLoopGroup group) {

@@ -18,7 +18,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Thousands of producers with small requests, or of subscribers, at a node that has one core. It needs Linux's {@code taskset}. */
@@ -28,10 +30,14 @@ class CrowdTest {
     private static final long LOAD_MS = 6000;
     private static final byte[] RECORDS = post("/v1/streams/s/records", "k\n" + "12345\n".repeat(200));
 
+    /** How long an accepted request took, and how many others were answered meanwhile. */
+    private record Wait(long ms, long replies) {}
+
     private static final class Producer {
         final SocketChannel socket;
         long dueAtMs;
         long sentAtMs;
+        long repliesBefore;
 
         Producer(SocketChannel socket) {
             this.socket = socket;
@@ -48,21 +54,45 @@ class CrowdTest {
         address = FreePorts.address();
     }
 
-    @KnownBug("D1")
+    /** In a node that read and answered them in turn, each would wait for nearly all the others. */
     @Test
+    void whatIsAcceptedDoesNotWaitForTheCrowd() throws Exception {
+        assertThat(percentile(50, sendAsACrowd(), Wait::replies)).isLessThan(CONNECTIONS / 4);
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "millrace.timed", matches = "true", disabledReason = "it needs two quiet cores")
     void whatIsAcceptedIsAcknowledgedWithinTheBound() throws Exception {
+        List<Wait> waits = sendAsACrowd();
+        System.out.printf(
+                "%d accepted, in %d ms and behind %d replies at the median, and in %d ms at p99%n",
+                waits.size(),
+                percentile(50, waits, Wait::ms),
+                percentile(50, waits, Wait::replies),
+                percentile(99, waits, Wait::ms));
+        assertThat(percentile(99, waits, Wait::ms)).isLessThan(300);
+    }
+
+    private static long percentile(int percent, List<Wait> waits, ToLongFunction<Wait> measure) {
+        return waits.stream()
+                .mapToLong(measure)
+                .sorted()
+                .skip((long) waits.size() * percent / 100)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private List<Wait> sendAsACrowd() throws Exception {
         Process node = startNode();
         try (Selector selector = Selector.open()) {
             while (!isCreated()) {
                 Thread.sleep(100);
             }
-            List<Long> tookMs = load(selector);
-            assertThat(tookMs.stream()
-                            .sorted()
-                            .skip(tookMs.size() * 99L / 100)
-                            .findFirst()
-                            .orElseThrow())
-                    .isLessThan(300);
+            List<Wait> waits = load(selector);
+            for (SelectionKey key : selector.keys()) {
+                key.channel().close();
+            }
+            return waits;
         } finally {
             node.destroyForcibly().waitFor();
         }
@@ -109,32 +139,35 @@ class CrowdTest {
     }
 
     /** Each sends again 100 ms after its answer. The first half of the run warms the node up. */
-    private List<Long> load(Selector selector) throws IOException {
+    private List<Wait> load(Selector selector) throws IOException {
         Queue<Producer> idle = new ArrayDeque<>();
         for (int count = 0; count < CONNECTIONS; count++) {
             Producer producer = new Producer(SocketChannel.open(address.httpSocket()));
             producer.socket.configureBlocking(false).register(selector, SelectionKey.OP_READ, producer);
             idle.add(producer);
         }
-        List<Long> tookMs = new ArrayList<>();
+        List<Wait> waits = new ArrayList<>();
+        long replies = 0;
         for (long endMs = nowMs() + LOAD_MS;
-                nowMs() < endMs;
+                nowMs() < endMs || waits.size() < CONNECTIONS;
                 selector.selectedKeys().clear()) {
             while (!idle.isEmpty() && idle.element().dueAtMs <= nowMs()) {
                 idle.element().sentAtMs = nowMs();
+                idle.element().repliesBefore = replies;
                 idle.remove().socket.write(ByteBuffer.wrap(RECORDS));
             }
             selector.select(1);
             for (SelectionKey key : selector.selectedKeys()) {
                 Producer producer = (Producer) key.attachment();
                 if (isAccepted(producer.socket) && nowMs() > endMs - LOAD_MS / 2) {
-                    tookMs.add(nowMs() - producer.sentAtMs);
+                    waits.add(new Wait(nowMs() - producer.sentAtMs, replies - producer.repliesBefore));
                 }
+                replies++;
                 producer.dueAtMs = nowMs() + 100;
                 idle.add(producer);
             }
         }
-        return tookMs;
+        return waits;
     }
 
     private boolean isCreated() {

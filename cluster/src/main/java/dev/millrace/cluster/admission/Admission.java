@@ -12,6 +12,7 @@ import dev.millrace.records.MillraceException;
 import dev.millrace.records.Priority;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,12 @@ public final class Admission implements Ticks.Listener {
 
     private static final int BATCHES_IN_CREDIT = 5;
 
+    /** A core reads and answers about so many requests in 100 ms. Credit does not see their wait for that, and so cannot bound it. */
+    private static final int CALLERS_PER_CORE = 1024;
+
+    /** So many are let in while a crowd's refusals are still being spread out, since those take their part of the core too. */
+    private static final int CALLERS_PER_CROWDED_CORE = 256;
+
     /**
      * While requests use less of a core than this, they are not what keeps the CPU busy, and less and less of their wait for it is
      * held against them.
@@ -80,6 +87,7 @@ public final class Admission implements Ticks.Listener {
     private boolean serving;
     private boolean checking;
     private long requestsRefused;
+    private IntSupplier callers = () -> 0;
 
     public Admission(Clock clock, Loop loop, ClusterView view, RequestMemory memory, int cores) {
         this.cores = cores;
@@ -123,9 +131,11 @@ public final class Admission implements Ticks.Listener {
         boolean isProtected = priority == Priority.HIGH && bytes <= SMALL_BYTES && protectedBytes < PROTECTED_BYTES;
         if (view.isOverloaded() && !isProtected) {
             refuse.accept(refusal(rank, "queries are far behind the log", BEHIND_RETRY_MS));
+        } else if (!isPatient && priority != Priority.HIGH && isCrowded(rank)) {
+            refuse.accept(refusal(rank, "too many connections are waiting for this node", retryAfterMs()));
         } else if (!memory.tryTake(bytes, priority)) {
             refuse.accept(refusal(rank, "this node has no memory for more records", retryAfterMs()));
-        } else if (isProtected || (isNext(rank, producer) && credit.covers(bytes, view.shardsLateMs()))) {
+        } else if (isProtected || (isNext(rank, producer) && hasRoomFor(bytes, isPatient))) {
             start.accept(new Pass(bytes, isProtected, isPatient));
         } else {
             rank.line.add(new Waiter(producer, bytes, isPatient, start, refuse));
@@ -167,6 +177,26 @@ public final class Admission implements Ticks.Listener {
         return requestsRefused;
     }
 
+    /** Tells it how many connections have sent records and have no reply yet. */
+    public void countCallersWith(IntSupplier count) {
+        callers = count;
+    }
+
+    /** Those that prefer to wait cost nothing while they are in line. */
+    private boolean isCrowded(Rank rank) {
+        int mostPerCore = clock.steadyMs() < rank.spreadUntilMs ? CALLERS_PER_CROWDED_CORE : CALLERS_PER_CORE;
+        int excess = callers.getAsInt() - mostPerCore * cores;
+        return excess > 0
+                && excess
+                        > ranks.stream()
+                                .mapToInt(each -> each.line.patientCount())
+                                .sum();
+    }
+
+    private boolean hasRoomFor(long bytes, boolean isPatient) {
+        return credit.covers(bytes, view.shardsLateMs()) && (isPatient || !credit.areCoresBooked(bytes));
+    }
+
     private Rank rankOf(Priority priority) {
         return ranks.get(
                 switch (priority) {
@@ -201,7 +231,7 @@ public final class Admission implements Ticks.Listener {
     private void serve() {
         for (Rank rank : ranks) {
             for (Waiter next = rank.line.next(); next != null; next = rank.line.next()) {
-                if (!credit.covers(next.bytes, view.shardsLateMs())) {
+                if (!hasRoomFor(next.bytes, next.isPatient)) {
                     return;
                 }
                 rank.line.serve(next);
@@ -238,7 +268,8 @@ public final class Admission implements Ticks.Listener {
     private boolean isOverdue(Waiter waiter, Rank rank, long nowMs) {
         long periodMs = view.topology().tickPeriodMs();
         return (nowMs < rank.overloadedUntilMs && nowMs - waiter.arrivedAtMs >= periodMs + OVERLOAD_PATIENCE_MS)
-                || progressMs - waiter.arrivedAtProgressMs > periodMs + PATIENCE_MS;
+                || progressMs - waiter.arrivedAtProgressMs
+                        > periodMs + (credit.areCoresBooked(waiter.bytes) ? OVERLOAD_PATIENCE_MS : PATIENCE_MS);
     }
 
     private void checkLater() {
@@ -275,10 +306,12 @@ public final class Admission implements Ticks.Listener {
     private MillraceException refusal(Rank rank, String why, long retryAfterMs) {
         requestsRefused++;
         refusedAtMs = clock.steadyMs();
-        return new MillraceException(
-                ErrorCode.OVERLOADED,
-                rank.priority == Priority.LOW ? why + ", and this stream has low priority" : why,
-                rank.retries.nextWaitMs(clock.steadyMs(), retryAfterMs));
+        String message = rank.priority == Priority.LOW ? why + ", and this stream has low priority" : why;
+        long spreadMs = rank.retries.nextWaitMs(refusedAtMs, retryAfterMs) - retryAfterMs;
+        rank.spreadUntilMs = refusedAtMs + spreadMs;
+        return spreadMs > 0
+                ? new CrowdRefusal(message, retryAfterMs, spreadMs)
+                : new MillraceException(ErrorCode.OVERLOADED, message, retryAfterMs);
     }
 
     /** A started request's credit and memory. Call one of its methods, once. */
@@ -292,7 +325,7 @@ public final class Admission implements Ticks.Listener {
             this.isPatient = isPatient;
             ownProtectedBytes = isProtected ? bytes : 0;
             protectedBytes += ownProtectedBytes;
-            loan = credit.lend(bytes);
+            loan = credit.lend(bytes, !isPatient);
         }
 
         /** The request has been acknowledged and folded. The times are as in {@link Credit.Times}. */
@@ -312,7 +345,7 @@ public final class Admission implements Ticks.Listener {
                         clusterIsSlack);
             }
             finishedBytes.add((double) loan.bytes(), nowMs);
-            credit.setWorkRate(cores * finishedBytes.at(nowMs) / spentCpuMs.at(nowMs), (double) paceMs());
+            credit.setWorkRate(cores * finishedBytes.at(nowMs) / spentCpuMs.at(nowMs), (double) paceMs(), foldMs);
             progressMs = progressNowMs();
             finishedAtMs = nowMs;
             abandon();
@@ -332,6 +365,7 @@ public final class Admission implements Ticks.Listener {
         final RetryTimes retries;
         final Line<Waiter> line = new Line<>(waiter -> waiter.producer, waiter -> !waiter.isPatient);
         long overloadedUntilMs = Long.MIN_VALUE;
+        long spreadUntilMs = Long.MIN_VALUE;
 
         Rank(Priority priority, RetryTimes retries) {
             this.retries = retries;

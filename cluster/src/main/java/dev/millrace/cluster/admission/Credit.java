@@ -23,6 +23,9 @@ final class Credit {
     /** The queue that is allowed however slow the ticks are, or the stages would run dry. */
     private static final double LEAST_QUEUE_MS = 40;
 
+    /** The same for hurried requests, whose producers would rather be refused than late. */
+    private static final double HURRIED_QUEUE_MS = 10;
+
     private static final double FIRST_FLOOR_MS = 500;
 
     /** At an overload's onset a request can seem to be alone, and yet meet a queue. */
@@ -55,7 +58,22 @@ final class Credit {
     private static final double HALVING_MS = 200;
 
     /** @param loadBytes what it met on its way, itself included */
-    record Loan(long bytes, long loadBytes) {}
+    record Loan(long bytes, long loadBytes, boolean isHurried) {}
+
+    private static final class Loans {
+        long bytes;
+        int count;
+
+        /** No loan counts as larger than the request that asks, so small requests pass large ones. */
+        long aheadOf(long askedBytes) {
+            return Math.min(bytes, count * askedBytes);
+        }
+
+        void add(Loan loan, int sign) {
+            bytes += sign * loan.bytes();
+            count += sign;
+        }
+    }
 
     /**
      * How one request went.
@@ -70,8 +88,9 @@ final class Credit {
     private final long mostBytes;
     private double limitBytes;
     private double workableBytes = Double.POSITIVE_INFINITY;
-    private long lentBytes;
-    private int loans;
+    private double promptBytes = Double.POSITIVE_INFINITY;
+    private final Loans lent = new Loans();
+    private final Loans hurried = new Loans();
 
     /** How long a copy takes that meets no queue. Only such a one can raise it, so a lasting queue does not. */
     private double floorMs = FIRST_FLOOR_MS;
@@ -86,28 +105,36 @@ final class Credit {
     boolean covers(long bytes, long shardsLateMs) {
         double usableBytes = Math.min(limitBytes, workableBytes)
                 * (shardsLateMs == 0 ? 1 : StrictMath.pow(0.5, shardsLateMs / HALVING_MS));
-        return loans == 0 || aheadOf(bytes) < usableBytes;
+        return lent.count == 0 || lent.aheadOf(bytes) < usableBytes;
     }
 
-    /** No loan counts as larger than the request that asks, so small requests pass large ones. */
-    private long aheadOf(long bytes) {
-        return Math.min(lentBytes, loans * bytes);
+    /**
+     * Whether the hurried requests under way are already more than the cores could work off by the next tick. Unlike the limit, that is known
+     * before a queue has formed, so it holds from an overload's first moment.
+     */
+    boolean areCoresBooked(long bytes) {
+        return hurried.aheadOf(bytes) >= promptBytes;
     }
 
     boolean isUnderHalfOfMeanLoan(long bytes) {
-        return 2 * aheadOf(bytes) < lentBytes;
+        return 2 * lent.aheadOf(bytes) < lent.bytes;
     }
 
-    Loan lend(long bytes) {
-        Loan loan = new Loan(bytes, aheadOf(bytes) + bytes);
-        lentBytes += bytes;
-        loans++;
+    Loan lend(long bytes, boolean isHurried) {
+        Loan loan = new Loan(bytes, lent.aheadOf(bytes) + bytes, isHurried);
+        count(loan, 1);
         return loan;
     }
 
     void takeBack(Loan loan) {
-        lentBytes -= loan.bytes();
-        loans--;
+        count(loan, -1);
+    }
+
+    private void count(Loan loan, int sign) {
+        lent.add(loan, sign);
+        if (loan.isHurried()) {
+            hurried.add(loan, sign);
+        }
     }
 
     /**
@@ -148,8 +175,14 @@ final class Credit {
      * No more is lent than all the cores could work off within the target. The limit may have been learnt from cheaper records, or
      * before today's queries. A first fold builds indexes, and seems costlier than the next will be, so this never binds a small credit.
      */
-    void setWorkRate(double bytesPerMs, double paceMs) {
+    void setWorkRate(double bytesPerMs, double paceMs, double foldMs) {
         workableBytes = Math.max((double) firstBytes, bytesPerMs * targetMs(paceMs));
+        double roundMs = paceMs / 2 + HURRIED_QUEUE_MS;
+        // A round's folds take longer than a round only if other work has part of the cores. Squaring also drains the
+        // queue that has formed.
+        double ownShare = roundMs / Math.max(roundMs, foldMs);
+        promptBytes =
+                Math.max((double) firstBytes, ownShare * ownShare * bytesPerMs * (FLOOR_WEIGHT * floorMs + roundMs));
     }
 
     double targetMs(double paceMs) {

@@ -31,6 +31,10 @@ final class Line<T> {
         return byArrival.isEmpty();
     }
 
+    int patientCount() {
+        return byArrival.size() - hurriedByArrival.size();
+    }
+
     boolean has(String producer) {
         return byProducer.containsKey(producer);
     }

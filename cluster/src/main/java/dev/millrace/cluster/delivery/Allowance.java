@@ -40,7 +40,7 @@ final class Allowance {
     /** How much it may fetch ahead of its subscriber. */
     int bytes() {
         long first = Math.max(LEAST_BYTES, Math.min(MOST_FIRST_BYTES, share.limitBytes() / FIRST_PART));
- long earned = first + sentBytes / SENT_PER_EARNED;
+        long earned = first + sentBytes / SENT_PER_EARNED;
         long spare = Math.max(evenBytes() / 2, (share.limitBytes() - share.usedBytes() + heldBytes()) / 4);
         return (int) Math.max(LEAST_BYTES, Math.min(MOST_BYTES, Math.min(earned, spare)));
     }

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.delivery;
 
-import org.jspecify.annotations.Nullable;
 import dev.millrace.cluster.results.ReadReply;
 import dev.millrace.cluster.results.StoredWindow;
 import dev.millrace.cluster.view.QueryInfo;
@@ -12,6 +11,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some queries of one subscription, all on one shard. It reads stored pages until it reaches the feed, is then live,
@@ -95,7 +95,8 @@ final class Leg {
         readThrough = earliestCursor();
         boolean isBehind = readThrough < feed.position();
         // A live leg is not held to the allowance, so one that is level need not fall behind again for that.
-        if ((isBehind ? subscription.isBacklogged() : subscription.isSlow()) || strands.iterator().next().isFarAhead()) {
+        if ((isBehind ? subscription.isBacklogged() : subscription.isSlow())
+                || strands.iterator().next().isFarAhead()) {
             pause();
         } else if (isBehind) {
             read();

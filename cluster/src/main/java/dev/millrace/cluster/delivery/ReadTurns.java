@@ -1,12 +1,12 @@
 package dev.millrace.cluster.delivery;
 
-import java.util.function.BooleanSupplier;
 import dev.millrace.cluster.view.ShardId;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.function.BooleanSupplier;
 
 /**
  * Lets a node have only a few reads of each shard under way, so that thousands of subscribers who read history cannot flood its loop or

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.delivery;
 
-import java.util.function.BooleanSupplier;
 import dev.millrace.cluster.results.ReadReply;
 import dev.millrace.cluster.results.ReadResults;
 import dev.millrace.cluster.results.ReadRows;
@@ -18,6 +17,7 @@ import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -127,15 +127,16 @@ final class StoredReader {
     }
 
     private void ask(
-            ShardId shard, long place, Record request, BooleanSupplier isWanted, Consumer<ReadReply> then, Consumer<MillraceException> onError) {
+            ShardId shard,
+            long place,
+            Record request,
+            BooleanSupplier isWanted,
+            Consumer<ReadReply> then,
+            Consumer<MillraceException> onError) {
         turns.await(shard, place, isWanted, () -> askNow(shard, request, then, onError));
     }
 
-    private void askNow(
-            ShardId shard,
-            Record request,
-            Consumer<ReadReply> then,
-            Consumer<MillraceException> onError) {
+    private void askNow(ShardId shard, Record request, Consumer<ReadReply> then, Consumer<MillraceException> onError) {
         ReplicaRead.Context context =
                 new ReplicaRead.Context(environment, messenger, view, () -> feeds.rankedReplicas(shard));
         ReplicaRead.start(context, request, Delivery.CUT_OFF_MS, request instanceof ReadRows ? haste : null, reply -> {

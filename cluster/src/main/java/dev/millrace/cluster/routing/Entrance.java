@@ -364,11 +364,12 @@ public final class Entrance {
         }
 
         private void take(Ingest request) {
-            reply.thenAccept(ack -> {
+            loop.whenDone(reply, (ack, failure) -> {
+                int rows = failure == null ? newRowsIn(ack) : 0;
                 if (leg.hops() == 0) {
-                    rowsRunHere += newRowsIn(ack);
+                    rowsRunHere += rows;
                 } else {
-                    rowsRunForOthers += newRowsIn(ack);
+                    rowsRunForOthers += rows;
                 }
             });
             occupancy.onTaken(local.cpuMsOf(request));

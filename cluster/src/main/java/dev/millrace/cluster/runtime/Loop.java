@@ -30,10 +30,10 @@ public interface Loop extends Executor {
 
     /**
      * As {@link CompletableFuture#whenComplete}, which would keep the handler's exception in a future that nobody reads. Here it is thrown on
-     * the loop, and so stops the node.
+     * the loop, and so stops the node. Nor is a failure passed on, which would give each refusal a stack trace.
      */
     default <T> void whenDone(CompletableFuture<T> future, BiConsumer<T, @Nullable Throwable> handler) {
-        var unused = future.whenComplete((value, failure) -> {
+        var unused = future.handle((value, failure) -> {
             try {
                 handler.accept(value, failure);
             } catch (RuntimeException | Error thrown) {
@@ -41,6 +41,7 @@ public interface Loop extends Executor {
                     throw thrown;
                 });
             }
+            return true;
         });
     }
 

@@ -125,7 +125,8 @@ final class CheckpointSaver {
                 results.save(() -> writeBelowFloor(checkpoint));
             }
         };
-        long waitMs = CheckpointSchedule.writeAt(shard, checkpoint.time()) - ticks.view().time();
+        long waitMs = CheckpointSchedule.writeAt(shard, checkpoint.time())
+                - ticks.view().time();
         if (waitMs > 0 && waitMs <= ShardRun.LULL_MS && awaitingCheckpoint.isEmpty()) {
             loop.schedule(waitMs, write);
         } else {

@@ -1,7 +1,8 @@
 package dev.millrace.cluster.shards;
 
-import dev.millrace.engine.Lane;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.engine.Lane;
+
 /** When a shard takes a checkpoint. All its replicas choose the same times, unless one is asked for a fresh one. */
 final class CheckpointSchedule {
     private static final long GAP_MS = 10_000;

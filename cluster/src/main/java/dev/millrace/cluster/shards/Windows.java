@@ -501,19 +501,19 @@ final class Windows {
     private <T> void submit(boolean isBrief, Supplier<T> task, Runnable release, Consumer<T> then) {
         List<Runnable> first = takeSteps();
         Supplier<@Nullable T> work = () -> {
-                    first.forEach(Runnable::run);
-                    T result = attempt(task);
-                    chargeState();
-                    release.run();
-                    return result;
-                };
+            first.forEach(Runnable::run);
+            T result = attempt(task);
+            chargeState();
+            release.run();
+            return result;
+        };
         Consumer<@Nullable T> onDone = result -> {
-                    stalledCalls = 0;
-                    if (result != null) {
-                        then.accept(result);
-                        onRoom.run();
-                    }
-                };
+            stalledCalls = 0;
+            if (result != null) {
+                then.accept(result);
+                onRoom.run();
+            }
+        };
         if (isBrief) {
             queue.<@Nullable T>submitBrief(work, onDone);
         } else {

@@ -65,11 +65,11 @@ public final class DelayMeter {
         }
 
         @Override
-    public boolean holdsLinesUp() {
-        return subscriber.holdsLinesUp();
-    }
+        public boolean holdsLinesUp() {
+            return subscriber.holdsLinesUp();
+        }
 
-    @Override
+        @Override
         public void deliver(List<ResultLine> lines, Runnable sent) {
             long nowMs = clock.wallMs();
             long sinceMs = readingSinceMs;

@@ -86,7 +86,7 @@ class CreditTest {
     @Test
     void aLargeRequestHoldsUpOnlyOtherLargeOnes() {
         assertThat(credit.covers(16 << 20, 0)).isTrue();
-        credit.lend(16 << 20);
+        credit.lend(16 << 20, false);
 
         assertThat(credit.covers(1 << 20, 0)).isFalse();
         assertThat(credit.covers(1000, 0)).isTrue();
@@ -94,7 +94,7 @@ class CreditTest {
 
     @Test
     void lateShardsLeaveLessOfIt() {
-        credit.lend(Credit.FIRST_BYTES / 3);
+        credit.lend(Credit.FIRST_BYTES / 3, false);
 
         assertThat(credit.covers(Credit.FIRST_BYTES, 200)).isTrue();
         assertThat(credit.covers(Credit.FIRST_BYTES, 400)).isFalse();
@@ -104,20 +104,20 @@ class CreditTest {
     void noMoreIsLentThanTheCoresCouldWorkOff() {
         flood(20_000, 200_000, 5, 1000, false);
         underWay.forEach(request -> credit.takeBack(request.loan()));
-        credit.lend(500_000);
+        credit.lend(500_000, false);
         assertThat(credit.covers(500_000, 0)).isTrue();
 
-        credit.setWorkRate(1000, PACE_MS);
+        credit.setWorkRate(1000, PACE_MS, 0);
         assertThat(credit.covers(500_000, 0)).isFalse();
 
-        credit.setWorkRate(100_000, PACE_MS);
+        credit.setWorkRate(100_000, PACE_MS, 0);
         assertThat(credit.covers(500_000, 0)).isTrue();
     }
 
     private void finishRound(Credit.Times times) {
         Deque<Credit.Loan> loans = new ArrayDeque<>();
         while (credit.covers(4000, 0)) {
-            loans.add(credit.lend(4000));
+            loans.add(credit.lend(4000, false));
         }
         for (Credit.Loan loan : loans) {
             credit.learn(loan, times, PACE_MS, false);
@@ -133,7 +133,7 @@ class CreditTest {
         while (nowMs < fromMs + forMs) {
             while (credit.covers(bytes, 0)) {
                 freeAtMs = Math.max(freeAtMs, nowMs) + bytes / bytesPerMs;
-                underWay.add(new UnderWay(credit.lend(bytes), nowMs, freeAtMs + travelMs));
+                underWay.add(new UnderWay(credit.lend(bytes, false), nowMs, freeAtMs + travelMs));
             }
             UnderWay first = underWay.remove();
             nowMs = first.endMs();

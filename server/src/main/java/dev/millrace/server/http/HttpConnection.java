@@ -63,6 +63,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private boolean proceeding;
     private boolean hasNews;
     private boolean takesRequests = true;
+    private int recordsUnderWay;
     private long deadlineMs;
     private @Nullable ScheduledFuture<?> timer;
 
@@ -268,7 +269,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private void run(Exchange exchange) {
         try {
-            exchange.run().whenComplete((reply, failure) -> {
+            CompletableFuture<? extends Reply> answer = exchange.run();
+            if (exchange.bringsRecords() && recordsUnderWay++ == 0) {
+                site.callers().incrementAndGet();
+            }
+            answer.whenComplete((reply, failure) -> {
                 if (channel.eventLoop().inEventLoop()) {
                     complete(exchange, reply, failure);
                 } else {
@@ -284,6 +289,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void complete(Exchange exchange, Reply reply, @Nullable Throwable failure) {
+        if (exchange.bringsRecords() && --recordsUnderWay == 0) {
+            site.callers().decrementAndGet();
+        }
         exchange.releaseBody();
         if (failure == null) {
             answer(exchange, reply);

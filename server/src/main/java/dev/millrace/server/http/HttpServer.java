@@ -13,6 +13,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.net.InetSocketAddress;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ public final class HttpServer {
     private final HttpLimits limits;
     private final @Nullable Tls tls;
     private final Channel listener;
+    private final AtomicInteger callers = new AtomicInteger();
     private volatile @Nullable Site site;
     private @Nullable PostgresServer postgres;
 
@@ -47,10 +49,16 @@ public final class HttpServer {
                 new ReplyBudget(limits.memory()),
                 connections,
                 new ReplyCounts(),
+                callers,
                 tls == null ? null : tls.expiresAt(),
                 () -> postgres(Objects.requireNonNull(site)));
         gate.onRevocation(() -> listener.eventLoop().execute(() -> endRevoked(connections)));
         Sockets.startAccepting(listener);
+    }
+
+    /** How many connections have sent records and have no reply yet. */
+    public int callers() {
+        return callers.get();
     }
 
     private void accept(Channel channel, Site served) {

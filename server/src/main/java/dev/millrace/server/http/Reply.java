@@ -1,5 +1,6 @@
 package dev.millrace.server.http;
 
+import dev.millrace.cluster.admission.CrowdRefusal;
 import dev.millrace.cluster.tables.TableVersion;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Futures;
@@ -18,8 +19,13 @@ sealed interface Reply permits Reply.Whole, Reply.Streamed, AckReply {
     /** What it keeps in memory now, that is in no other account. */
     long heldBytes();
 
-    /** A document, with any headers beyond the usual ones. */
-    record Whole(int status, CharSequence contentType, byte[] body, Map<AsciiString, Object> headers) implements Reply {
+    /** A document, with any headers beyond the usual ones. It is held back for {@code holdMs}, unless another request is behind it. */
+    record Whole(int status, CharSequence contentType, byte[] body, Map<AsciiString, Object> headers, long holdMs)
+            implements Reply {
+        Whole(int status, CharSequence contentType, byte[] body, Map<AsciiString, Object> headers) {
+            this(status, contentType, body, headers, 0);
+        }
+
         @Override
         public long heldBytes() {
             return body.length;
@@ -28,7 +34,11 @@ sealed interface Reply permits Reply.Whole, Reply.Streamed, AckReply {
         Whole with(AsciiString header, Object value) {
             Map<AsciiString, Object> all = new HashMap<>(headers);
             all.put(header, value);
-            return new Whole(status, contentType, body, all);
+            return new Whole(status, contentType, body, all, holdMs);
+        }
+
+        Whole heldFor(long ms) {
+            return new Whole(status, contentType, body, headers, ms);
         }
     }
 
@@ -65,6 +75,9 @@ sealed interface Reply permits Reply.Whole, Reply.Streamed, AckReply {
     }
 
     static Whole error(MillraceException error) {
+        if (error instanceof CrowdRefusal crowd) {
+            return error(crowd.afterSpreading()).heldFor(crowd.spreadMs());
+        }
         Whole reply = json(error.code().httpStatus(), ErrorDocument.of(null, error));
         if (error.code() == ErrorCode.UNAUTHENTICATED) {
             return reply.with(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");

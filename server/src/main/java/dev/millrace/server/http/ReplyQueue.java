@@ -16,6 +16,8 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,7 @@ final class ReplyQueue {
     private @Nullable ChannelHandlerContext encoder;
     private @Nullable LineStream stream;
     private ReplyBudget.@Nullable Pin pin;
+    private @Nullable Future<?> hold;
 
     /** {@code onProgress} is run when a write that had to wait is over. It must call {@link #write}. */
     ReplyQueue(Channel channel, Site site, LongSupplier undecodedBytes, Runnable onProgress) {
@@ -46,6 +49,7 @@ final class ReplyQueue {
 
     void add(Exchange exchange) {
         unanswered.add(exchange);
+        endHold();
     }
 
     Queue<Exchange> all() {
@@ -59,7 +63,7 @@ final class ReplyQueue {
     /** The request whose reply could be written now. */
     @Nullable
     Exchange next() {
-        return stream != null || outlet.isBlocked() ? null : unanswered.peek();
+        return stream != null || hold != null || outlet.isBlocked() ? null : unanswered.peek();
     }
 
     /** Whether another request may be read. None is behind one whose reply could be large. */
@@ -88,7 +92,10 @@ final class ReplyQueue {
 
     void write() {
         for (Exchange first = next(); first != null && first.reply() != null; first = next()) {
-            if (first.hasSmallReply()) {
+            if (unanswered.size() == 1 && first.reply() instanceof Reply.Whole whole && whole.holdMs() > 0) {
+                first.answer(whole.heldFor(0));
+                holdFor(whole.holdMs());
+            } else if (first.hasSmallReply()) {
                 writeSmallReplies();
             } else {
                 startStream(first);
@@ -109,6 +116,22 @@ final class ReplyQueue {
         unanswered.forEach(Exchange::abandon);
         unanswered.clear();
         stream = null;
+        endHold();
+    }
+
+    private void holdFor(long ms) {
+        Runnable release = () -> {
+            hold = null;
+            onProgress.run();
+        };
+        hold = channel.eventLoop().schedule(release, ms, TimeUnit.MILLISECONDS);
+    }
+
+    private void endHold() {
+        if (hold != null) {
+            hold.cancel(false);
+            hold = null;
+        }
     }
 
     private void writeSmallReplies() {

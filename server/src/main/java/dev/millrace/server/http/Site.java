@@ -4,6 +4,7 @@ import dev.millrace.cluster.access.Gate;
 import dev.millrace.server.postgres.PostgresServer;
 import dev.millrace.server.runtime.ReplyBudget;
 import java.time.Instant;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,5 +17,6 @@ record Site(
         ReplyBudget readers,
         Connections connections,
         ReplyCounts replies,
+        AtomicInteger callers,
         @Nullable Instant certificateExpiresAt,
         Supplier<PostgresServer> postgres) {}

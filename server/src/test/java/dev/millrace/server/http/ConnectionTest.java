@@ -2,6 +2,7 @@ package dev.millrace.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.admission.CrowdRefusal;
 import dev.millrace.records.Ack;
 import dev.millrace.records.Limits;
 import dev.millrace.records.wire.Bytes;
@@ -32,6 +33,27 @@ class ConnectionTest extends HttpFixture {
             assertThat(client.read().body()).startsWith("{\"accepted\":" + index + ",");
             assertError(client, 404, "nothing");
         }
+    }
+
+    @Test
+    void aCrowdsRefusalIsHeldAndThenAsksOnlyForTheRestOfItsWait() throws Exception {
+        client.request(INGEST, "k", CSV);
+        FakeNode.Ingest refused = node.ingests.take();
+        long refusedAtNanos = System.nanoTime();
+        refused.ack().completeExceptionally(new CrowdRefusal("too many", 120, 200));
+        assertError(client, 429, "\"retry_after_ms\":120");
+        assertThat(System.nanoTime() - refusedAtNanos).isGreaterThanOrEqualTo(200_000_000);
+    }
+
+    @Test
+    void aHeldRefusalHoldsUpNoRequestBehindIt() throws Exception {
+        client.request(INGEST, "k", CSV);
+        node.ingests.take().ack().completeExceptionally(new CrowdRefusal("too many", 120, 86_400_000));
+        assertThat(connect().sendHead("GET /v1/ready").read().status()).isEqualTo(200);
+        client.request(INGEST, "k", CSV);
+        node.ingests.take().ack().complete(ACK);
+        assertError(client, 429, "too many");
+        assertThat(client.read().status()).isEqualTo(200);
     }
 
     @Test

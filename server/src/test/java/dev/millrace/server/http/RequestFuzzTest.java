@@ -11,6 +11,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** Netty reads HTTP itself. These are the parts of a request that the server reads after it. */
@@ -28,6 +29,7 @@ class RequestFuzzTest {
                 new ReplyBudget(limits.memory()),
                 new Connections(false, limits.connections()),
                 new ReplyCounts(),
+                new AtomicInteger(),
                 null,
                 () -> {
                     throw new UnsupportedOperationException();

@@ -1,10 +1,10 @@
 package dev.millrace.simulator.delivery;
 
-import dev.millrace.cluster.delivery.Subscriber;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.records.MillraceException;
 import java.util.ArrayDeque;
@@ -55,18 +55,18 @@ final class Reader {
                 .map(name -> new Cursor(name, cursorOf(name)))
                 .toList();
         connection = rig.node(nodeId).subscribe(cursors, new Subscriber() {
-        @Override
-        public boolean holdsLinesUp() {
-            return !isBlameless;
-        }
+            @Override
+            public boolean holdsLinesUp() {
+                return !isBlameless;
+            }
 
-        @Override
-        public void deliver(List<ResultLine> batch, Runnable sent) {
-            if (current == attempt) {
-                batch.forEach(Reader.this::take);
-                unsent.add(sent);
-                setBlocked(blocked);
- }
+            @Override
+            public void deliver(List<ResultLine> batch, Runnable sent) {
+                if (current == attempt) {
+                    batch.forEach(Reader.this::take);
+                    unsent.add(sent);
+                    setBlocked(blocked);
+                }
             }
         });
         var unused = connection.whenComplete((subscription, failure) -> {

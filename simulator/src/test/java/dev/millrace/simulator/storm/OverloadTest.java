@@ -59,6 +59,7 @@ class OverloadTest {
         // parses.
         IntStream.range(0, 3).forEach(node -> cluster.setTasksPerParse(node, 3 * 45_000 / CAPACITY));
         holdsUpUnderFiveTimesItsCapacity();
+        assertThat(cluster.delaysMs().values()).as("from the first moment").allMatch(delayMs -> delayMs < 150);
     }
 
     @Test
