@@ -39,3 +39,9 @@ The median host was 20% busy in the storm, and in the first run's storm no pause
 
 A node with shards is now slow only if it is also much slower than most that have shards. A slow leader hands over only if no other voter has just recovered, since that shows that the
 lead itself is the burden. `PaceTest` has a case for each, and both fail without the change.
+
+## The second question: real links, on 48 machines
+
+Since that run, a light load stays on 24 homes, an idle node holds no window, and small nodes warm up for longer. Do two-core hosts with real links now hold 300 ms, from the first second?
+One box cannot say, since it has no retransmissions, stolen time or slow first packets. With 24 homes and 24 nodes with shards, 48 machines have every role apart, so 300 are not needed.
+The same machines, in three sites 5 ms apart, then show what the loss of a site costs.
