@@ -13,6 +13,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openjdk.jol.info.GraphStats;
 
 /** What a shard says that it holds is close to what its objects take, and its limits bound every step. */
@@ -118,6 +119,25 @@ class RetainedBytesTest {
                 .singleElement()
                 .satisfies(
                         outgrowth -> assertThat(outgrowth.cost().stateBytes()).isLessThan(8 << 20));
+    }
+
+    /** Shedding the costly one makes room again, but only after the other has been denied its readings. */
+    @ParameterizedTest
+    @ValueSource(ints = {300_000, 400_000, 500_000, 600_000, 1 << 20})
+    void anAlarmThatWasDeniedReadingsNeverGoesOn(int mostStateBytes) {
+        WindowShard shard = shardOf(List.of(
+                "ON s PER k RAISE WHEN k < 1024 OR LPAD(t, 30000, t) LIKE '%y%' FOR 1 HOUR REPORT k AS key",
+                "ON s PER k RAISE WHEN k >= 1024 AND t <> '' FOR 1 HOUR REPORT k AS key"));
+        shard.limitTo(mostStateBytes, 1 << 30);
+        shard.limitWork(5_000_000, queryId -> false);
+        send(shard, 0, KEYS);
+        boolean isShed = shard.takeOutgrown().stream()
+                .flatMapToLong(outgrowth -> LongStream.of(outgrowth.cost().queryIds()))
+                .anyMatch(id -> id == 1);
+
+        shard.limitTo(1 << 30, 1 << 30);
+        assertThat(shard.advanceTo(START + 7_200_000).rowCounts())
+                .isEqualTo(isShed ? new int[0] : new int[] {KEYS - 1024});
     }
 
     @Test

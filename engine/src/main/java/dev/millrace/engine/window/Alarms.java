@@ -515,8 +515,7 @@ final class Alarms {
     }
 
     private void feed(StandingAlarm alarm) {
-        // A fold that alone is too large is about to be given up.
-        if (alarm.query.fold.stateBytes > results.room.mostStateBytes()) {
+        if (!alarm.query.fold.hasRoomFor(0, results.room)) {
             return;
         }
         spend(READING_WORK * alarm.readings.count());

@@ -33,6 +33,7 @@ abstract class FoldState {
     long stateBytes;
 
     private long rowBytes;
+    private boolean lacksRows;
 
     /** Since the costs were last restarted. */
     long work;
@@ -56,6 +57,23 @@ abstract class FoldState {
     final void charge(long bytes, Room room) {
         stateBytes += bytes;
         room.addState(bytes);
+    }
+
+    /** Whether it may take more rows, and hold so many more bytes. If not, it is given up once the window in hand has closed. */
+    final boolean hasRoomFor(long bytes, Room room) {
+        lacksRows |= stateBytes + bytes > room.mostStateBytes();
+        return !lacksRows;
+    }
+
+    /** Shedding a costly query may have made room again, but the others must not go on without the rows that they were denied. */
+    final void giveUpIfItLacksRows(Room room) {
+        if (lacksRows) {
+            long excess = queries.stream().allMatch(query -> query.shed) ? 0 : room.mostStateBytes() + 1 - stateBytes;
+            charge(excess, room);
+            room.check();
+            charge(-excess, room);
+            lacksRows = false;
+        }
     }
 
     final long allWork() {

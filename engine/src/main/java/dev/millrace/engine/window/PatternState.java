@@ -22,7 +22,7 @@ final class PatternState extends FoldState {
     private final List<Bytes> piles = new ArrayList<>(1);
     private int pileBytes;
 
-    /** What it found no room to unpack. That counts as if it were held, and as enough by itself to have the fold given up. */
+    /** What it found no room to unpack. That counts as if it were held. */
     private long refusedBytes;
 
     PatternState(FoldIdentity identity) {
@@ -76,7 +76,8 @@ final class PatternState extends FoldState {
             patterns.take(
                     piles.size() == 1 ? piles.get(0) : TickRows.joined(piles),
                     query.nextEnd,
-                    bytes -> hasRoomFor(bytes, results.room));
+                    bytes -> mayUnpack(bytes, results.room));
+            // If it is given up, its rows still show where to cut it.
             recount(results.room);
             results.room.check();
             clear();
@@ -118,11 +119,10 @@ final class PatternState extends FoldState {
         patterns.read(state);
     }
 
-    private boolean hasRoomFor(long bytes, Room room) {
+    private boolean mayUnpack(long bytes, Room room) {
         recount(room);
-        if (stateBytes + bytes > room.mostStateBytes()) {
-            refusedBytes = Math.max(bytes, room.mostStateBytes() + 1);
-        }
-        return refusedBytes == 0;
+        boolean hasRoom = hasRoomFor(bytes, room);
+        refusedBytes = hasRoom ? 0 : Math.max(refusedBytes, bytes);
+        return hasRoom;
     }
 }

@@ -420,6 +420,7 @@ public final class Shard {
         boolean staysOpen = !query.shed && query.nextEnd <= query.endsAt && query.fold.closeWindow(query, results);
         // A close that was broken off has left its fold over a limit, so this comes before anything is freed.
         room.check();
+        query.fold.giveUpIfItLacksRows(room);
         if (staysOpen && !query.stopped) {
             folds.schedule.add(query, query.grid.firstEndAfter(query.nextEnd));
             query.fold.recount(room);
