@@ -1,4 +1,4 @@
-"""Measures a backfill or a backup in the middle of the storm, and what it does to the other queries' delay.
+"""Measures a backfill, a backup or a rolling restart in the middle of the storm, and what it does to the other queries' delay.
 
     python3 -B -m experiments.beside_storm backfill --cpus 0-7 --rate 5000000
 """
@@ -6,6 +6,7 @@
 import argparse
 import json
 import os
+import signal
 import subprocess
 import tempfile
 import time
@@ -62,6 +63,20 @@ def back_up(url, folder):
     return subprocess.Popen([MILLRACE, "backup", "--to", folder / "vault", "--url", url, "--follow"])
 
 
+def restart_in_turn(cluster, second):
+    """As `cluster restart` does, but it says when each step came."""
+    zero = time.monotonic() - second
+    for number in range(len(cluster.nodes)):
+        node = cluster.nodes[number]
+        role = "the leader" if node == cluster.leader() else "a follower"
+        stopped = time.monotonic() - zero
+        node.kill(signal.SIGTERM)
+        ended = time.monotonic() - zero
+        cluster.start()
+        print(f"{role} was stopped at {stopped:.1f}, gone at {ended:.1f} and ready at {time.monotonic() - zero:.1f}", flush=True)
+        time.sleep(2)
+
+
 def run(cluster, options, folder):
     url = cluster.urls[0]
     load = ["--rate", str(options.rate), "--warmup", str(options.warmup), "--seconds", str(options.seconds)]
@@ -73,10 +88,13 @@ def run(cluster, options, folder):
             stream = sql(url, "SHOW STREAMS")["results"][0]["rows"][0][0]
             if options.work == "backfill":
                 sql(url, f"ALTER STREAM {stream} SET (retention = '1 hour')")
-            time.sleep(options.warmup + options.seconds / 2)
-            print(f"at second {options.seconds // 2} of the storm:", flush=True)
+            second = 5 if options.work == "restart" else options.seconds // 2
+            time.sleep(options.warmup + second)
+            print(f"at second {second} of the storm:", flush=True)
             if options.work == "backfill":
                 backfill(url, stream, "simple")
+            elif options.work == "restart":
+                restart_in_turn(cluster, second)
             else:
                 started.append(back_up(url, folder))
             started[0].wait()
@@ -95,7 +113,7 @@ def run(cluster, options, folder):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("work", choices=("backfill", "backup"))
+    parser.add_argument("work", choices=("backfill", "backup", "restart"))
     parser.add_argument("--cpus", default="0-7", help="a range of cores for the nodes. The load takes the others")
     parser.add_argument("--rate", type=int, default=5_000_000)
     parser.add_argument("--warmup", type=int, default=15)
@@ -105,8 +123,7 @@ def main():
     first, last = map(int, options.cpus.split("-"))
     every, of_nodes = os.sched_getaffinity(0), set(range(first, last + 1))
     with tempfile.TemporaryDirectory(prefix="millrace-") as folder:
-        os.sched_setaffinity(0, of_nodes)
-        with LocalCluster(Path(folder) / "cluster", 3, options.port, False) as cluster:
+        with LocalCluster(Path(folder) / "cluster", 3, options.port, False, flags=("--cpus", options.cpus)) as cluster:
             os.sched_setaffinity(0, every - of_nodes or every)
             run(cluster, options, Path(folder))
 

@@ -8,6 +8,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [active-replicas](active-replicas.md): Three active replicas of each shard, not an owner with followers
 - [alarm-edges](alarm-edges.md): Alarms at the edges: gaps, empty windows, old readings and tables
 - [alarms](alarms.md): Alarms
+- [backfill](backfill.md): Backfill
 - [backup](backup.md): Online backup, restore and standby
 - [baseline](baseline.md): The baseline
 - [bounded-folds](bounded-folds.md): Folds that give up

@@ -34,8 +34,8 @@ class Node:
         ).stdout.strip()
         return bool(state) and not state.startswith("Z")
 
-    def kill(self):
-        os.kill(self.pid, signal.SIGKILL)
+    def kill(self, how=signal.SIGKILL):
+        os.kill(self.pid, how)
         while self.is_running():
             time.sleep(0.02)
 

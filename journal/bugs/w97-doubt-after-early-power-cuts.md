@@ -1,7 +1,9 @@
 # W97: a doubt after power cuts in a new cluster
 
-In seed 97 of `StandbySimulationTest`, every running node lost power at 0, 5.7 and 9.1 s, and one was also down from 8.3 to 14.8 s with a wrong clock. At 15 s the log was put in doubt from 9,075 ms.
-No disk had been damaged by then, so `DoubtsOnlyWithCause` failed.
+In seed 97 of `StandbySimulationTest`, the log was put in doubt though no disk had been damaged, so `DoubtsOnlyWithCause` failed. The standby had no part in it.
 
-The cause is not confirmed, and nothing was tried. `Elections.doubtOf` counts a voter whose log is not complete as one that lost it. A founder that was down at the founding, and had not yet been admitted
-at the next power cut, would look the same.
+There were five voters. One lost power just after the founding, before its log had ever been complete. Then all lost power, and another was paused at the election.
+`Elections.doubtOf` counts those two as bad, and allows for a third whose disk was rolled back unseen. Three are a majority, which could have committed what the others never saw.
+
+The voters cannot tell a founder that never joined from one that joined, voted and lost its disk. The log would say which, but the entry that admitted it may be in the very end that is in doubt.
+So the notice is false but safe, and we left it. `FoundingDoubtTest` stages the scene, since the seed no longer draws it.

@@ -6,7 +6,7 @@ import time
 from .. import api, postgres
 from ..limits.target import Target, accepted, equal
 from ..local import LocalCluster
-from .site import command, eventually, exits, results, status_of
+from .site import command, eventually, exits, results, run_section, status_of
 from .steady import Steady
 
 _SECONDS = """AS SELECT COUNT(*) AS n, SUM(n) AS total
@@ -79,4 +79,10 @@ def altered_retention(site):
         eventually("the record to expire", lambda: api.read_lines(url, api.records_path("kept")).status == 410)
 
 
-DRILLS = [backfill, altered_retention]
+def backfill_example(site):
+    """P115. The manual's commands as they are written."""
+    with site.cluster():
+        yield exits(run_section(site, "docs/backfill.md", "An example"), 0, "raised")
+
+
+DRILLS = [backfill, altered_retention, backfill_example]

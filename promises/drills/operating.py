@@ -1,8 +1,6 @@
 """What an operator does and sees: restarts, racks, slow and absent nodes, probes, and the README's commands."""
 
 import json
-import os
-import re
 import shutil
 import socket
 import time
@@ -10,8 +8,8 @@ import time
 from .. import api
 from ..checks.evidence import unless
 from ..limits.target import equal
-from ..local import MILLRACE, ClusterError
-from .site import command, eventually, execute, exits, status_of
+from ..local import ClusterError
+from .site import command, eventually, exits, run_section, status_of
 from .steady import Steady, read_back
 
 _GIVEN_UP_S = 300
@@ -152,12 +150,8 @@ def _identities(cluster):
 
 def first_alarm(site):
     """P67. The README's commands as they are written, but for their folder and port."""
-    section = (MILLRACE.parent / "README.md").read_text().split("## Your first alarm")[1].split("\n## ")[0]
-    script = "".join(re.findall(r"```sh\n(.*?)```", section, re.DOTALL))
-    script = script.replace("/tmp/grid", str(site.folder / "cluster")).replace("7400", str(site.port))
-    os.environ["MILLRACE_URL"] = f"http://127.0.0.1:{site.port}"
     try:
-        done = execute("sh", "-ec", f'cd "$0"\n{script}', MILLRACE.parent)
+        done = run_section(site, "README.md", "Your first alarm")
     finally:
         site.cluster().stop()
     yield exits(done, 0, "198.2", "raised", "cleared")

@@ -1,6 +1,8 @@
 """What every drill works with: a folder, some ports, the commands, and ways to wait and to read."""
 
 import json
+import os
+import re
 import subprocess
 import time
 from contextlib import contextmanager
@@ -47,6 +49,15 @@ def beside(*words):
             yield process
         finally:
             process.kill()
+
+
+def run_section(site, page, heading):
+    """The commands under a heading of the manual, with the site's folder and port."""
+    section = (MILLRACE.parent / page).read_text().split(f"## {heading}")[1].split("\n## ")[0]
+    script = "".join(re.findall(r"```sh\n(.*?)```", section, re.DOTALL))
+    script = script.replace("/tmp/grid", str(site.folder / "cluster")).replace("7400", str(site.port))
+    os.environ["MILLRACE_URL"] = f"http://127.0.0.1:{site.port}"
+    return execute("sh", "-ec", f'cd "$0"\n{script}', MILLRACE.parent)
 
 
 def exits(done, code, *mentions):

@@ -9,11 +9,9 @@ import dev.millrace.simulator.Simulation;
 import dev.millrace.simulator.fleet.Fleet;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.world.World;
-import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -44,12 +42,6 @@ class StandbySimulationTest {
         if (!amongFaults.isEmpty()) {
             restore(fleet, fleet.dice().oneOf(amongFaults), "stormy").check(0);
         }
-    }
-
-    @Test
-    @KnownBug("W97")
-    void powerCutsFromTheFoundingOnRaiseNoDoubtOfTheLog() {
-        whatIsRestoredIsWhatTheClusterHad(97);
     }
 
     private static Likeness restore(Fleet fleet, MemoryStore archive, String prefix) {
