@@ -156,6 +156,24 @@ final class BulkWorkTest {
                 scene.await(scene.node(0).sql(creates.replace("= 1", "= 2"), null)), StatementResult::startsAt);
     }
 
+    @Test
+    void replacementsThatFallDueTogetherTakeOverInInstalmentsAndLoseNoWindow() {
+        String creates = repeat("CREATE OR REPLACE QUERY p%d AS SELECT COUNT(*) AS id FROM TUMBLE(s, accepted_at, INTERVAL '5' SECOND) GROUP BY window_end", QUERIES);
+        scene.sql(0, creates);
+        scene.subscribe(0, "p" + (QUERIES - 1));
+        scene.world.runFor(5100 - scene.world.wallMs() % 5000);
+        scene.sql(0, creates.replace("COUNT(*)", "10 * COUNT(*)"));
+        for (int window = 0; window < 2; window++) {
+            scene.await(scene.ingest(0, 1, 1));
+            scene.world.runFor(5000);
+        }
+
+        Catalog catalog = ((Node) scene.node(0)).view().catalog();
+        assertThat(catalog.understudies()).isEmpty();
+        assertThat(IntStream.range(0, QUERIES).mapToLong(n -> catalog.findLives("p" + n).get(0).endsAt()).distinct()).hasSize(QUERIES / 500);
+        assertThat(scene.results()).containsExactly(1L, 10L);
+    }
+
     /** The old stream must outlast its last query, and each name's next query must begin as its last one ends. */
     @KnownBug("C9")
     @Test

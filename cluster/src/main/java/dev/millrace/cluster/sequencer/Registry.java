@@ -1,5 +1,6 @@
 package dev.millrace.cluster.sequencer;
 
+import it.unimi.dsi.fastutil.longs.LongIterator;
 import dev.millrace.cluster.placement.SplitRule;
 import dev.millrace.cluster.view.ApplyPlan;
 import dev.millrace.cluster.view.Caller;
@@ -64,8 +65,7 @@ final class Registry {
     private final Map<Integer, Map<Lane, Integer>> liveQueriesByLane = new HashMap<>();
     private final HeavyQueries heavy = new HeavyQueries();
 
-    /** By understudy's id, worked out when first needed. Never iterated. */
-    private final Map<Long, Succession> successions = new HashMap<>();
+    private final Successions successions = new Successions();
 
     private final Watermarks watermarks;
     private long nextQueryId;
@@ -237,12 +237,14 @@ final class Registry {
         }
     }
 
-    /** Lets each understudy take over whose {@link Succession} is due, unless it has stopped or is still being backfilled. */
+    /** Lets each understudy take over whose {@link Succession} is due, unless it has stopped or is still being backfilled. If more are due than one tick can take, the rest wait for a later one in which they are. */
     void finishMoves(long lastTime, Consumer<Change> make) {
         long time = view.time();
-        for (QueryInfo understudy : List.copyOf(view.catalog().understudies())) {
-            Succession succession = successions.computeIfAbsent(
-                    understudy.id(), id -> Succession.of(newestLife(understudy.name()), understudy));
+        int room = view.follows(Edition.SEVENTH) ? Cascade.QUERIES : Integer.MAX_VALUE;
+        for (LongIterator ids = successions.worthALookAt(time).iterator(); ids.hasNext() && room > 0; ) {
+            QueryInfo understudy = Objects.requireNonNull(view.catalog().query(ids.nextLong()));
+            Succession succession = successions.of(understudy, () -> newestLife(understudy.name()));
+            successions.leaveUntil(understudy.id(), succession.notDueBefore(view));
             OptionalLong overshot =
                     view.follows(Edition.THIRD) ? succession.overshotEnd(lastTime, view) : OptionalLong.empty();
             if ((overshot.isPresent() || succession.isDue(view))
@@ -250,6 +252,7 @@ final class Registry {
                     && view.backfills().of(understudy.shard()) == null) {
                 QueryInfo query = newestLife(understudy.name());
                 successions.remove(understudy.id());
+ room--;
                 make.accept(new Change.QueryHandedOver(query.id(), understudy.id(), time));
                 overshot.ifPresent(end -> make.accept(new Change.HandoverBackdated(
                         query.id(), understudy.id(), end, query.measured() == null ? end : lastTime)));
@@ -327,7 +330,7 @@ final class Registry {
         queryTexts.clear();
         textBytes = 0;
         heavy.clear();
-        successions.clear();
+        successions.restore(view.catalog());
         liveQueriesByLane.clear();
         Iterator<String> texts = saved.streamTexts().iterator();
         view.catalog().streams().forEach(stream -> putStreamText(stream.id(), texts.next()));
@@ -346,6 +349,9 @@ final class Registry {
         make.accept(change);
         if (change instanceof Change.QueryCreated created) {
             addQuery(new QueryText(nextQueryId++, text));
+ if (created.query().isUnderstudy()) {
+ successions.add(created.query().id());
+ }
             Invariants.check(created.query().id() == nextQueryId - 1, "queries are numbered in order");
         } else if (change instanceof Change.RuleReplaced rule) {
             putText(new QueryText(rule.queryId(), text));

@@ -40,6 +40,14 @@ record Succession(WindowGrid leaving, WindowGrid coming, QueryInfo query, QueryI
         return hasBegun && areLevelAt(view.time(), view) && isDueAt(time, time, view);
     }
 
+    /** It is neither due nor overshot in any later tick before this time. */
+    long notDueBefore(ClusterView view) {
+        long end = query.clock().endAt(view.time(), view);
+        return query.clock().unheld() instanceof WindowClock.Behind clock && !gridsMeetAt(end)
+                ? clock.placeOf(Math.min(leaving.firstEndAfter(end), coming.firstEndAfter(end)), view)
+                : 0;
+    }
+
     /** The first end at which it was due, if the clock has passed both that and a later window's since the last tick. */
     OptionalLong overshotEnd(long lastTime, ClusterView view) {
         long from = query.clock().endAt(lastTime, view);
@@ -67,10 +75,14 @@ record Succession(WindowGrid leaving, WindowGrid coming, QueryInfo query, QueryI
         return query.clock().endAt(time, view) == understudy.clock().endAt(time, view);
     }
 
+    private boolean gridsMeetAt(long end) {
+        return coming.startOf(coming.firstEndAfter(end)) >= understudy.registration().completeFrom()
+                && leaving.lastEndAtOrBefore(end) == coming.lastEndAtOrBefore(end);
+    }
+
     private boolean isDueAt(long end, long reached, ClusterView view) {
         long start = coming.startOf(coming.firstEndAfter(end));
-        return start >= understudy.registration().completeFrom()
-                && leaving.lastEndAtOrBefore(end) == coming.lastEndAtOrBefore(end)
+        return gridsMeetAt(end)
                 && view.missedRows().of(understudy).stream()
                         .allMatch(missed -> missed.last() < start || goesOnWithout(missed, reached, view));
     }
