@@ -48,7 +48,8 @@ public final class RunningNode implements AutoCloseable {
     public record Means(MemoryAccount memory, int cores, long shardBudget, Consumer<Throwable> onFailure) {}
 
     private final FileDisk disk;
-    private final StackedPool diskPool;
+    private final StackedPool computePool;
+ private final StackedPool diskPool;
     private final NettyLoop loop;
     private final List<EventLoopGroup> loops = new ArrayList<>();
     private final CompletableFuture<Node> node = new CompletableFuture<>();
@@ -66,7 +67,8 @@ public final class RunningNode implements AutoCloseable {
 
         disk = FileDisk.lock(config.dataDir());
         checkFormat(disk, config);
-        diskPool = Pools.newPool("disk", cores == 1 ? 2 : 8, onFailure);
+        computePool = newCpuPool(cores, onFailure);
+ diskPool = Pools.newPool("disk", cores == 1 ? 2 : 8, onFailure);
         loop = new NettyLoop(own(Sockets.newLoops("loop", 1)).next(), onFailure);
         NettyLoop bulkLoop = cores == 1
                 ? loop
@@ -85,7 +87,7 @@ public final class RunningNode implements AutoCloseable {
                 new PeerNetwork(config.address(), loop, bulkLoop, memory, tls),
                 disk,
                 memory,
-                newCpuPool(cores, onFailure),
+computePool,
                 cores,
                 new FairScheduler(
                         Pools.newLowPriorityPool("background", onFailure),
@@ -115,6 +117,11 @@ public final class RunningNode implements AutoCloseable {
     /** Whether any node has accepted records in about the last second. */
     public boolean seesRecords() {
         return records.sawAnyLately();
+    }
+
+    /** Whether it is compiling statements, learning queries or folding just now. */
+    public boolean isComputing() {
+        return !computePool.isIdle();
     }
 
     /** Holds up its loop, as a long pause would. It returns at once. */
@@ -154,7 +161,7 @@ public final class RunningNode implements AutoCloseable {
      * Spare threads keep a short fold from queueing behind the shards that close at a whole second. On one core the thread gives way to nobody,
      * or sockets and compilers could leave it too little to close windows on time.
      */
-    private static Executor newCpuPool(int cores, Consumer<Throwable> onFailure) {
+    private static StackedPool newCpuPool(int cores, Consumer<Throwable> onFailure) {
         return cores == 1 ? Pools.newPool("cpu", 1, onFailure) : Pools.newComputePool("cpu", 2 * cores - 1, onFailure);
     }
 

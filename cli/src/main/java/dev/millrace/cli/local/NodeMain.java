@@ -27,7 +27,7 @@ public final class NodeMain {
             return;
         }
         Optimiser optimiser = new Optimiser();
-        new WarmUp(node::seesRecords, optimiser, warm).run(config, warmUpMs());
+        new WarmUp(node, optimiser, warm).run(config, warmUpMs());
         QuietCollector collector = new QuietCollector(node::seesRecords);
         while (true) {
             optimiser.freeIfDue();

@@ -1,5 +1,6 @@
 package dev.millrace.cli.local;
 
+import dev.millrace.server.RunningNode;
 import dev.millrace.server.NodeConfig;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -18,13 +19,14 @@ final class WarmUp {
     private static final long WHOLE_MS = 25_000;
     private static final long SHORT_WAIT_MS = 10_000;
     private static final int SHORT_WAITS_IN_ALL = 5;
+ private static final long GIVING_WAY_MS = 100;
 
-    private final BooleanSupplier seesRecords;
+    private final RunningNode node;
     private final Optimiser optimiser;
     private final CompletableFuture<Void> warm;
 
-    WarmUp(BooleanSupplier seesRecords, Optimiser optimiser, CompletableFuture<Void> warm) {
-        this.seesRecords = seesRecords;
+    WarmUp(RunningNode node, Optimiser optimiser, CompletableFuture<Void> warm) {
+        this.node = node;
         this.optimiser = optimiser;
         this.warm = warm;
     }
@@ -49,7 +51,11 @@ final class WarmUp {
         CompilerWatch compiler =
                 CompilerWatch.ofThisProcess(canFinish() ? CompilerWatch.QUEUED_SHARE : CompilerWatch.TRICKLING_SHARE);
         WarmUpLoad.run(cluster, longest, () -> {
-            boolean hasWork = seesRecords.getAsBoolean();
+            // Its dozens of threads would together outweigh the one that compiles a long request.
+            while (warm.isDone() && node.isComputing() && !node.seesRecords()) {
+                Machine.pause(GIVING_WAY_MS);
+            }
+            boolean hasWork = node.seesRecords();
             if (hasWork) {
                 optimiser.confine();
             }

@@ -1,5 +1,6 @@
 package dev.millrace.cli.local;
 
+import java.util.stream.Stream;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -19,6 +20,8 @@ final class WarmUpQueries {
     private static final int FIRST_PART = 16;
     /** So many passing streams stay, for the sake of the gateways that still send to them. */
     private static final int KEPT_STREAMS = 2;
+
+ private static final int PASSING_OF_A_KIND = 40;
 
     private static final Pattern ANY_AGGREGATE = Pattern.compile("@");
     private static final Pattern ON_STREAM = Pattern.compile("\\b" + STREAM + "\\b");
@@ -93,11 +96,15 @@ final class WarmUpQueries {
                     AREAS,
                     "name, zone, @ AS a FROM " + hop("1", "2")
                             + " WHERE area = # GROUP BY window_end, name, zone ORDER BY a DESC LIMIT 3"),
-            new Kind(
-                    40,
-                    AREAS,
-                    "site, @ AS a FROM HOP(timed, ts, INTERVAL '1' SECOND, INTERVAL '2' SECOND) WHERE area = # GROUP BY window_end, site"),
-            new Kind(20, SITES, "id, owner FROM timed JOIN sites USING (site) WHERE owner = 'owner #' AND level < ?"));
+            new Kind(60, AREAS, "site, @ AS a FROM " + timedHop("1") + " WHERE area = # GROUP BY window_end, site"),
+            new Kind(60, AREAS, "@ AS a FROM " + timedHop("0.2") + " WHERE area = # GROUP BY window_end"),
+            new Kind(30, AREAS, "id, @ AS a FROM " + timedHop("0.5") + " WHERE area = # AND level > ? GROUP BY window_end, id"),
+            new Kind(60, AREAS, "ON timed PER site WHERE area = # RAISE WHEN level < ? FOR 1 SECOND CLEAR WHEN level > 700"),
+            new Kind(30, AREAS, "ON timed PER id WHERE area = # RAISE WHEN SILENT FOR ~ SECONDS"),
+            new Kind(30, AREAS, "ON " + timedHop("1") + " PER site WHERE area = # RAISE WHEN AVG(level) < ? + 490"),
+            new Kind(30, AREAS, "ON s PER site WHERE area = # RAISE WHEN level < ? FOR 1 SECOND"));
+
+    private static final Kind JOINING = new Kind(20, 4, "id, owner FROM timed JOIN sites USING (site) WHERE owner = 'owner #' AND level < ?");
 
     private final SplittableRandom random = new SplittableRandom(2);
     private int count;
@@ -113,12 +120,8 @@ final class WarmUpQueries {
                 """
                 CREATE STREAM timed (id BIGINT, site INT, area INT, zone INT, amount DOUBLE, level DOUBLE, ts TIMESTAMP,
                   WATERMARK FOR ts AS accepted_at - INTERVAL '1' SECOND) WITH (retention = '2 seconds');
-                CREATE TABLE sites (site INT PRIMARY KEY, owner VARCHAR);
-                CREATE ALARM low ON s PER site WHERE area = 1 RAISE WHEN level < 300 CLEAR WHEN level > 700""",
-                IntStream.range(0, SITES)
-                        .mapToObj(site -> "(" + site + ", 'owner " + site + "')")
-                        .collect(Collectors.joining(",", "INSERT INTO sites VALUES ", "")),
-                more());
+                
+                CREATE ALARM low ON s PER site WHERE area = 1 RAISE WHEN level < 300 CLEAR WHEN level > 700""", more());
     }
 
     int count() {
@@ -136,7 +139,16 @@ final class WarmUpQueries {
                                 Collections.nCopies((kind.count() * added + FIRST_PART - 1) / FIRST_PART, kind)
                                         .stream())
                         .map(kind -> create("q" + count++, kind))
-                        .collect(Collectors.joining(";"));
+                        .collect(Collectors.joining(";", parts == FIRST_PART ? tableAndJoins() : "", ""));
+    }
+
+    /** They come last, since a cluster that has no table takes shorter paths. */
+    private String tableAndJoins() {
+        return "CREATE TABLE sites (site INT PRIMARY KEY, owner VARCHAR);"
+                + IntStream.range(0, SITES)
+                        .mapToObj(site -> "(" + site + ", 'owner " + site + "')")
+                        .collect(Collectors.joining(",", "INSERT INTO sites VALUES ", ";"))
+                + Stream.generate(() -> create("q" + count++, JOINING) + ";").limit(JOINING.count()).collect(Collectors.joining());
     }
 
     String replaceOne() {
@@ -147,8 +159,10 @@ final class WarmUpQueries {
     String nextStream() {
         streams++;
         StringBuilder sql = new StringBuilder(createStream(newestStream()));
-        for (int kind = 0; kind < KINDS.size(); kind++) {
-            Matcher source = ON_STREAM.matcher(create(newestStream() + "_" + kind, KINDS.get(kind)));
+        // Once the standing queries are in, there are enough to go in instalments.
+ int queries = KINDS.size() * (parts == FIRST_PART ? PASSING_OF_A_KIND : 1);
+ for (int kind = 0; kind < queries; kind++) {
+            Matcher source = ON_STREAM.matcher(create(newestStream() + "_" + kind, KINDS.get(kind % KINDS.size())));
             if (source.find()) {
                 sql.append(';').append(source.replaceAll(newestStream()));
             }
@@ -169,8 +183,12 @@ final class WarmUpQueries {
         return "HOP(s, accepted_at, INTERVAL '" + slideS + "' SECOND, INTERVAL '" + sizeS + "' SECOND)";
     }
 
+    private static String timedHop(String slideS) {
+        return hop(slideS, "~").replace("s, accepted_at", "timed, ts");
+    }
+
     private String create(String name, Kind kind) {
-        return "CREATE QUERY " + name + " AS SELECT "
+        return (kind.sql().startsWith("ON ") ? "CREATE ALARM " + name + " " : "CREATE QUERY " + name + " AS SELECT ")
                 + ANY_AGGREGATE
                         .matcher(kind.sql())
                         .replaceAll(unused -> AGGREGATES.get(random.nextInt(AGGREGATES.size())))

@@ -123,13 +123,13 @@ final class WarmUpSenders {
                 body);
     }
 
-    /** A row for each area, measured just now. */
+    /** Rows of every area, measured at any time in about the last second. */
     private Bytes timedRows() {
         StringBuilder csv = new StringBuilder("id,site,area,zone,amount,level,ts\n");
         long nowMs = System.currentTimeMillis();
-        for (int area = 0; area < AREAS; area++) {
-            csv.append(random.nextInt(IDS) + "," + random.nextInt(4) + "," + area + ",1,1.5," + random.nextInt(1000)
-                    + "," + nowMs + "\n");
+        for (int row = 0; row < 2 * AREAS; row++) {
+            int id = random.nextInt(20 * AREAS);
+            csv.append(id + "," + id / AREAS % 4 + "," + id % AREAS + ",1,1.5," + random.nextInt(1000) + "," + (nowMs - random.nextInt(1000)) + "\n");
         }
         return Bytes.of(csv.toString().getBytes(UTF_8));
     }

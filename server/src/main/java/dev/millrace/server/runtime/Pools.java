@@ -18,7 +18,7 @@ public final class Pools {
 
     /** A pool whose threads give way to those that serve sockets and disks, where the JVM's flags allow that. */
     @SuppressWarnings("ThreadPriorityCheck") // Only delay depends on it.
-    public static Executor newComputePool(String name, int threads, Consumer<Throwable> onFailure) {
+    public static StackedPool newComputePool(String name, int threads, Consumer<Throwable> onFailure) {
         return newPool(name, threads, () -> Thread.currentThread().setPriority(Thread.MIN_PRIORITY + 1), onFailure);
     }
 
