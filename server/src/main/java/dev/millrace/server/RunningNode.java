@@ -35,7 +35,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -49,7 +48,7 @@ public final class RunningNode implements AutoCloseable {
 
     private final FileDisk disk;
     private final StackedPool computePool;
- private final StackedPool diskPool;
+    private final StackedPool diskPool;
     private final NettyLoop loop;
     private final List<EventLoopGroup> loops = new ArrayList<>();
     private final CompletableFuture<Node> node = new CompletableFuture<>();
@@ -68,7 +67,7 @@ public final class RunningNode implements AutoCloseable {
         disk = FileDisk.lock(config.dataDir());
         checkFormat(disk, config);
         computePool = newCpuPool(cores, onFailure);
- diskPool = Pools.newPool("disk", cores == 1 ? 2 : 8, onFailure);
+        diskPool = Pools.newPool("disk", cores == 1 ? 2 : 8, onFailure);
         loop = new NettyLoop(own(Sockets.newLoops("loop", 1)).next(), onFailure);
         NettyLoop bulkLoop = cores == 1
                 ? loop
@@ -87,7 +86,7 @@ public final class RunningNode implements AutoCloseable {
                 new PeerNetwork(config.address(), loop, bulkLoop, memory, tls),
                 disk,
                 memory,
-computePool,
+                computePool,
                 cores,
                 new FairScheduler(
                         Pools.newLowPriorityPool("background", onFailure),

@@ -8,6 +8,7 @@ import dev.millrace.cluster.NodeOptions;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscription;
+import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.records.text.RecordFormat;
@@ -148,6 +149,25 @@ final class BulkWorkTest {
     }
 
     @Test
+    void instalmentsGiveWayToRecordsAndAShortRequestWaitsThemOut() {
+        CompletableFuture<List<StatementResult>> reply =
+                scene.node(0).sql(repeat("CREATE QUERY p%d AS SELECT id FROM s WHERE id = 0", 8000), null);
+        Catalog catalog = ((Node) scene.node(0)).view().catalog();
+        scene.world.runUntil(() -> catalog.liveQueryCount() > 1, 5000);
+        CompletableFuture<List<StatementResult>> behind =
+                scene.node(1).sql("CREATE QUERY later AS SELECT id FROM s", null);
+        long beganMs = scene.world.wallMs();
+
+        while (!reply.isDone()) {
+            var unused = scene.ingest(0, 1, 1);
+            scene.world.runFor(3);
+        }
+
+        assertThat(scene.await(reply)).hasSize(8000);
+        assertThat(scene.await(behind).get(0).startsAt()).isGreaterThan(beganMs + Ticks.SUBMIT_WITHIN_MS);
+    }
+
+    @Test
     void soDoReplacements() {
         String creates = repeat("CREATE OR REPLACE QUERY p%d AS SELECT id FROM s WHERE id = 1", QUERIES);
         scene.sql(0, creates);
@@ -158,7 +178,9 @@ final class BulkWorkTest {
 
     @Test
     void replacementsThatFallDueTogetherTakeOverInInstalmentsAndLoseNoWindow() {
-        String creates = repeat("CREATE OR REPLACE QUERY p%d AS SELECT COUNT(*) AS id FROM TUMBLE(s, accepted_at, INTERVAL '5' SECOND) GROUP BY window_end", QUERIES);
+        String creates = repeat(
+                "CREATE OR REPLACE QUERY p%d AS SELECT COUNT(*) AS id FROM TUMBLE(s, accepted_at, INTERVAL '5' SECOND) GROUP BY window_end",
+                QUERIES);
         scene.sql(0, creates);
         scene.subscribe(0, "p" + (QUERIES - 1));
         scene.world.runFor(5100 - scene.world.wallMs() % 5000);
@@ -170,7 +192,10 @@ final class BulkWorkTest {
 
         Catalog catalog = ((Node) scene.node(0)).view().catalog();
         assertThat(catalog.understudies()).isEmpty();
-        assertThat(IntStream.range(0, QUERIES).mapToLong(n -> catalog.findLives("p" + n).get(0).endsAt()).distinct()).hasSize(QUERIES / 500);
+        assertThat(IntStream.range(0, QUERIES)
+                        .mapToLong(n -> catalog.findLives("p" + n).get(0).endsAt())
+                        .distinct())
+                .hasSize(QUERIES / 500);
         assertThat(scene.results()).containsExactly(1L, 10L);
     }
 

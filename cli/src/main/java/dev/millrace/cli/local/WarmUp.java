@@ -1,11 +1,10 @@
 package dev.millrace.cli.local;
 
-import dev.millrace.server.RunningNode;
 import dev.millrace.server.NodeConfig;
+import dev.millrace.server.RunningNode;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,7 +18,7 @@ final class WarmUp {
     private static final long WHOLE_MS = 25_000;
     private static final long SHORT_WAIT_MS = 10_000;
     private static final int SHORT_WAITS_IN_ALL = 5;
- private static final long GIVING_WAY_MS = 100;
+    private static final long GIVING_WAY_MS = 100;
 
     private final RunningNode node;
     private final Optimiser optimiser;

@@ -1,6 +1,5 @@
 package dev.millrace.cli.local;
 
-import java.util.stream.Stream;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -8,6 +7,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Made-up definitions: many of the commonest kinds, and a few of the others, so that no real query is the first to load its code. */
 final class WarmUpQueries {
@@ -21,7 +21,7 @@ final class WarmUpQueries {
     /** So many passing streams stay, for the sake of the gateways that still send to them. */
     private static final int KEPT_STREAMS = 2;
 
- private static final int PASSING_OF_A_KIND = 40;
+    private static final int PASSING_OF_A_KIND = 40;
 
     private static final Pattern ANY_AGGREGATE = Pattern.compile("@");
     private static final Pattern ON_STREAM = Pattern.compile("\\b" + STREAM + "\\b");
@@ -98,13 +98,20 @@ final class WarmUpQueries {
                             + " WHERE area = # GROUP BY window_end, name, zone ORDER BY a DESC LIMIT 3"),
             new Kind(60, AREAS, "site, @ AS a FROM " + timedHop("1") + " WHERE area = # GROUP BY window_end, site"),
             new Kind(60, AREAS, "@ AS a FROM " + timedHop("0.2") + " WHERE area = # GROUP BY window_end"),
-            new Kind(30, AREAS, "id, @ AS a FROM " + timedHop("0.5") + " WHERE area = # AND level > ? GROUP BY window_end, id"),
-            new Kind(60, AREAS, "ON timed PER site WHERE area = # RAISE WHEN level < ? FOR 1 SECOND CLEAR WHEN level > 700"),
+            new Kind(
+                    30,
+                    AREAS,
+                    "id, @ AS a FROM " + timedHop("0.5") + " WHERE area = # AND level > ? GROUP BY window_end, id"),
+            new Kind(
+                    60,
+                    AREAS,
+                    "ON timed PER site WHERE area = # RAISE WHEN level < ? FOR 1 SECOND CLEAR WHEN level > 700"),
             new Kind(30, AREAS, "ON timed PER id WHERE area = # RAISE WHEN SILENT FOR ~ SECONDS"),
             new Kind(30, AREAS, "ON " + timedHop("1") + " PER site WHERE area = # RAISE WHEN AVG(level) < ? + 490"),
             new Kind(30, AREAS, "ON s PER site WHERE area = # RAISE WHEN level < ? FOR 1 SECOND"));
 
-    private static final Kind JOINING = new Kind(20, 4, "id, owner FROM timed JOIN sites USING (site) WHERE owner = 'owner #' AND level < ?");
+    private static final Kind JOINING =
+            new Kind(20, 4, "id, owner FROM timed JOIN sites USING (site) WHERE owner = 'owner #' AND level < ?");
 
     private final SplittableRandom random = new SplittableRandom(2);
     private int count;
@@ -114,13 +121,10 @@ final class WarmUpQueries {
 
     /** The standing queries are named q0 and up. */
     String first() {
-        return String.join(
-                ";",
-                createStream(STREAM),
-                """
+        return String.join(";", createStream(STREAM), """
                 CREATE STREAM timed (id BIGINT, site INT, area INT, zone INT, amount DOUBLE, level DOUBLE, ts TIMESTAMP,
                   WATERMARK FOR ts AS accepted_at - INTERVAL '1' SECOND) WITH (retention = '2 seconds');
-                
+
                 CREATE ALARM low ON s PER site WHERE area = 1 RAISE WHEN level < 300 CLEAR WHEN level > 700""", more());
     }
 
@@ -148,7 +152,9 @@ final class WarmUpQueries {
                 + IntStream.range(0, SITES)
                         .mapToObj(site -> "(" + site + ", 'owner " + site + "')")
                         .collect(Collectors.joining(",", "INSERT INTO sites VALUES ", ";"))
-                + Stream.generate(() -> create("q" + count++, JOINING) + ";").limit(JOINING.count()).collect(Collectors.joining());
+                + Stream.generate(() -> create("q" + count++, JOINING) + ";")
+                        .limit(JOINING.count())
+                        .collect(Collectors.joining());
     }
 
     String replaceOne() {
@@ -160,8 +166,8 @@ final class WarmUpQueries {
         streams++;
         StringBuilder sql = new StringBuilder(createStream(newestStream()));
         // Once the standing queries are in, there are enough to go in instalments.
- int queries = KINDS.size() * (parts == FIRST_PART ? PASSING_OF_A_KIND : 1);
- for (int kind = 0; kind < queries; kind++) {
+        int queries = KINDS.size() * (parts == FIRST_PART ? PASSING_OF_A_KIND : 1);
+        for (int kind = 0; kind < queries; kind++) {
             Matcher source = ON_STREAM.matcher(create(newestStream() + "_" + kind, KINDS.get(kind % KINDS.size())));
             if (source.find()) {
                 sql.append(';').append(source.replaceAll(newestStream()));

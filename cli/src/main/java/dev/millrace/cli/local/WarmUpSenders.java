@@ -129,7 +129,8 @@ final class WarmUpSenders {
         long nowMs = System.currentTimeMillis();
         for (int row = 0; row < 2 * AREAS; row++) {
             int id = random.nextInt(20 * AREAS);
-            csv.append(id + "," + id / AREAS % 4 + "," + id % AREAS + ",1,1.5," + random.nextInt(1000) + "," + (nowMs - random.nextInt(1000)) + "\n");
+            csv.append(id + "," + id / AREAS % 4 + "," + id % AREAS + ",1,1.5," + random.nextInt(1000) + ","
+                    + (nowMs - random.nextInt(1000)) + "\n");
         }
         return Bytes.of(csv.toString().getBytes(UTF_8));
     }

@@ -32,6 +32,12 @@ public final class Instalments {
     private static final int USUAL_COUNT = 100;
     private static final long GAP_MS = 20;
 
+    /** While every tick has records, the nodes' cores and the collector's pauses are needed for those. */
+    private static final long GAP_BESIDE_RECORDS_MS = 80;
+
+    /** A longer request goes on at full pace after so many statements, or its client would give up. */
+    private static final int MOST_SLOWED = 50_000;
+
     /**
      * @param streamKeys of the streams and tables that it names
      * @param plan the queries that a cascade drops ahead, or a {@link MixedList#plan}
@@ -171,10 +177,12 @@ public final class Instalments {
     /** Applies the next one if it is due, and after the last gives the request's outcome. */
     void goOn(
             long time,
+            boolean isBesideRecords,
             Catalog catalog,
             BiFunction<Submission.Definitions, List<Definition>, Outcome> apply,
             BiConsumer<Envelope, Outcome> done) {
-        if (envelope == null || time < appliedAt + GAP_MS) {
+        boolean givesWay = isBesideRecords && Math.max(applied, results.size()) < MOST_SLOWED;
+        if (envelope == null || time < appliedAt + (givesWay ? GAP_BESIDE_RECORDS_MS : GAP_MS)) {
             return;
         }
         appliedAt = time;

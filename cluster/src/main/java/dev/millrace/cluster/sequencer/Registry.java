@@ -1,6 +1,5 @@
 package dev.millrace.cluster.sequencer;
 
-import it.unimi.dsi.fastutil.longs.LongIterator;
 import dev.millrace.cluster.placement.SplitRule;
 import dev.millrace.cluster.view.ApplyPlan;
 import dev.millrace.cluster.view.Caller;
@@ -27,6 +26,7 @@ import dev.millrace.records.Invariants;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.sql.Inquiry;
+import it.unimi.dsi.fastutil.longs.LongIterator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -252,7 +252,7 @@ final class Registry {
                     && view.backfills().of(understudy.shard()) == null) {
                 QueryInfo query = newestLife(understudy.name());
                 successions.remove(understudy.id());
- room--;
+                room--;
                 make.accept(new Change.QueryHandedOver(query.id(), understudy.id(), time));
                 overshot.ifPresent(end -> make.accept(new Change.HandoverBackdated(
                         query.id(), understudy.id(), end, query.measured() == null ? end : lastTime)));
@@ -349,9 +349,9 @@ final class Registry {
         make.accept(change);
         if (change instanceof Change.QueryCreated created) {
             addQuery(new QueryText(nextQueryId++, text));
- if (created.query().isUnderstudy()) {
- successions.add(created.query().id());
- }
+            if (created.query().isUnderstudy()) {
+                successions.add(created.query().id());
+            }
             Invariants.check(created.query().id() == nextQueryId - 1, "queries are numbered in order");
         } else if (change instanceof Change.RuleReplaced rule) {
             putText(new QueryText(rule.queryId(), text));

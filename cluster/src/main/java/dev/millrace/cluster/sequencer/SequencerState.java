@@ -223,6 +223,7 @@ public final class SequencerState {
         registry.watermarks().move(lastTime, time, this::make);
         derived.move(changes, lastTime);
         carryOut(others, inInstalments, proposal.decisions(), receipts);
+        applyAnInstalment(!batches.isEmpty() && view.follows(Edition.SEVENTH), receipts);
         gathering.age(time, instalments.areUnderWay());
         Lookalikes.splitOff(changes, view, this::split);
         lossRule.nameLostEnd(proposal);
@@ -333,8 +334,12 @@ public final class SequencerState {
                         .ifPresent(outcome -> receipts.add(receipt(whole.envelope(), outcome)));
             }
         }
+    }
+
+    private void applyAnInstalment(boolean isBesideRecords, List<Tick.Receipt> receipts) {
         instalments.goOn(
                 view.time(),
+                isBesideRecords,
                 view.catalog(),
                 (request, statements) -> define(request, statements, true),
                 (envelope, outcome) -> receipts.add(

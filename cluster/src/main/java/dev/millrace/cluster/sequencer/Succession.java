@@ -76,7 +76,8 @@ record Succession(WindowGrid leaving, WindowGrid coming, QueryInfo query, QueryI
     }
 
     private boolean gridsMeetAt(long end) {
-        return coming.startOf(coming.firstEndAfter(end)) >= understudy.registration().completeFrom()
+        return coming.startOf(coming.firstEndAfter(end))
+                        >= understudy.registration().completeFrom()
                 && leaving.lastEndAtOrBefore(end) == coming.lastEndAtOrBefore(end);
     }
 

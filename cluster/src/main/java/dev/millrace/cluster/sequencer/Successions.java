@@ -1,13 +1,13 @@
 package dev.millrace.cluster.sequencer;
 
 import dev.millrace.cluster.view.Catalog;
-import java.util.HashMap;
+import dev.millrace.cluster.view.QueryInfo;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.HashMap;
 import java.util.Map;
-import dev.millrace.cluster.view.QueryInfo;
 import java.util.function.Supplier;
-import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 
 /**
  * The understudies that wait, with when each is next worth a look. All of it follows from the view, so no snapshot has it, and a look

@@ -20,6 +20,7 @@ final class Submissions {
     private static final int STATEMENTS_PER_EXTRA_MS = 20;
 
     private static final int STATEMENTS_IN_AN_INSTALMENT = 500;
+    private static final int LEAST_CHANGES_IN_AN_INSTALMENT = 25;
 
     /** A long script is given time for about this many tries. */
     private static final int TRIES = 16;
@@ -94,8 +95,8 @@ final class Submissions {
     }
 
     void onTick(Tick tick) {
-        if (dropsAnInstalment(tick)) {
-            // A cascade's length does not show in its statements.
+        if (hasAnInstalment(tick)) {
+            // A cascade's length does not show in its statements, and other requests wait behind a long one.
             pending.values().stream()
                     .filter(entry -> entry.submission instanceof Submission.Definitions)
                     .forEach(entry -> entry.waitFrom(clock.steadyMs()));
@@ -137,9 +138,11 @@ final class Submissions {
         return pending.isEmpty();
     }
 
-    private static boolean dropsAnInstalment(Tick tick) {
-        return tick.changes().size() >= STATEMENTS_IN_AN_INSTALMENT
-                && tick.changes().stream().anyMatch(Change.QueryDropped.class::isInstance);
+    private static boolean hasAnInstalment(Tick tick) {
+        return tick.changes().size() >= LEAST_CHANGES_IN_AN_INSTALMENT
+                && tick.changes().stream()
+                        .anyMatch(change ->
+                                change instanceof Change.QueryDropped || change instanceof Change.QueryCreated);
     }
 
     private void resend(Predicate<Pending> isDue) {
