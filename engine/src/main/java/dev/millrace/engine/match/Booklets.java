@@ -57,7 +57,12 @@ final class Booklets {
                 + ints[Math.min(last, at + 4 * INTS_IN_A_LINE)];
     }
 
-    int leafOf(int at) {
+    /** What those in use take. */
+long words() {
+return ((long) used - droppedInts + mentions.size()) / 2;
+}
+
+int leafOf(int at) {
         return ints[at];
     }
 

@@ -68,7 +68,7 @@ final class Tree {
 
     private static final int TAG_BITS = 3;
 
-    /** The tree's size in words, for each word of its terms and besides, past which only the worst leaves are split. */
+    /** The tree's size in words with its booklets, for each word of its terms and besides, past which only the worst leaves are split. */
     private static final int WORDS_EACH = 4;
 
     private static final int FREE_WORDS = 1 << 17;
@@ -206,7 +206,7 @@ final class Tree {
 
     /** Its size as a share of its allowance. */
     double fullness() {
-        return (double) usedWords / (WORDS_EACH * terms.words() + FREE_WORDS);
+        return (double) (usedWords + booklets.words()) / (WORDS_EACH * terms.words() + FREE_WORDS);
     }
 
     /** Adds to the leaf at a place, which is made if need be, and returns its link. */
