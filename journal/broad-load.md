@@ -23,3 +23,9 @@ The first version traced only once a batch was overdue. At 200 matches a row in 
 
 `varied` with seed 7, on three nodes that share 8 cores, in one run: every result was right, but it took in only 450,000 to 520,000 of the 1M records a second. Folding took 2.6 cores and windows 1.7.
 The rest of the load was held back at ingest. `FoldLimitsTest` has the cases of the rule.
+
+## Bytes
+
+The same load could still pass the 32 MiB of a worker's partials, and then the largest of its folds were split off, however small. Now a fold stands out only if it has a sixteenth of the bytes, or one for each row that is read.
+The others get all the room that an indivisible piece may have, for a minute. A grant for one second would have cost a rerun in each, and one for good would let a later costly query grow four times as large before it left.
+Past that room they are still split off, since a partial must fit in a frame. `BroadLoadTest` has both cases.

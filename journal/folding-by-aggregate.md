@@ -57,3 +57,11 @@ A state goes through six such passes, so `varied` costs several times the estima
 | storm | Dense lookups 13%, ranges of cells 13%, decoding 8% | |
 | `varied` | Making, sorting and unpacking words 21% | Queue a fold's run of rows, and not each match |
 | `varied` | Evaluating arguments about 11% | Test a band's bounds directly in mixed templates |
+
+## Runs
+
+Matches of mixed templates are now gathered by fold, and not by state. A state whose argument is a column takes the fold's whole run in registers, and only the others are gathered by form.
+The estimate was half the cost. `varied` went from 3,526 to 3,141 ns on one shared core, and from 4,000 to between 3,190 and 3,320 side by side.
+
+The estimate forgot who pays. The fifth of the rows that come from quiet regions cost 5,150 ns each, before and after, since their runs have one or two rows. In a cluster they cost 9,000 to 11,000, where a job has fewer
+rows and finds nothing in the cache. No method is over 7% of that profile.

@@ -42,3 +42,8 @@ original run was not repeated.
   disks 6% and bulk frames 2%. Half of HTTP's was system calls, so it was left alone.
 
 Steady `shifting`, and the 24-machine storm with and without `--shuffle`, were started too soon after registration began. Other drivers failed to subscribe, so those runs are void.
+
+## Ranges of keys
+
+None of the benchmark's other mixes has a constant column, so they had no homes. A producer's tag now falls back on the prefix that all its keys have had. Two ranges that do not overlap never have the same prefix, since each holds its own
+prefix's midpoint. One request of a dozen rows often misses a side of that, so the prefix is kept across requests. A counter leaves its prefix, and is ignored from then on.

@@ -53,3 +53,8 @@ Nine of the twelve seeds were run again on new nodes that shared five cores, wit
 
 Those two have filters with arithmetic, and the windows that were missing were of such queries. We take it that they were forked off a cold index, and starved; the forks were not
 counted. Since [hulls](matching.md#hulls), both seeds finish with every window right. 522125 on three cores had 328 late records that were sent on time, and every window that lacked one was marked.
+
+## The storm's first second
+
+`process` held 3M records a second with a p99 of 104 to 177 ms, but its first two seconds had 539 and 477. A node calls on its second worker just then, and that worker's index had seen no rows: the first worker had spent about 200 ms
+on splitting leaves when the calm began. So the next two workers now fold copies of a few batches beforehand. One index for all workers would need no practice, but rows change it, so it would need locks.

@@ -83,3 +83,9 @@ Each `millrace sql` takes a new producer id, so 200,000 ids from anyone kept `DR
 | **That room, and past it the client sends once, with no number** | A lost reply is then reported as an unknown outcome |
 
 The extra room begins with this release's rules, since a replay must refuse what 0.1.0 refused.
+
+## Series and stamps cost the voters more
+
+Once each series and stamp counted once, a point took 4.5 to 5.4 µs of CPU on three busy nodes, where NDJSON took 0.4 to 0.6. Two thirds of what was the protocol's own were the voters' cache misses, one after another: a bucket, its chain, and the
+stretches of the point that is forgotten to make room. They are now fetched for 128 points at a time, which gave 3.1 to 3.4 µs beside NDJSON's 0.3 to 0.4, in one run each. The rest is spread over parsing, Raft's files and snapshots,
+and the search among a series' stretches, which these bodies make long by all covering the same 100 seconds.

@@ -17,3 +17,9 @@ It serves alarms on records, with no measured time and no table that shuts keys 
 
 **Hot alarms.** A reading counted as a whole unit of work, as a group that is read does. So four alarms on a site with 270,000 records a second were each forked off in mid-storm, and were
 0.9 s behind. A reading now counts a quarter.
+
+**Alarms with raised keys.** One raised key used to send all of an alarm's rows the long way, where the clearing condition was evaluated for one row at a time. The screen now has a bit for each kept key, and tests
+those keys' rows against the clearing condition too. A key on hold still wakes its alarm. The windows of `drawn`, whose keys stay raised, fell from 44 to 36 ns a record. Those of `process` and `assets`, whose keys clear
+within a few rows, **rose** from 61 to 68 and from 57 to 67, probably since more rows are now read twice.
+
+Dropping the rows that neither raise nor clear at the fold would spare the mixes most of theirs. It was not built: most real readings meet the clearing condition, a hold needs every row, and a rule can be replaced.
