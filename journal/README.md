@@ -11,6 +11,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [backfill](backfill.md): Backfill
 - [backup](backup.md): Online backup, restore and standby
 - [baseline](baseline.md): The baseline
+- [booklets](booklets.md): Tests only for the leaves that rows visit
 - [bounded-folds](bounded-folds.md): Folds that give up
 - [bounded-window-steps](bounded-window-steps.md): Bounding a shard's steps
 - [broad-load](broad-load.md): No forks for a load that many share

@@ -55,4 +55,4 @@ Later rows cost the same as before, within the noise. So the slowest rows of tha
 With 159,000 of them, `payments` went from 485 to 517 ns a record, but **`fleet` went from 323 to 641**. The old tree went from 344 to 405.
 Its near misses lie among the real boxes. The stretches of the top grid are then split ahead too, later terms have too few copies left and go to rests, and a row visits 2.2 leaves for 1.0.
 
-Leaving a grid's inner stretches for rows to split gave 364 and 567. That has not been through the simulator, and is not in the product. Allowing a term 8 copies for 48 changed nothing.
+Leaving a grid's inner stretches for rows to split gave 364 and 567. It went into the product with [booklets](booklets.md). Allowing a term 8 copies for 48 changed nothing.

@@ -58,11 +58,11 @@ final class Booklets {
     }
 
     /** What those in use take. */
-long words() {
-return ((long) used - droppedInts + mentions.size()) / 2;
-}
+    long words() {
+        return ((long) used - droppedInts + mentions.size()) / 2;
+    }
 
-int leafOf(int at) {
+    int leafOf(int at) {
         return ints[at];
     }
 
