@@ -81,7 +81,7 @@ final class Explanation {
             listing.add(
                     "opening",
                     opening.name().toLowerCase(Locale.ROOT),
-                    "how the shard finds the rows that may begin a match: " + describe(opening));
+                    "how the shard finds the rows that may begin a match, among those that pass the filter");
             listing.add(
                     "keeps",
                     matches.pattern().lags().isEmpty() ? "open_matches" : "every_key",

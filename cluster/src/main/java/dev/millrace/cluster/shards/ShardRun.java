@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * order as their partials come to cover them.
  */
 final class ShardRun {
+    /** A pattern's rows come packed, and its keys are larger, so it may grow as much as several alarms. */
+    private static final long ALARMS_IN_A_PATTERN = 6;
 
     /** So far into a long epoch, the last one's results are out. Partitions then prepare their windows in turn. */
     static final long LULL_MS = 300;
@@ -85,7 +87,7 @@ final class ShardRun {
     private long mapChangedAt;
     private long emptyFrom = Long.MAX_VALUE;
 
-    /** A fork's only. */
+    /** A fork's only. Its patterns count too. */
     private long alarmCount;
 
     private boolean stopped;
@@ -294,8 +296,9 @@ final class ShardRun {
             inbox.narrow(firstStart, emptyFrom, live.size());
             limiter.onQueriesChanged(live);
             alarmCount = live.stream()
-                    .filter(query -> query.registration().isAlarm())
-                    .count();
+                    .map(QueryInfo::registration)
+                    .mapToLong(query -> query.findsPatterns() ? ALARMS_IN_A_PATTERN : query.isAlarm() ? 1 : 0)
+                    .sum();
         }
         limiter.review();
     }

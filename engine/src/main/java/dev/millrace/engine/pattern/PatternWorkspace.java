@@ -6,6 +6,8 @@ import dev.millrace.engine.match.MatchWorkspace;
 import dev.millrace.engine.match.RowEvaluator;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
+import dev.millrace.records.ColumnVector;
+import dev.millrace.sql.plan.Expr;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.HashMap;
@@ -33,6 +35,7 @@ public final class PatternWorkspace {
     final RowEvaluator shared = new RowEvaluator();
 
     private final Map<RowShape, StepRows> rowsByShape = new HashMap<>();
+    private final Map<Expr.Input, ColumnVector> vectors = new HashMap<>();
     private int keptColumns;
     private @Nullable MatchWorkspace matching;
     private long[] visitedIn = LongArrays.EMPTY_ARRAY;
@@ -58,6 +61,18 @@ public final class PatternWorkspace {
             keptColumns += shape.types.size();
             return new StepRows(shape.types, shape.keyCount, shape.width);
         });
+    }
+
+    /** Room for one row, in vectors that all pattern rows share. */
+    ColumnBatch patternRowOf(List<ColumnType> types) {
+        ColumnBatch row = new ColumnBatch(List.of(), 1);
+        for (int column = types.size() - 1; column >= 0; column--) {
+            row.attach(
+                    column,
+                    vectors.computeIfAbsent(
+                            new Expr.Input(column, types.get(column)), input -> new ColumnVector(input.type(), 1)));
+        }
+        return row;
     }
 
     MatchWorkspace matching() {

@@ -21,14 +21,17 @@ import org.jspecify.annotations.Nullable;
 /** Evaluates one pattern's expressions, on a pattern row that it fills from the row in hand and from an attempt's tallies. */
 final class RowJudge {
     private static final long CALL_WORK = 30;
-    private static final int BYTES_FOR_A_COLUMN = 200;
 
     /** The tallies of an attempt that has no row yet. */
     final Bytes[] blank;
 
     private final QueryPlan.Matches plan;
     private final PatternWorkspace work;
+
+    /** Other patterns use its columns between any two pieces of work. */
     private final ColumnBatch row;
+
+    private final int[] textColumns;
     private final int nameColumn;
     private final Tally[] tallies;
     private final Function<Expr, ColumnVector> valueInRow = this::evaluate;
@@ -56,7 +59,10 @@ final class RowJudge {
         List<ColumnType> types = new ArrayList<>(rowTypes);
         types.add(ColumnType.VARCHAR);
         planned.forEach(tally -> types.add(tally.type()));
-        row = new ColumnBatch(types, 1);
+        row = work.patternRowOf(types);
+        textColumns = IntStream.range(0, types.size())
+                .filter(column -> types.get(column) == ColumnType.VARCHAR)
+                .toArray();
         tallies = planned.stream().map(Tally::of).toArray(Tally[]::new);
         blank = new Bytes[tallies.length];
         Arrays.fill(blank, Tally.NO_ROWS);
@@ -71,10 +77,6 @@ final class RowJudge {
         deciding = Arrays.stream(readBy).flatMapToInt(Arrays::stream).distinct().toArray();
     }
 
-    long retainedBytes() {
-        return (long) (BYTES_FOR_A_COLUMN + Integer.BYTES * fedBy.length) * row.columnCount();
-    }
-
     void takeInHand(ColumnBatch rows, int position) {
         for (int column = 0; column < nameColumn; column++) {
             ColumnVector from = rows.column(column);
@@ -86,6 +88,7 @@ final class RowJudge {
                 default -> into.longs[0] = from.longs[position];
             }
         }
+        row.column(nameColumn).mayHaveNulls = false;
         tested = met = 0;
     }
 
@@ -141,7 +144,9 @@ final class RowJudge {
 
     /** Ends a piece of work, and returns how often its arithmetic gave NULL. */
     long finish() {
-        row.releaseTexts(1);
+        for (int column : textColumns) {
+            row.column(column).texts[0] = "";
+        }
         long faults = overflows + work.evaluator.takeFaults();
         overflows = 0;
         return faults;

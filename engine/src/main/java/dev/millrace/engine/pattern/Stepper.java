@@ -41,7 +41,7 @@ final class Stepper {
     }
 
     long retainedBytes() {
-        return program.retainedBytes() + judge.retainedBytes() + movedBytes;
+        return program.retainedBytes() + movedBytes;
     }
 
     /** The track's attempts after this row of the block. */
