@@ -1,5 +1,7 @@
 package dev.millrace.cluster.routing;
 
+import dev.millrace.cluster.runtime.PeerHealth;
+import dev.millrace.cluster.view.Topology;
 import dev.millrace.cluster.admission.Admission;
 import dev.millrace.cluster.admission.RequestMemory;
 import dev.millrace.cluster.log.HoldUps;
@@ -246,7 +248,11 @@ public final class Entrance {
             Member taker = leg.hops() == 0 && local.isDiskFull() ? nodeWithRoom() : usualTaker();
             return taker != null
                     ? new Way(taker, Reason.HOME, clock.steadyMs())
-                    : new Way(router.choose(job), Reason.SPILL, clock.steadyMs());
+                    : new Way(haveTicksStalled() ? null : router.choose(job), Reason.SPILL, clock.steadyMs()); }
+
+        /** Requests then wait on every node, and a change of way would only add its wait for a reply. */
+        private boolean haveTicksStalled() {
+            return ticks.silenceMs() > Topology.IDLE_TICK_MS + PeerHealth.SLACK_MS;
         }
 
         private boolean mayPass(Ingest request) {

@@ -98,14 +98,22 @@ final class HomeSearch {
         private final Homes.Place place;
         private final double ownShare = shareWith(-leavingCores);
 
-        /** Where all are slow, it is often because all are folding, so a home that is no slower than this node will do. */
-        private final double mostDelayMs =
-                Math.max(SpillRule.QUICK_MS, node.ownDelayMs().getAsDouble());
+        private final double mostDelayMs;
 
         Search(Move move, Consumer<@Nullable Member> then) {
             this.move = move;
             this.then = then;
             place = node.homes().placeIn(move.tag());
+            mostDelayMs = mostDelayMs();
+        }
+
+        /**
+         * Where all are slow, it is often because all are folding, so a home that is no slower than this node will do. But within the
+         * first pool there is little to gain, and nodes that are stuck, as cold ones are, must not be gathered on.
+         */
+        private double mostDelayMs() {
+            double ownMs = Math.max(SpillRule.QUICK_MS, node.ownDelayMs().getAsDouble());
+            return place.rank() < Homes.FIRST_POOL ? Math.min(SpillRule.STUCK_MS, ownMs) : ownMs;
         }
 
         /** Each refusal doubles the stride, so a few questions get past any number of full homes. Searches that began together part by chance. */
