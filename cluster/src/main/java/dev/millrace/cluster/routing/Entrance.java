@@ -1,7 +1,5 @@
 package dev.millrace.cluster.routing;
 
-import dev.millrace.cluster.runtime.PeerHealth;
-import dev.millrace.cluster.view.Topology;
 import dev.millrace.cluster.admission.Admission;
 import dev.millrace.cluster.admission.RequestMemory;
 import dev.millrace.cluster.log.HoldUps;
@@ -14,11 +12,13 @@ import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.PeerHealth;
 import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.cluster.view.Topology;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
@@ -248,7 +248,8 @@ public final class Entrance {
             Member taker = leg.hops() == 0 && local.isDiskFull() ? nodeWithRoom() : usualTaker();
             return taker != null
                     ? new Way(taker, Reason.HOME, clock.steadyMs())
-                    : new Way(haveTicksStalled() ? null : router.choose(job), Reason.SPILL, clock.steadyMs()); }
+                    : new Way(haveTicksStalled() ? null : router.choose(job), Reason.SPILL, clock.steadyMs());
+        }
 
         /** Requests then wait on every node, and a change of way would only add its wait for a reply. */
         private boolean haveTicksStalled() {
