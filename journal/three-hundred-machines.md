@@ -45,3 +45,17 @@ lead itself is the burden. `PaceTest` has a case for each, and both fail without
 Since that run, a light load stays on 24 homes, an idle node holds no window, and small nodes warm up for longer. Do two-core hosts with real links now hold 300 ms, from the first second?
 One box cannot say, since it has no retransmissions, stolen time or slow first packets. With 24 homes and 24 nodes with shards, 48 machines have every role apart, so 300 are not needed.
 The same machines, in three sites 5 ms apart, then show what the loss of a site costs.
+
+Each row is one run at 4bb7b6a0, from 2M to 10M/s, with three drivers. All records were accepted, and no window was wrong or missing. None passed, and all had marks, beginning at registration.
+
+| Run | Ticks, ms | Calm's worst 5 s | Storm's worst 5 s | Ack p50; p99 | Nodes that folded | Cores in all |
+|---|---|---|---|---|---|---|
+| New cluster, 3 minutes after the nodes started | 10 | 711 | 409 | 28; 70 | 47 | 15.9 |
+| The same seed, 80 s after they started | 25 | 951 | 355 | 55; 92 | 28 | 12.8 |
+
+The tick's p99 fell from 278 to 22 ms, and no node with a shard was called slow for its duty. The median host was 48% busy, though its node used a sixth of it: a tunnel costs by the packet.
+The longer period doubled the median ack, but left the slowest of each second as it was (112 ms against 116), and that is the one that results pay. So two-core nodes now take 25 ms once over 16 of them send.
+That rests on one run each. The collector's remarks took 33 to 67 ms, and the last partial of a whole second came after 200 to 285 ms at p99.
+
+With the sites 5 ms apart and 25 ms ticks, the storm's healthy seconds had p99s of 217 to 555 ms. Cutting off the leader's site gave five seconds of 1.3 to 2.5 s, most of it in acks.
+About 20 s later came nine more of 0.9 to 2.8 s, which lasted until the run ended.

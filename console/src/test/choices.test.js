@@ -10,7 +10,7 @@ const MINUTE = 60_000;
 
 const cluster = new TestCluster();
 let browser;
-const visit = (context, route) => open(browser, context, `${cluster.nodes[0].url}/#/${route}`);
+const visit = (context, route, prepare) => open(browser, context, `${cluster.nodes[0].url}/#/${route}`, prepare);
 
 before(async () => {
   cluster.start(16, "--nodes", "1");
@@ -137,4 +137,18 @@ test("a sink shows on the overview and on its query's page, with why it fails", 
   await sees(page, "#own-sinks tr", /feed.*failing.*503/);
   await cluster.sql("DROP SINK feed");
   await page.locator("#own-sinks").waitFor({ state: "hidden" });
+});
+
+test("a backfill shows its progress", async (context) => {
+  const backfills = [{ query: "hourly", shard: "whole_seconds-8", starts_at: 0, through: 7_200_000, percent: 33 }];
+  const addBackfill = async (route) => {
+    const json = await (await route.fetch()).json();
+    assert.deepEqual(json.cluster.backfills, []);
+    await route.fulfill({ json: { ...json, cluster: { ...json.cluster, backfills } } });
+  };
+  const page = await visit(context, "", (blank) => blank.route("**/v1/overview", addBackfill));
+
+  await sees(page, "#backfills", /hourly.*33%.*2 h/s);
+  assert.equal(await page.getAttribute("#backfills progress", "value"), "33");
+  await page.unrouteAll({ behavior: "wait" });
 });

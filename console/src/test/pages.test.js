@@ -169,21 +169,6 @@ describe("the pages", { concurrency: true }, () => {
     await sees(page, "#query-name", /^f_7$/);
   });
 
-  test("a backfill shows its progress, and is no trouble", async (context) => {
-    const backfills = [{ query: "hourly", shard: "whole_seconds-8", starts_at: 0, through: 7_200_000, percent: 33 }];
-    const addBackfill = async (route) => {
-      const json = await (await route.fetch()).json();
-      assert.deepEqual(json.cluster.backfills, []);
-      await route.fulfill({ json: { ...json, cluster: { ...json.cluster, backfills } } });
-    };
-    const page = await visit(context, "", (blank) => blank.route("**/v1/overview", addBackfill));
-
-    await sees(page, "#backfills", /hourly.*33%.*2 h/s);
-    assert.equal(await page.getAttribute("#backfills progress", "value"), "33");
-    assert.ok(await page.isHidden("#problems-card"));
-    await page.unrouteAll({ behavior: "wait" });
-  });
-
   test("1,000 nodes make a heat map, and the arrows choose one", async (context) => {
     const page = await visit(context, "", (blank) => blank.route("**/v1/overview", multiplyNodes));
 

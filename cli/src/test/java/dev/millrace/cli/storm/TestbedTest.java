@@ -75,9 +75,13 @@ class TestbedTest {
                     .as(cause)
                     .isPositive();
         }
+        // A node that is behind may close no whole second between two readings of its metrics.
         assertThat(json.at("/delay_by_stage/storm/whole_seconds").fieldNames())
                 .toIterable()
-                .containsExactlyElementsOf(LaneDelays.STAGES);
+                .containsSubsequence("accepted", "decoded", "total");
+        assertThat(json.get("delay_by_stage").findParents("total"))
+                .anySatisfy(lane ->
+                        assertThat(lane.fieldNames()).toIterable().containsExactlyElementsOf(LaneDelays.STAGES));
         assertThat(json.at("/delay_by_stage/calm/alerts/decoded/samples").asLong())
                 .isPositive();
         assertThat(ReportText.of(report))

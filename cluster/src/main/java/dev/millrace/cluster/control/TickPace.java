@@ -21,6 +21,11 @@ final class TickPace {
     /** A period's messages, syncs and wake-ups cost a busy node 2 to 4 ms of CPU, which is a quarter of this at most. */
     private static final long CORE_MS_A_PERIOD = 15;
 
+    /** Among more senders, a node also passes on others' partials, and each packet is one more chance of a stall. See journal/three-hundred-machines.md. */
+    private static final int FEW_SENDERS = 16;
+
+    private static final long CORE_MS_A_PERIOD_AMONG_MANY = 25;
+
     /** Late windows and slow nodes may need the CPU that quick ticks take. A longer period would spare them little more. */
     private static final long WHILE_STRAINED_MS = 25;
 
@@ -66,9 +71,10 @@ final class TickPace {
 
     /** Ticks gain little by coming faster than a message gets through a node, which is also how a full machine shows. */
     static long periodFor(int senders, long cores, long slownessMs, int layers) {
+        long coreMs = senders > FEW_SENDERS ? CORE_MS_A_PERIOD_AMONG_MANY : CORE_MS_A_PERIOD;
         return Topology.TICK_PERIODS_MS.stream()
                 .filter(periodMs -> senders * 1000L <= MOST_BATCHES_A_SECOND * periodMs
-                        && (periodMs * Math.max(1, cores) >= CORE_MS_A_PERIOD || layers > MOST_LAYERS_AT_LEISURE)
+                        && (periodMs * Math.max(1, cores) >= coreMs || layers > MOST_LAYERS_AT_LEISURE)
                         && periodMs >= Math.min(slownessMs, WHILE_STRAINED_MS))
                 .findFirst()
                 .orElse(Topology.IDLE_TICK_MS);
