@@ -6,7 +6,9 @@ import dev.millrace.cluster.Node;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ReducerPlan;
+import dev.millrace.cluster.view.Topology;
 import dev.millrace.engine.Lane;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;
@@ -73,6 +75,20 @@ class ReducersTest {
         assertThat(plan().memberIds()).doesNotHaveDuplicates();
         scene.world.runFor(13_000);
         assertThat(plan().handsOf(Lane.WHOLE_SECONDS)).isZero();
+        checkEveryWindow();
+    }
+
+    @Test
+    void aLargeClusterKeepsHomesReducersAndReplicasApart() {
+        scene = new Scene(80, PER_KEY);
+        begin();
+
+        Topology topology = view().topology();
+        List<Member> homes = topology.homes().subList(0, Topology.FIRST_POOL);
+        assertThat(homes).noneMatch(topology::isOwner);
+        assertThat(plan().memberIds().stream().map(view()::member))
+                .isNotEmpty()
+                .noneMatch(reducer -> homes.contains(reducer) || topology.isOwner(reducer));
         checkEveryWindow();
     }
 

@@ -48,7 +48,7 @@ final class HandCounts {
     }
 
     /**
-     * Hands are added at once, and taken away only after a while.
+     * Hands are added at once, but only for half as many again, since new reducers are cold. They are taken away after a while.
      *
      * @param epochSizes of each node that folds. These, and the counts, are in the order of {@link ReducerPlan#LANES}
      */
@@ -63,8 +63,8 @@ final class HandCounts {
                             .filter(size -> size.bytes() > 0)
                             .toList(),
                     nodes);
-            boolean changes = needed >= kept || time - neededAt[lane] >= SHRINK_AFTER_MS;
-            neededAt[lane] = changes ? time : neededAt[lane];
+            boolean changes = 2 * needed > 3 * kept || time - neededAt[lane] >= SHRINK_AFTER_MS;
+            neededAt[lane] = changes || needed >= kept ? time : neededAt[lane];
             counts.add(changes ? needed : kept);
         }
         return List.copyOf(counts);

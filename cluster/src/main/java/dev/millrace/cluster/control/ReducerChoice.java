@@ -34,6 +34,9 @@ final class ReducerChoice {
     /** Each duty that results wait for at an epoch's end weighs as much as this much backlog. */
     private static final long DUTY_MS = 10;
 
+    /** A home takes the storm, and finishes and deals its own partial just when a hand is to be merged. */
+    private static final int DUTIES_OF_A_HOME = 2;
+
     private final ClusterView view;
     private final Reports reports;
     private final HandCounts counts;
@@ -120,15 +123,18 @@ final class ReducerChoice {
         Topology topology = view.topology();
         Set<String> primaries =
                 ShardId.allOf(Lane.WHOLE_SECONDS).map(topology::primaryOf).collect(Collectors.toSet());
+        Set<Member> firstHomes =
+                topology.homes().stream().limit(Topology.FIRST_POOL).collect(Collectors.toSet());
         Map<Integer, Long> delays = new HashMap<>();
         for (Member member : members) {
             long duties = Stream.of(
-                            view.voters().contains(member.address()),
-                            topology.isRelay(member),
-                            topology.isOwner(member),
-                            primaries.contains(member.address()))
-                    .filter(Boolean::booleanValue)
-                    .count();
+                                    view.voters().contains(member.address()),
+                                    topology.isRelay(member),
+                                    topology.isOwner(member),
+                                    primaries.contains(member.address()))
+                            .filter(Boolean::booleanValue)
+                            .count()
+                    + (firstHomes.contains(member) ? DUTIES_OF_A_HOME : 0);
             NodeReport report = reports.of(member);
             NodeReport.Health health = report == null ? NodeReport.Health.UNKNOWN : report.health();
             boolean isUnfit = view.isDegraded(member) || (report != null && !health.ready());

@@ -2,6 +2,7 @@ package dev.millrace.cluster.routing;
 
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.Topology;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,6 @@ public final class HomeRouter implements Router {
      */
     @Override
     public boolean isHomeEnough(int tag, boolean sendsLittle) {
-        return homes.placeIn(tag).rank() < (sendsLittle ? Homes.FIRST_POOL : ClusterView.COPIES);
+        return homes.placeIn(tag).rank() < (sendsLittle ? Topology.FIRST_POOL : ClusterView.COPIES);
     }
 }

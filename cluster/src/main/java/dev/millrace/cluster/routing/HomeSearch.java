@@ -2,6 +2,7 @@ package dev.millrace.cluster.routing;
 
 import dev.millrace.cluster.routing.Router.Move;
 import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.Topology;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -113,7 +114,7 @@ final class HomeSearch {
          */
         private double mostDelayMs() {
             double ownMs = Math.max(SpillRule.QUICK_MS, node.ownDelayMs().getAsDouble());
-            return place.rank() < Homes.FIRST_POOL ? Math.min(SpillRule.STUCK_MS, ownMs) : ownMs;
+            return place.rank() < Topology.FIRST_POOL ? Math.min(SpillRule.STUCK_MS, ownMs) : ownMs;
         }
 
         /** Each refusal doubles the stride, so a few questions get past any number of full homes. Searches that began together part by chance. */

@@ -3,6 +3,7 @@ package dev.millrace.cluster.routing;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.LayoutCache;
 import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.Topology;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -22,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class Homes {
     /** Of requests whose rows have nothing in common. */
     public static final int NO_TAG = 0;
-
-    static final int FIRST_POOL = 24;
 
     private static final int TAGS = 1024;
 
@@ -62,7 +61,8 @@ public final class Homes {
     public Place placeIn(int tag) {
         Place place = places.get().get(tag);
         if (place == null) {
-            place = placeIn(tag, sound(), address);
+            place = placeIn(
+                    tag, view.topology().homes().stream().filter(this::isSound).toList(), address);
             places.get().put(tag, place);
         }
         return place;
@@ -82,11 +82,12 @@ public final class Homes {
                 member -> HashCommon.murmurHash3((long) tag << Integer.SIZE | (member.id() + 1)));
     }
 
+    /** The members are in the order of their pools. */
     static Place placeIn(int tag, List<Member> sound, String address) {
         List<Member> ranked = new ArrayList<>(sound);
         int count = ranked.size();
-        ranked.sort(orderOf(TAGS));
-        for (int from = 0, to = FIRST_POOL; from < count; from = to, to *= 2) {
+
+        for (int from = 0, to = Topology.FIRST_POOL; from < count; from = to, to *= 2) {
             ranked.subList(from, Math.min(to, count)).sort(orderOf(tag));
         }
         if (count == 0) {

@@ -4,6 +4,7 @@ import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.FadingSum;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.cluster.view.Topology;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.encoding.ConstantColumns;
 import dev.millrace.records.encoding.KeyPrefixes;
@@ -224,7 +225,7 @@ final class Producers {
         }
 
         private int shareOf(int read) {
-            int share = isSizeable && homes.sound().size() > Homes.FIRST_POOL ? ownTag % HOMES_OF_A_BUSY_KEY : 0;
+            int share = isSizeable && homes.sound().size() > Topology.FIRST_POOL ? ownTag % HOMES_OF_A_BUSY_KEY : 0;
             return share == 0 ? read : Homes.tagOf(HashCommon.murmurHash3(share << Short.SIZE | read));
         }
 

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.view;
 
 import dev.millrace.engine.Lane;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +21,9 @@ public final class Topology {
     /** How much later each turn closes an epoch. It is about as long as the first takes to close and deliver it. */
     public static final long TURN_MS = 80;
 
+    /** How many members are the first homes of every tag. */
+    public static final int FIRST_POOL = 24;
+
     private static final long SPARES_SPREAD_MS = 60;
 
     /** A fork is cut to a size that takes longer, and its standbys must leave the cores and links to the primaries. */
@@ -32,6 +36,7 @@ public final class Topology {
     private final ClusterView view;
     private final Tree tree;
     private final LayoutCache<List<Member>> active;
+    private final LayoutCache<List<Member>> homes;
     private final LayoutCache<Racks> racks;
     private final LayoutCache<Set<Integer>> owners;
     private final LayoutCache<Turns> turns;
@@ -42,6 +47,7 @@ public final class Topology {
         tree = new Tree(view);
         active = new LayoutCache<>(
                 view, () -> view.members().stream().filter(Member::isActive).toList());
+        homes = new LayoutCache<>(view, this::orderHomes);
         racks = new LayoutCache<>(view, () -> new Racks(active()));
         owners = new LayoutCache<>(
                 view,
@@ -55,6 +61,24 @@ public final class Topology {
     /** In order of id. */
     public List<Member> active() {
         return active.get();
+    }
+
+    /** The active members in the order in which they are given producers. Those with no other duty come first. */
+    public List<Member> homes() {
+        return homes.get();
+    }
+
+    /** Forks are no duty here, since they come and go, and go to the very members that have none. */
+    private List<Member> orderHomes() {
+        int[] duties = new int[view.members().size()];
+        ShardId.allOf(Lane.WHOLE_SECONDS)
+                .forEach(shard -> view.replicas(shard.partition()).forEach(id -> duties[id]++));
+        relays().forEach(relay -> duties[relay.id()]++);
+        return active().stream()
+                .sorted(Comparator.comparing((Member member) -> view.voters().contains(member.address()))
+                        .thenComparingInt(member -> duties[member.id()])
+                        .thenComparingInt(member -> HashCommon.murmurHash3(member.id() + 1)))
+                .toList();
     }
 
     public Racks racks() {

@@ -51,6 +51,16 @@ class HandCountsTest {
         assertThat(review(300, 200, TINY, TINY).handsOf(Lane.WHOLE_SECONDS)).isEqualTo(8);
     }
 
+    @Test
+    void aStormBringsNoColdReducersForASmallGain() {
+        review(48, 21, LOPSIDED, TINY);
+
+        assertThat(review(48, 22, LOPSIDED, LOPSIDED).handsOf(Lane.WHOLE_SECONDS))
+                .isEqualTo(8);
+        assertThat(review(48, 40, LOPSIDED, LOPSIDED).handsOf(Lane.WHOLE_SECONDS))
+                .isEqualTo(16);
+    }
+
     /** The sizes are of whole seconds. Each folder's long panes are tiny. */
     private ReducerPlan review(int nodes, int folders, EpochSize ofFirst, EpochSize ofOthers) {
         List<List<EpochSize>> sizes = IntStream.range(0, folders)
