@@ -63,7 +63,7 @@ final class CatalogSweep {
                 || isBackfilling(dropped)
                 || (dropped.ending() == QueryInfo.Ending.REPLACED
                         && dropped.clock().endAt(dropped.endsAt(), view)
-                                > view.derived().readThrough(dropped));
+                                > view.derived().readThrough(dropped, view.catalog()));
     }
 
     /** Its shard may be far behind the cut. A name's later lives would take it with them. */

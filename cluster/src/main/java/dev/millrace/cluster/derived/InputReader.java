@@ -38,6 +38,10 @@ final class InputReader implements Subscriber {
     private final Derivation.Input plan;
     private final Name name;
     private final long life;
+
+    /** Any later registration has replaced the input, since a DROP takes the stream too. */
+    private final long firstId;
+
     private final StreamInfo info;
     private final boolean opensWithRaised;
     private final long startsAfter;
@@ -71,6 +75,10 @@ final class InputReader implements Subscriber {
         plan = stream.plan().inputs().get(input);
         name = plan.query();
         life = stream.lives()[input];
+        firstId = stream.registrations(input, host.view().catalog()).stream()
+                .mapToLong(QueryInfo::id)
+                .min()
+                .orElse(Long.MAX_VALUE);
         info = host.view().catalog().stream(stream.streamId());
         opensWithRaised = Derivation.opensWithRaised(info.name());
         startsAfter = stream.completeFrom();
@@ -303,7 +311,7 @@ final class InputReader implements Subscriber {
     }
 
     private boolean isOurs(QueryInfo query) {
-        return query.startsAt() >= life;
+        return query.startsAt() == life || query.id() >= firstId;
     }
 
     private MemoryAccount.Share windowsShare() {

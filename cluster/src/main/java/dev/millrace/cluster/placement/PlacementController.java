@@ -245,6 +245,6 @@ public final class PlacementController {
                         <= Math.min(
                                 view.cutOf(shard),
                                 view.expiredThrough(view.twinRetentions().withTwin(query)))
-                && query.clock().endAt(lastPlace, view) <= view.derived().readThrough(query);
+                && query.clock().endAt(lastPlace, view) <= view.derived().readThrough(query, view.catalog());
     }
 }

@@ -3,13 +3,14 @@ package dev.millrace.cluster.view;
 import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.Condition.Derived.Place;
 import dev.millrace.sql.plan.Derivation;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where a derived stream's rows come from, and how far they have come.
  *
- * @param lives the {@link QueryInfo#startsAt} of each input, which tells it from earlier queries under its name. A later one has replaced it, since a DROP takes the stream too
+ * @param lives the {@link QueryInfo#startsAt} of each input, which tells it from other queries under its name
  * @param completeFrom a window that starts before this holds a partial window of an input, or lacks one
  * @param depth how many layers of queries lie under its readers
  */
@@ -36,10 +37,19 @@ public record DerivedStream(int streamId, Derivation plan, long[] lives, long co
         return all.isEmpty() ? null : all.get(all.size() - 1);
     }
 
-    /** All of the input's that the catalog has, oldest first. */
-    List<QueryInfo> registrations(int input, Catalog catalog) {
-        return catalog.lives(plan.inputs().get(input).query()).stream()
-                .filter(life -> life.startsAt() >= lives[input])
-                .toList();
+    /** All of the input's that the catalog has, with its replacements', oldest first. One that was backfilled may have started before the others. */
+    public List<QueryInfo> registrations(int input, Catalog catalog) {
+        List<QueryInfo> all = catalog.lives(plan.inputs().get(input).query());
+        boolean hasExpired = all.stream().noneMatch(life -> life.startsAt() == lives[input]);
+        List<QueryInfo> own = new ArrayList<>(1);
+        boolean followsOwn = hasExpired;
+        for (QueryInfo life : all) {
+            followsOwn = life.startsAt() == lives[input]
+                    || (followsOwn && life.registration().takesOver());
+            if (followsOwn) {
+                own.add(life);
+            }
+        }
+        return own;
     }
 }

@@ -67,19 +67,13 @@ public final class DerivedStreams {
     }
 
     /** The query's windows that end after this have yet to be read into some derived stream. */
-    public long readThrough(QueryInfo query) {
+    public long readThrough(QueryInfo query, Catalog catalog) {
         long through = Long.MAX_VALUE;
         for (DerivedStream stream : idsByInput.isEmpty() ? List.<DerivedStream>of() : reading(query.name())) {
             DerivedStream.State state = state(stream.streamId());
             for (int input = 0; input < stream.lives().length; input++) {
                 if (state.failure() == null
-                        && stream.lives()[input] <= query.startsAt()
-                        && stream.plan()
-                                .inputs()
-                                .get(input)
-                                .query()
-                                .key()
-                                .equals(query.name().key())) {
+                        && stream.registrations(input, catalog).stream().anyMatch(life -> life.id() == query.id())) {
                     long read = Math.max(state.place().through(), startOf(stream.streamId(), input));
                     through = Math.min(
                             through, read + stream.plan().inputs().get(input).trailMs());
@@ -97,7 +91,7 @@ public final class DerivedStreams {
                 .map(Derivation.Input::query)
                 .distinct()
                 .flatMap(name -> catalog.lives(name).stream())
-                .forEach(life -> throughs.put(life.id(), readThrough(life)));
+                .forEach(life -> throughs.put(life.id(), readThrough(life, catalog)));
         return throughs;
     }
 

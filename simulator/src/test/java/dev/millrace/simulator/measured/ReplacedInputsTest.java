@@ -48,6 +48,30 @@ class ReplacedInputsTest {
         assertThat(desk.windows("reader")).flatMap(Desk.Seen::values).containsExactly(2L, 3L);
     }
 
+    /** It starts before the definition that the readers began with. */
+    @Test
+    void aBackfilledReplacementIsReadToo() {
+        List<ResultLine> own = desk.follow(new Cursor("load", 0L));
+        List<ResultLine> lines = desk.follow(new Cursor("top", 0L));
+        sendMinutes(0, 1);
+        desk.sql("APPLY;" + load("10 * SUM(kw)", "").replace("WITH (", "WITH (backfill = '1 hour', "));
+        assertThat(desk.world.runUntil(
+                        () -> desk.view(0).catalog().understudies().isEmpty(), 60_000))
+                .isTrue();
+        sendMinutes(2, 3);
+        desk.send(START + 2 * MINUTE);
+        desk.world.runFor(3_000);
+        assertThat(Desk.windowsIn(lines))
+                .isEqualTo(Desk.windowsIn(own))
+                .flatMap(Desk.Seen::values)
+                .containsExactly(1L, 10L, 10L);
+        assertThat(Desk.noticesIn(lines, "top")).map(Notice::count).containsExactly(1L);
+
+        desk.restartFromCheckpoints();
+        sendMinutes(4);
+        assertThat(desk.windows("top")).hasSize(4);
+    }
+
     @Test
     void anIncreaseIsNeverLeftUnawareThatReadingsMayBeMissing() {
         String increase =
