@@ -48,7 +48,7 @@ class StoppedQueryTest {
         ClusterStatus status = status(scene);
         assertThat(status.problems()).isEmpty();
         assertThat(status.stoppedQueries()).singleElement().returns(startsAt, ClusterStatus.StoppedQuery::endedAt);
-        assertThat(scene.rows(0, "SHOW QUERIES").get(0)).endsWith(startsAt, null, null);
+        assertThat(scene.rows(0, "SHOW QUERIES").get(0)).endsWith(startsAt, null, null, null);
     }
 
     @Test
@@ -92,7 +92,7 @@ class StoppedQueryTest {
         assertThat(status.stoppedQueries()).containsExactly(new ClusterStatus.StoppedQuery("q", at, reason, null));
         for (int node = 0; node < 3; node++) {
             List<Object> listed = scene.rows(node, "SHOW QUERIES").get(0);
-            assertThat(listed).endsWith(at, reason);
+            assertThat(listed).endsWith(at, reason, null);
             assertThat(scene.await(((Backend) scene.node(node)).vitals()).stoppedQueries())
                     .isEqualTo(1);
         }
