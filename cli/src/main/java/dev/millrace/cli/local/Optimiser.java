@@ -27,11 +27,16 @@ final class Optimiser {
     private static final String NICENESS = "5";
 
     private final CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
-    private boolean wasConfined;
+    private boolean hasYielded;
+ private boolean wasConfined;
     private long freeAtMs = Long.MAX_VALUE;
 
+    /** Until then it outranks the warm-up's load by far, so that no more of that runs than keeps it busy. */
     void yieldToLoops() {
-        applyToThreads("renice", NICENESS, "-p");
+        if (!hasYielded) {
+            applyToThreads("renice", NICENESS, "-p");
+        }
+        hasYielded = true;
     }
 
     /** Keeps it to a few cores for a while from now. A low priority is not enough, since the kernel wakes threads on idle cores. */
@@ -39,7 +44,8 @@ final class Optimiser {
         if (compilers == null || !THREADS.isDirectory()) {
             return;
         }
-        if (!wasConfined) {
+        yieldToLoops();
+ if (!wasConfined) {
             applyToThreads("taskset", "-c", "-p", shareOf(CoreList.allowed()));
         }
         wasConfined = true;

@@ -36,7 +36,6 @@ final class WarmUp {
 
     void run(NodeConfig config, long waitMs) {
         Machine.makeRoomForSockets();
-        optimiser.yieldToLoops();
         ThrowawayCluster.use(config, cluster -> load(cluster, waitMs))
                 .ifPresent(failure ->
                         LOG.warn("The warm-up ended early, so this node may be slow at first: {}", failure.toString()));
@@ -56,8 +55,10 @@ final class WarmUp {
             }
             boolean hasWork = node.seesRecords();
             if (hasWork) {
-                optimiser.confine();
-            }
+ optimiser.confine();
+ } else if (warm.isDone()) {
+ optimiser.yieldToLoops();
+ }
             return compiler.isBusy() && !(hasWork && warm.isDone());
         });
     }

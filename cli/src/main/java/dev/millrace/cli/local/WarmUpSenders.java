@@ -27,8 +27,8 @@ final class WarmUpSenders {
     private static final int GATEWAYS = 96;
     private static final int GATEWAY_CONNECTIONS = 4;
     private static final int NEW_GATEWAYS_IN_ROUND = 3;
-    private static final int SENDS_IN_ROUND = 64;
-    private static final int MOST_IN_FLIGHT = 3;
+    private static final int SENDS_IN_ROUND = 160;
+    private static final int MOST_IN_FLIGHT = 8;
     private static final int MOST_ROWS = 200;
     /** Without bursts of large requests, the first real one would throw away the compiled code of the whole way in. */
     private static final int BURSTERS = 4;
@@ -109,7 +109,7 @@ final class WarmUpSenders {
     private void renewAGateway(String stream) {
         int index = random.nextInt(GATEWAYS / 2, GATEWAYS);
         if (gateways.size() < GATEWAYS) {
-            int rows = 1 + (int) (MOST_ROWS * Math.pow(random.nextDouble(), 6));
+            int rows = 1 + (int) (MOST_ROWS * Math.pow(random.nextDouble(), 12));
             gateways.add(newGateway(WarmUpQueries.STREAM, body(gateways.size(), rows, 1)));
         } else if (gateways.get(index).unanswered() == 0) {
             gateways.set(index, newGateway(stream, gateways.get(index).body())).close();
