@@ -15,8 +15,8 @@ import java.util.regex.Pattern;
  * @param threads about how many a node has
  */
 record JvmProfile(List<String> flags, Map<String, String> environment, long leastMemoryBytes, int threads) {
-    /** Set by the launcher to a class-data archive for these jars. */
-    private static final String ARCHIVE_PROPERTY = "millrace.classArchive";
+    /** Set by the launcher to the flag that gives Java a class-data archive, or an AOT cache, for these jars. */
+    private static final String ARCHIVE_PROPERTY = "millrace.archiveFlag";
 
     /** Set by the launcher to the flags that it gives a node of its own. */
     private static final String SERVER_FLAGS_PROPERTY = "millrace.serverFlags";
@@ -112,10 +112,7 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
         String archive = System.getProperty(ARCHIVE_PROPERTY);
         if (archive != null) {
             // A relocated archive is rewritten in memory, so each node would have its own 27 MB copy.
-            flags.addAll(List.of(
-                    "-XX:SharedArchiveFile=" + archive,
-                    "-XX:+UnlockDiagnosticVMOptions",
-                    "-XX:ArchiveRelocationMode=0"));
+            flags.addAll(List.of(archive, "-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
         }
         return new JvmProfile(flags, Map.of("MALLOC_ARENA_MAX", "1"), 48 * MIB, 18);
     }
@@ -139,7 +136,7 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
         }
         String archive = System.getProperty(ARCHIVE_PROPERTY);
         if (archive != null) {
-            flags.add("-XX:SharedArchiveFile=" + archive);
+            flags.add(archive);
         }
         return new JvmProfile(flags, Map.of(), 160 * MIB, 32 + 3 * share);
     }

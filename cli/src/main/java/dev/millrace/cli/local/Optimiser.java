@@ -28,7 +28,7 @@ final class Optimiser {
 
     private final CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
     private boolean hasYielded;
- private boolean wasConfined;
+    private boolean wasConfined;
     private long freeAtMs = Long.MAX_VALUE;
 
     /** Until then it outranks the warm-up's load by far, so that no more of that runs than keeps it busy. */
@@ -45,7 +45,7 @@ final class Optimiser {
             return;
         }
         yieldToLoops();
- if (!wasConfined) {
+        if (!wasConfined) {
             applyToThreads("taskset", "-c", "-p", shareOf(CoreList.allowed()));
         }
         wasConfined = true;

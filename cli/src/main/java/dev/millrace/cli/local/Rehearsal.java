@@ -7,6 +7,7 @@ import dev.millrace.server.runtime.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -16,7 +17,7 @@ import java.util.concurrent.TimeUnit;
  * and puts them in a class-data archive, which makes commands start sooner and lets many nodes share their memory.
  */
 public final class Rehearsal {
-    private static final long TIME_LIMIT_S = 30;
+    private static final long TIME_LIMIT_S = 60;
     private static final String STATEMENTS = """
             CREATE STREAM s (k INT, v DOUBLE);
             CREATE QUERY q AS SELECT k, AVG(v) AS mean FROM TUMBLE(s, accepted_at, INTERVAL '0.1' SECOND)
@@ -25,7 +26,7 @@ public final class Rehearsal {
 
     private Rehearsal() {}
 
-    /** Takes an empty folder to work in. */
+    /** Takes an empty folder to work in. For an AOT cache, which keeps profiles too, it also takes the seconds of warm-up to run. */
     public static void main(String[] arguments) throws IOException {
         CompletableFuture.delayedExecutor(TIME_LIMIT_S, TimeUnit.SECONDS).execute(() -> System.exit(1));
         Path folder = Path.of(arguments[0]);
@@ -43,6 +44,11 @@ public final class Rehearsal {
         Path history =
                 Files.writeString(folder.resolve("records.csv"), "accepted_at,k,v\n2027-01-31T08:30:00Z,1,2.5\n");
         Millrace.run("run", statements.toString(), history.toString());
+        if (arguments.length > 1) {
+            Duration length = Duration.ofSeconds(Long.parseLong(arguments[1]));
+            ThrowawayCluster.use(null, cluster -> WarmUpLoad.run(cluster, length, () -> true))
+                    .ifPresent(failure -> System.err.println("The made-up load ended early: " + failure));
+        }
         System.exit(0);
     }
 }

@@ -55,10 +55,10 @@ final class WarmUp {
             }
             boolean hasWork = node.seesRecords();
             if (hasWork) {
- optimiser.confine();
- } else if (warm.isDone()) {
- optimiser.yieldToLoops();
- }
+                optimiser.confine();
+            } else if (warm.isDone()) {
+                optimiser.yieldToLoops();
+            }
             return compiler.isBusy() && !(hasWork && warm.isDone());
         });
     }
