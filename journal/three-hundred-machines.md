@@ -59,3 +59,8 @@ That rests on one run each. The collector's remarks took 33 to 67 ms, and the la
 
 With the sites 5 ms apart and 25 ms ticks, the storm's healthy seconds had p99s of 217 to 555 ms. Cutting off the leader's site gave five seconds of 1.3 to 2.5 s, most of it in acks.
 About 20 s later came nine more of 0.9 to 2.8 s, which lasted until the run ended.
+
+## The third question: does the rate grow, and do 1,000 nodes work?
+
+Do 96 four-core machines hold three times the rate of 24, now that reducers share out the hot query? And do 1,000 nodes on 84 of them hold 2M/s from 1,000 producers, now that a light load stays on 24 homes?
+No real run has shown reducers to gain, since one box has neither the folders nor the links that they are for. Nor has it the memory or cores for 1,000 nodes. One fleet of 96 answers both.
