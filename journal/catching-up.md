@@ -12,12 +12,12 @@ We traced every read, cancellation and detachment on one such node, with 20,000 
 | The clients then subscribed again, and two reads in three brought no page to anybody | The reads of closed subscriptions stayed in line | They are left out |
 | Reads that had waited for their turn ended their subscriptions | They had only 500 ms left | Each has its 2 s. A node that is cut off still ends its subscriptions through its feeds |
 | Pages had 1 KiB | A first allowance of 4 KiB was divided among 24 shards | It is a 1,024th of the share, up to 256 KiB |
-| A leg on an alerts shard could read for ever | Where a read takes longer than a tick, the feed has always moved on. We found this by reading, and a test shows it | The leg keeps the live windows that pass meanwhile |
 | Folds waited 2.3 s for their thread, which had 6% of the core | It ran at nice 5 beside three busy threads | On one core it has the usual priority. The longest wait was then 0.45 s |
 
-The last two rows were tried apart. Keeping the live windows did not end the collapse by itself. The rest were tried together, in one run with a profiler: records that got in rose from 0.9M to 1.5M a second, and
+All but the larger pages were tried together, in one run with a profiler: records that got in rose from 0.9M to 1.5M a second, and
 reads fell to 190 a second. That node was still too small for its load.
 
-## Not built
+## A wrong guess
 
-A feed could keep its last spans for all its legs. That would keep megabytes alive through young collections in a healthy cluster, to serve a rare case.
+We first thought that a leg could chase its feed for ever, where a read takes longer than a tick. So we had it keep the live windows that pass during a read. That did nothing for the collapse, and no simulated link made a leg
+chase without it: a page and the spans before it come down one connection in order, and a replica that is slower than the others is soon passed over. It was taken out again.

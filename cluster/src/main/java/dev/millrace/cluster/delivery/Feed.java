@@ -56,7 +56,6 @@ final class Feed {
     private List<Leg> waiting = new ArrayList<>();
 
     private long position = NOWHERE;
-    private long unbrokenAfter = NOWHERE;
     private long version;
     private long oldestAcceptedVersion;
     private long confirmedVersion;
@@ -100,11 +99,6 @@ final class Feed {
         return position;
     }
 
-    /** It has brought every window since this time, of the queries that it was bringing. */
-    long unbrokenAfter() {
-        return unbrokenAfter;
-    }
-
     boolean isUnused() {
         return legs.isEmpty();
     }
@@ -134,17 +128,12 @@ final class Feed {
         legs.remove(leg);
     }
 
-    /** Whether spans now include the queries of this version. */
-    boolean brings(long wanted) {
-        return confirmedVersion >= wanted;
-    }
-
-    /** The same. If not, the leg is woken when that may have changed. */
+    /** Whether spans now include the queries of this version. If not, the leg is woken when that may have changed. */
     boolean awaitVersion(Leg leg, long wanted) {
-        if (!brings(wanted)) {
+        if (confirmedVersion < wanted) {
             waiting.add(leg);
         }
-        return brings(wanted);
+        return confirmedVersion >= wanted;
     }
 
     boolean hasEarlySpans() {
@@ -176,7 +165,6 @@ final class Feed {
             return;
         }
         List<Leg> passed = span.from() > position ? detachLegsBefore(span.from()) : List.of();
-        unbrokenAfter = span.from() > position ? span.from() : unbrokenAfter;
         oldestAcceptedVersion = span.version();
         confirmedVersion = span.version();
         if (span.to() > position) {

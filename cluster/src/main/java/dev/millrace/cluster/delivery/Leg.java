@@ -38,8 +38,6 @@ final class Leg {
     private final long feedVersion;
     private State state = State.PAUSED;
 
-    /** Only while it reads. */
-    private @Nullable Meanwhile meanwhile;
     /** The earliest of the strands' cursors. */
     private long readThrough;
 
@@ -67,14 +65,6 @@ final class Leg {
     /** Every window through this time has been sent. */
     long through() {
         return isLive() ? Math.max(readThrough, feed.position()) : readThrough;
-    }
-
-    void onLiveWindow(Strand strand, StoredWindow window) {
-        if (isLive()) {
-            strand.takeIfNew(window);
-        } else if (meanwhile != null) {
-            meanwhile.add(strand, window);
-        }
     }
 
     /** Leaves the live flow. Nothing more comes until {@link #advance}. */
@@ -137,13 +127,11 @@ final class Leg {
         List<Strand> leading = earliestOfEachQuery();
         List<QueryInfo> queries = leading.stream().map(Strand::life).toList();
         List<Bookmark> bookmarks = leading.stream().map(Strand::bookmark).toList();
-        int pageBytes = subscription.pageBytes(queries.size());
-        meanwhile = feed.brings(feedVersion) ? new Meanwhile(feed, pageBytes) : null;
         reader.read(
                 feed.shard(),
                 queries,
                 bookmarks,
-                pageBytes,
+                subscription.pageBytes(queries.size()),
                 subscription.isForUser(),
                 () -> !isClosed(),
                 page -> onPage(queries, page),
@@ -187,11 +175,6 @@ final class Leg {
         for (QueryStop stop : page.stops()) {
             byQuery.of(stop.queryId()).forEach(strand -> strand.onStop(stop));
         }
-        if (meanwhile != null && meanwhile.continuesFrom(earliestCursor())) {
-            meanwhile.handOver();
-            strands.forEach(strand -> strand.skipThrough(feed.position()));
-        }
-        meanwhile = null;
         readThrough = earliestCursor();
         pause();
         strands.iterator().next().onMoved();

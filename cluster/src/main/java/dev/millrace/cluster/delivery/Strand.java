@@ -87,13 +87,7 @@ final class Strand {
     }
 
     void onLiveWindow(StoredWindow window) {
-        if (leg != null) {
-            leg.onLiveWindow(this, window);
-        }
-    }
-
-    void takeIfNew(StoredWindow window) {
-        if (leg != null && window.place() > after) {
+        if (leg != null && leg.isLive() && window.place() > after) {
             take(window);
         }
     }

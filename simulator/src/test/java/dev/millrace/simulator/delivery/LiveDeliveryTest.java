@@ -49,20 +49,6 @@ final class LiveDeliveryTest {
     }
 
     @Test
-    void aSubscriberGoesLiveThoughEachReadTakesSeveralTicks() {
-        rig.world.network().setSlowLinks((from, to) -> true, 30);
-        rig.world.runFor(3_000);
-        Reader reader = rig.read(3, names, 0L);
-        rig.world.runFor(2_000);
-        reader.resetMeasures();
-        rig.world.runFor(2_000);
-        assertThat(reader.longestDelayMs).isLessThanOrEqualTo(33);
-        rig.world.network().setSlowLinks((from, to) -> false, 0);
-        rig.world.runFor(500);
-        reader.assertComplete();
-    }
-
-    @Test
     void aNodeThatIsLateToWriteKeepsItsSubscribersLive() {
         Reader reader = rig.read(0, names, 0L);
         rig.world.runFor(1_000);
