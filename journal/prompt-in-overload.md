@@ -16,8 +16,11 @@ CPU time of a byte, may come to a period and 10 ms. That needs no learning.
 | The cores can be booked | 280 | 735, at the onset | 128 | 6.1M/s |
 | And less of them while folds take longer than a round | 280 | 543 | 114 | 4.9M/s |
 | And the folding thread at the usual priority | 280 | 523 | 178 | 6.0M/s |
+| Less by the square, with 10M/s offered after 30 s of calm | 240 | 373 | 176 | 6.1M/s |
+| From a period and not a round, and only a period in line while the cores are booked | 198 | 281 | 140 | 6.7M/s |
 
 The second row's onset was the compiler, which took a quarter of the core. A rule by CPU time cannot see that, so the third also looks at how long folds take.
+The last row leaves the core idle for 5% of the time, and its storm passes. Its verdict still fails on the first second of the calm, at 655 ms.
 
 ## Connections
 

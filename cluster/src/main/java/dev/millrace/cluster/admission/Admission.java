@@ -267,9 +267,9 @@ public final class Admission implements Ticks.Listener {
     /** In an overload requests finish in clumps, and the gaps between those are no stalls. */
     private boolean isOverdue(Waiter waiter, Rank rank, long nowMs) {
         long periodMs = view.topology().tickPeriodMs();
-        return (nowMs < rank.overloadedUntilMs && nowMs - waiter.arrivedAtMs >= periodMs + OVERLOAD_PATIENCE_MS)
-                || progressMs - waiter.arrivedAtProgressMs
-                        > periodMs + (credit.areCoresBooked(waiter.bytes) ? OVERLOAD_PATIENCE_MS : PATIENCE_MS);
+        long patienceMs = credit.areCoresBooked(waiter.bytes) ? 0 : PATIENCE_MS;
+        return (nowMs < rank.overloadedUntilMs && nowMs - waiter.arrivedAtMs >= periodMs + Math.min(patienceMs, OVERLOAD_PATIENCE_MS))
+                || progressMs - waiter.arrivedAtProgressMs > periodMs + patienceMs;
     }
 
     private void checkLater() {

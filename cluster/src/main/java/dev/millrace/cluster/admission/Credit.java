@@ -177,12 +177,11 @@ final class Credit {
      */
     void setWorkRate(double bytesPerMs, double paceMs, double foldMs) {
         workableBytes = Math.max((double) firstBytes, bytesPerMs * targetMs(paceMs));
-        double roundMs = paceMs / 2 + HURRIED_QUEUE_MS;
-        // A round's folds take longer than a round only if other work has part of the cores. Squaring also drains the
-        // queue that has formed.
-        double ownShare = roundMs / Math.max(roundMs, foldMs);
-        promptBytes =
-                Math.max((double) firstBytes, ownShare * ownShare * bytesPerMs * (FLOOR_WEIGHT * floorMs + roundMs));
+        double periodMs = paceMs / 2;
+        // A period's folds take longer than that only if other work has part of the cores. Squaring drains their queue.
+        double ownShare = periodMs / Math.max(periodMs, foldMs);
+        double spanMs = FLOOR_WEIGHT * floorMs + periodMs + HURRIED_QUEUE_MS;
+        promptBytes = Math.max((double) firstBytes, ownShare * ownShare * bytesPerMs * spanMs);
     }
 
     double targetMs(double paceMs) {

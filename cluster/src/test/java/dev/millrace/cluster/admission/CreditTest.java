@@ -101,6 +101,22 @@ class CreditTest {
     }
 
     @Test
+    void hurriedRequestsBookTheCoresSoonerWhileFoldsAreSlow() {
+        flood(20_000, 200_000, 5, 1000, false);
+        credit.setWorkRate(100_000, PACE_MS, 0);
+        credit.lend(50_000_000, false);
+        Credit.Loan hurried = credit.lend(500_000, true);
+        assertThat(credit.areCoresBooked(500_000)).isFalse();
+
+        credit.setWorkRate(100_000, PACE_MS, 4 * PACE_MS);
+        assertThat(credit.areCoresBooked(500_000)).isTrue();
+        assertThat(credit.areCoresBooked(1000)).isFalse();
+
+        credit.takeBack(hurried);
+        assertThat(credit.areCoresBooked(500_000)).isFalse();
+    }
+
+    @Test
     void noMoreIsLentThanTheCoresCouldWorkOff() {
         flood(20_000, 200_000, 5, 1000, false);
         underWay.forEach(request -> credit.takeBack(request.loan()));
