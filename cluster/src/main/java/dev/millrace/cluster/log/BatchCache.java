@@ -17,14 +17,18 @@ final class BatchCache {
     private static final long AFTER_TICK_MS = 150;
     private static final long WITHOUT_TICK_MS = 5_000;
 
+    /** A collection copies them all, and a rerun can read them from the disk. The newest tick's are kept besides. */
+    private static final long MOST_TICKED_BYTES = 4 << 20;
+
     private record Held(Bytes rows, long arrivedMs) {}
 
-    private record Ticked(List<TickBatch> batches, long atMs) {}
+    private record Ticked(List<TickBatch> batches, long atMs, long bytes) {}
 
     private final Clock clock;
     private final MemoryAccount.Share memory;
     private final Map<BatchId, Held> byArrival = new LinkedHashMap<>();
     private final ArrayDeque<Ticked> ticked = new ArrayDeque<>();
+    private long tickedBytes;
 
     BatchCache(Clock clock, MemoryAccount.Share memory) {
         this.clock = clock;
@@ -46,14 +50,21 @@ final class BatchCache {
 
     void onTick(Tick tick) {
         if (!tick.batches().isEmpty()) {
-            ticked.add(new Ticked(tick.batches(), clock.steadyMs()));
+            long bytes = 0;
+            for (TickBatch batch : tick.batches()) {
+                Bytes rows = get(batch.id());
+                bytes += rows == null ? 0 : rows.length();
+            }
+            ticked.add(new Ticked(tick.batches(), clock.steadyMs(), bytes));
+            tickedBytes += bytes;
         }
         evict();
     }
 
     void evict() {
         long nowMs = clock.steadyMs();
-        while (!ticked.isEmpty() && nowMs - ticked.element().atMs() > AFTER_TICK_MS) {
+        while (!ticked.isEmpty() && isOldestTickedDue(nowMs)) {
+            tickedBytes -= ticked.element().bytes();
             ticked.remove().batches().forEach(batch -> remove(batch.id()));
         }
         while (!byArrival.isEmpty()) {
@@ -64,6 +75,10 @@ final class BatchCache {
             }
             remove(oldest.getKey());
         }
+    }
+
+    private boolean isOldestTickedDue(long nowMs) {
+        return nowMs - ticked.element().atMs() > AFTER_TICK_MS || tickedBytes - ticked.getLast().bytes() > MOST_TICKED_BYTES;
     }
 
     void remove(BatchId id) {
