@@ -143,7 +143,9 @@ class SpilledResultsTest {
         assertThat(begun).hasSizeBetween(1, 2);
 
         disk.setCapacityBytes(1L << 30);
-        scene.world.runFor(45_000);
+        for (int second = 0; second < 45 && disk.usedBytes("results/") <= 1 << 20; second++) {
+            scene.world.runFor(1000);
+        }
         assertThat(disk.usedBytes("results/")).isGreaterThan(1 << 20);
     }
 
