@@ -45,3 +45,16 @@ and the newest results are on one node where they were on three. Cheaper merging
 ## A wrong measurement
 
 The first standbys cost as much as the product, and failed over as quickly. A profile showed that they had never rested. The prototype kept its messenger in a static field, and worked once that was kept for each node. We take it that the warm-up's nodes had overwritten it.
+
+## When spares take their turns
+
+A trace at 2M/s showed that nearly every second's slowest acceptance fell in its first 70 ms, and that the spares made two more bursts on every core, at 80 and 160 ms. Four things changed, and the machine was too noisy to time them apart.
+
+| Change | Why |
+|---|---|
+| A node's spares are spread over 60 ms around their turn | Three at once on each node took all 8 cores for 15 to 25 ms |
+| The turn counts from when the epoch was covered, by up to 80 ms more | At 20M/s the last write is at 60 to 100 ms, so the spares had begun beside it |
+| It counts from when the primary fell silent, if it has | A spare waited its 80 ms for a node that had not answered for 600 |
+| A second's checkpoint is written 300 ms later | Its results took 13 to 20 ms of a disk thread, and several syncs, inside the burst |
+
+Alerts' steps take about 30 µs, and handing each to a thread and back cost as much again. They now run on the loop while they stay under 250 µs. Hand-overs fell from 2,210 to 670 a second, and `wake_ups` from 0.10 to 0.08 core, both under a profiler.

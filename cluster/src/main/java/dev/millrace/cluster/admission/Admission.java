@@ -268,7 +268,8 @@ public final class Admission implements Ticks.Listener {
     private boolean isOverdue(Waiter waiter, Rank rank, long nowMs) {
         long periodMs = view.topology().tickPeriodMs();
         long patienceMs = credit.areCoresBooked(waiter.bytes) ? 0 : PATIENCE_MS;
-        return (nowMs < rank.overloadedUntilMs && nowMs - waiter.arrivedAtMs >= periodMs + Math.min(patienceMs, OVERLOAD_PATIENCE_MS))
+        return (nowMs < rank.overloadedUntilMs
+                        && nowMs - waiter.arrivedAtMs >= periodMs + Math.min(patienceMs, OVERLOAD_PATIENCE_MS))
                 || progressMs - waiter.arrivedAtProgressMs > periodMs + patienceMs;
     }
 

@@ -78,7 +78,8 @@ final class BatchCache {
     }
 
     private boolean isOldestTickedDue(long nowMs) {
-        return nowMs - ticked.element().atMs() > AFTER_TICK_MS || tickedBytes - ticked.getLast().bytes() > MOST_TICKED_BYTES;
+        return nowMs - ticked.element().atMs() > AFTER_TICK_MS
+                || tickedBytes - ticked.getLast().bytes() > MOST_TICKED_BYTES;
     }
 
     void remove(BatchId id) {

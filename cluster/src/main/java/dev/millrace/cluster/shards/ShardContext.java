@@ -6,6 +6,7 @@ import dev.millrace.cluster.placement.ShardBudget;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.cluster.runtime.PeerHealth;
 import dev.millrace.cluster.tables.TableHost;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
@@ -22,6 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
 record ShardContext(
         Environment environment,
         Ticks ticks,
+        PeerHealth health,
         TickHistory history,
         BatchSource batches,
         TableHost tables,

@@ -114,6 +114,7 @@ public final class ShardHost implements Ticks.Listener {
         context = new ShardContext(
                 environment,
                 ticks,
+                messenger.health(),
                 log.history(),
                 log.batches(),
                 tables,

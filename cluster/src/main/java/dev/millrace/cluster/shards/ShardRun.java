@@ -12,7 +12,6 @@ import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Fork;
-import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.ShardMap;
@@ -58,6 +57,7 @@ final class ShardRun {
     private final Ticks ticks;
     private final TickReader reader;
     private final Chaser chaser;
+    private final ClosingTurn turn;
     private final CheckpointSchedule checkpoints;
     private final Inbox inbox;
     private final Windows windows;
@@ -103,6 +103,7 @@ final class ShardRun {
         ticks = context.ticks();
         checkpoints = new CheckpointSchedule(shard.partition(), start.time());
         chaser = new Chaser(shard, ticks, inbox.epochs(), inbox::takes);
+        turn = new ClosingTurn(shard, ticks, context.health());
         map = ticks.view().shardMap();
         fork = map.fork(shard);
         departures = new Departures(shard, ticks.view());
@@ -248,7 +249,7 @@ final class ShardRun {
 
     /** See {@link Chaser#chase}. */
     boolean chase(RerunRequests reruns) {
-        return chaser.chase(reader.readThrough(), shard.isForked() ? turnDelayMs() : 0, retainedBytes(), reruns);
+        return chaser.chase(reader.readThrough(), turn.heldBackMs(), retainedBytes(), reruns);
     }
 
     boolean awaitsCheckpoint() {
@@ -325,11 +326,11 @@ final class ShardRun {
             return advanceIfLater(emptyUntil);
         }
         long end = first.getKey();
-        if (!isOurTurnFor(end)) {
-            return advanceIfLater(emptyUntil);
-        }
         Epoch epoch = first.getValue();
         boolean covered = end <= reader.sealedThrough() && epoch.settle().isEmpty();
+        if (!turn.hasCome(end, covered)) {
+            return advanceIfLater(emptyUntil);
+        }
         // Alerts have no windows that could end between two ticks, which spares them a second advance for each.
         boolean mergesEarly = shard.lane().hasWindows() || (!covered && inbox.isBulky());
         if (mergesEarly && advancedTo < emptyUntil) {
@@ -395,17 +396,6 @@ final class ShardRun {
         return windows.retainedBytes() + growthBytes > budget.stateBytes() / 16
                 && ((isNewWork && budget.isFullWith(room.usedBytes()))
                         || (growing > 0 && budget.isFullWith(room.usedBytes() + growing + growthBytes)));
-    }
-
-    private boolean isOurTurnFor(long epochEnd) {
-        Member self = ticks.self();
-        long delayMs = self == null ? 0 : ticks.view().topology().closingDelayMs(self.address(), shard);
-        return delayMs == 0 || ticks.view().time() >= epochEnd + delayMs;
-    }
-
-    private long turnDelayMs() {
-        Member self = ticks.self();
-        return self == null ? 0 : ticks.view().topology().turnDelayMs(self.address(), shard);
     }
 
     private boolean advanceIfLater(long time) {
