@@ -46,6 +46,7 @@ public final class RunningNode implements AutoCloseable {
     /** What it may use of its process. Whatever escapes one of its tasks goes to {@code onFailure}. */
     public record Means(MemoryAccount memory, int cores, long shardBudget, Consumer<Throwable> onFailure) {}
 
+    private final MemoryAccount memory;
     private final FileDisk disk;
     private final StackedPool computePool;
     private final StackedPool diskPool;
@@ -58,7 +59,7 @@ public final class RunningNode implements AutoCloseable {
     /** Returns once the node listens. It is not ready before it is warm. Fails with {@link StartFailure}. */
     public RunningNode(NodeConfig config, @Nullable Identity identity, Means means, CompletableFuture<Void> warm) {
         Tls tls = identity == null ? null : new Tls(identity);
-        MemoryAccount memory = means.memory();
+        memory = means.memory();
         int cores = means.cores();
         Consumer<Throwable> onFailure = means.onFailure();
         Clock clock = new SystemClock();
@@ -121,6 +122,13 @@ public final class RunningNode implements AutoCloseable {
     /** Whether it is compiling statements, learning queries or folding just now. */
     public boolean isComputing() {
         return !computePool.isIdle();
+    }
+
+    /** What its account has given out. */
+    public long heldBytes() {
+        return memory.shares().stream()
+                .mapToLong(MemoryAccount.Share::usedBytes)
+                .sum();
     }
 
     /** Holds up its loop, as a long pause would. It returns at once. */

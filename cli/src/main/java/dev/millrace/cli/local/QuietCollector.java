@@ -53,6 +53,8 @@ final class QuietCollector {
             unsettledBytes = 0;
             for (int done = 0; done < COLLECTIONS_TO_TENURE; done++) {
                 fillEden();
+                // Back to back, the two would be one long stall to the other nodes.
+                Machine.pause(LOOK_GAP_MS);
             }
         }
     }

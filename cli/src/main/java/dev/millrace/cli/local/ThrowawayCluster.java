@@ -83,11 +83,11 @@ public final class ThrowawayCluster {
         Member next = nodes.get(faults % NODES);
         int kind = (faults + faults / NODES) % 3;
         faults++;
-        next.running.takeSnapshot();
+        next.running.orElseThrow().takeSnapshot();
         if (kind == 1) {
             next.restart();
         } else {
-            next.running.stall(kind == 0 ? STALL : LONG_STALL);
+            next.running.orElseThrow().stall(kind == 0 ? STALL : LONG_STALL);
         }
     }
 
@@ -130,7 +130,7 @@ public final class ThrowawayCluster {
 
     private void closeNodes() {
         nodes.forEach(Member::close);
-        // Idle threads keep this object, and would keep the nodes' memory.
+
         nodes.clear();
     }
 
@@ -189,7 +189,9 @@ public final class ThrowawayCluster {
 
     private final class Member {
         private final Supplier<RunningNode> starter;
-        private RunningNode running;
+        /** Idle threads keep this object, so it lets go of a node that is closed. */
+        private Optional<RunningNode> running;
+
         private final AtomicInteger closings = new AtomicInteger();
 
         Member(NodeConfig config, @Nullable Identity identity, long bytes, int cores) {
@@ -198,17 +200,18 @@ public final class ThrowawayCluster {
                     identity,
                     new RunningNode.Means(new MemoryAccount(bytes), cores, SHARD_BUDGET, failUntilClosed()),
                     CompletableFuture.completedFuture(null));
-            running = starter.get();
+            running = Optional.of(starter.get());
         }
 
         void restart() {
             close();
-            running = starter.get();
+            running = Optional.of(starter.get());
         }
 
         void close() {
             closings.incrementAndGet();
-            running.close();
+            running.ifPresent(RunningNode::close);
+            running = Optional.empty();
         }
 
         private Consumer<Throwable> failUntilClosed() {

@@ -19,6 +19,10 @@ final class WarmUp {
     private static final long SHORT_WAIT_MS = 10_000;
     private static final int SHORT_WAITS_IN_ALL = 5;
     private static final long GIVING_WAY_MS = 100;
+    /** This part of the wait is for clearing up. */
+    private static final int CLEARING_PART = 30;
+    /** A full collection of a node that holds no more is about as short as a young one. */
+    private static final long MOST_BYTES_TO_COMPACT = 16 << 20;
 
     private final RunningNode node;
     private final Optimiser optimiser;
@@ -35,17 +39,23 @@ final class WarmUp {
     }
 
     void run(NodeConfig config, long waitMs) {
+        long beganNanos = System.nanoTime();
+        var unused = warm.completeOnTimeout(null, waitMs, TimeUnit.MILLISECONDS);
+        Duration longest =
+                Duration.ofMillis(canFinish() ? waitMs - waitMs / CLEARING_PART : SHORT_WAITS_IN_ALL * waitMs);
         Machine.makeRoomForSockets();
-        ThrowawayCluster.use(config, cluster -> load(cluster, waitMs))
+        ThrowawayCluster.use(config, cluster -> load(cluster, longest.minusNanos(System.nanoTime() - beganNanos)))
                 .ifPresent(failure ->
                         LOG.warn("The warm-up ended early, so this node may be slow at first: {}", failure.toString()));
+        if (!node.seesRecords() && node.heldBytes() < MOST_BYTES_TO_COMPACT) {
+            // The throwaway nodes leave hundreds of megabytes in the old generation.
+            System.gc();
+        }
         warm.complete(null);
         optimiser.confine();
     }
 
-    private void load(ThrowawayCluster cluster, long waitMs) {
-        var unused = warm.completeOnTimeout(null, waitMs, TimeUnit.MILLISECONDS);
-        Duration longest = Duration.ofMillis(canFinish() ? waitMs : SHORT_WAITS_IN_ALL * waitMs);
+    private void load(ThrowawayCluster cluster, Duration longest) {
         CompilerWatch compiler =
                 CompilerWatch.ofThisProcess(canFinish() ? CompilerWatch.QUEUED_SHARE : CompilerWatch.TRICKLING_SHARE);
         WarmUpLoad.run(cluster, longest, () -> {

@@ -41,6 +41,9 @@ final class WarmUpLoad {
 
     /** Asks before each round whether it goes on. */
     static void run(ThrowawayCluster cluster, Duration longest, BooleanSupplier goesOn) {
+        if (longest.toMillis() <= 0) {
+            return;
+        }
         long endNanos = System.nanoTime() + longest.toNanos();
         ClientOptions options =
                 ClientOptions.DEFAULTS.withThreads(1).withTimeout(longest).withCredentials(cluster.credentials());
