@@ -85,6 +85,21 @@ class HomesTest {
     }
 
     @Test
+    void aStormsFirstRequestsDoNotWaitForCreditAtTheirCalmHome() {
+        offer(4500, true, producer -> 7);
+        long passedBefore = passedOn();
+acksMs.clear();
+
+paddingBytes = 250_000;
+        offer(100, true, producer -> 7);
+        cluster.settleAndCheck();
+
+        assertThat(errors).isEmpty();
+        assertThat(passedOn() - passedBefore).isGreaterThan(PRODUCERS * ROWS / 4);
+assertThat(acksMs.stream().mapToLong(Long::longValue).average().orElseThrow()).isLessThan(30);
+    }
+
+    @Test
     void onALargeClusterABusyRegionHasSeveralHomesAndAQuietOneHasOne() {
         cluster = new CountingCluster(1, 48, "default", 1, 1);
         offer(4500, true, producer -> 7);
