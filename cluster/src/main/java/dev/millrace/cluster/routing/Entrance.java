@@ -220,8 +220,7 @@ public final class Entrance {
 
         /** A request that would wait for credit here goes ahead to its producer's new home. */
         private Way wayAfter(Producer moved) {
-            String elsewhere = moved.isOnItsWayOut() ? moved.elsewhere() : null;
-            return new Way(elsewhere == null ? null : ticks.view().member(elsewhere), Reason.HOME, clock.steadyMs());
+            return new Way(moved.isOnItsWayOut() ? takerOf(moved) : null, Reason.HOME, clock.steadyMs());
         }
 
         private void seekBetterHome(Producer taken) {
@@ -294,20 +293,24 @@ public final class Entrance {
 
         /** Where this node sends a producer that does not go there by itself. */
         private @Nullable Member usualTaker() {
-            String elsewhere = producer == null ? null : producer.elsewhere();
-            if (producer == null || elsewhere == null || !costsAHop(producer)) {
+            if (producer == null || producer.elsewhere() == null || !costsAHop(producer)) {
                 return null;
             }
-            Member taker = ticks.view().member(elsewhere);
-            boolean comesBack = taker == null
-                    || !homes.isSound(taker)
-                    || peers.isLate(elsewhere)
-                    || (producer.takeReview() && router.isHomeEnough(job.tag(), producer.sendsLittle()));
+            Member taker = takerOf(producer);
+            boolean comesBack =
+                    taker == null || (producer.takeReview() && router.isHomeEnough(job.tag(), producer.sendsLittle()));
             if (comesBack) {
                 producer.moveTo(null);
                 return null;
             }
             return taker;
+        }
+
+        /** The node that the producer has been sent to, if that is still fit to take it. */
+        private @Nullable Member takerOf(Producer sent) {
+            String elsewhere = sent.elsewhere();
+            Member taker = elsewhere == null ? null : ticks.view().member(elsewhere);
+            return taker != null && homes.isSound(taker) && !peers.isLate(taker.address()) ? taker : null;
         }
 
         /** The next in order of id, so that the producers of several full nodes do not all meet on one. */

@@ -88,15 +88,16 @@ class HomesTest {
     void aStormsFirstRequestsDoNotWaitForCreditAtTheirCalmHome() {
         offer(4500, true, producer -> 7);
         long passedBefore = passedOn();
-acksMs.clear();
+        acksMs.clear();
 
-paddingBytes = 250_000;
+        paddingBytes = 250_000;
         offer(100, true, producer -> 7);
         cluster.settleAndCheck();
 
         assertThat(errors).isEmpty();
         assertThat(passedOn() - passedBefore).isGreaterThan(PRODUCERS * ROWS / 4);
-assertThat(acksMs.stream().mapToLong(Long::longValue).average().orElseThrow()).isLessThan(30);
+        assertThat(acksMs.stream().mapToLong(Long::longValue).average().orElseThrow())
+                .isLessThan(30);
     }
 
     @Test
