@@ -13,7 +13,7 @@ const FIRST_PORT = Number(process.env.MILLRACE_CI_PORT ?? 7400);
 const MOST_TRIES = 200;
 
 /** These nodes live for seconds and carry no load, so they start as cheaply as they can. */
-const NODE_OPTIONS = "-XX:TieredStopAtLevel=1 -XX:-AlwaysPreTouch -Dmillrace.warmUpMs=0";
+const NODE_OPTIONS = "-XX:TieredStopAtLevel=1 -Dmillrace.touchesHeap=false -Dmillrace.warmUpMs=0";
 const ENVIRONMENT = { ...process.env, MILLRACE_NODE_OPTS: NODE_OPTIONS };
 
 export class TestCluster {

@@ -71,7 +71,8 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
         }
         if (sizeOf("-Xms", flags) > sizeOf("-Xmx", userFlags)) {
             // The JVM would refuse to start.
-            flags.removeIf(flag -> flag.startsWith("-Xms") || flag.startsWith("-Xmn"));
+            flags.removeIf(
+                    flag -> flag.startsWith("-Xms") || flag.startsWith("-Xmn") || flag.contains(FirstHeap.IS_TOUCHED));
         }
         flags.add("-XX:-UsePerfData");
         flags.addAll(userFlags);
@@ -128,7 +129,7 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
                 "-XX:ActiveProcessorCount=" + share,
                 "-Xms" + startMib + "m",
                 "-Xmn" + startMib / 4 + "m",
-                "-XX:+AlwaysPreTouch",
+                "-D" + FirstHeap.IS_TOUCHED + "=true",
                 "-Xmx" + heapBytes / MIB + "m"));
         if (crowded) {
             // With a core each at most, the optimising compiler would take half the machine for minutes.

@@ -15,11 +15,13 @@ public final class NodeMain {
     private NodeMain() {}
 
     public static void main(String[] arguments) {
+        FirstHeap.touchIfAsked();
         run(NodeConfig.fromArguments(List.of(arguments)), NodeProcess::startOrExit);
     }
 
     /** The node votes, stores and catches up at once, and says that it is ready only once it is warm. The caller's thread may be kept for good. */
     static void run(NodeConfig config, BiFunction<NodeConfig, CompletableFuture<Void>, RunningNode> starter) {
+
         CompletableFuture<Void> warm = new CompletableFuture<>();
         RunningNode node = starter.apply(config, warm);
         if (warmUpMs() == 0) {
