@@ -350,7 +350,7 @@ final class Voter {
             beatsWithLeaderOverdue = 0;
         } else if (beatsWithLeaderOverdue++ > 0 && host.environment().network().isRefusedBy(leader)) {
             clock.skip(LEADER_TIMEOUT_MS);
-        } else if (Integer.bitCount(beatsWithLeaderOverdue) == 1) {
+        } else if (clock.leaderSilenceMs() < 2 * LEADER_TIMEOUT_MS) {
             host.messenger().probe(leader, LEADER_TIMEOUT_MS, () -> {}, () -> {});
         }
     }
