@@ -144,7 +144,7 @@ final class SilenceWatch {
                     absences.add(now);
                     pastBound |= before == null && !now.ended() && counts;
                     long openMs = openAgainMs(member, time);
-                    overdueMs = Math.max(overdueMs, openMs > 0 ? STALL : 0);
+                    overdueMs = Math.max(overdueMs, openMs > 0 ? Math.max(STALL, openMs) : 0);
                     if (!view.isDeclaredLost(member)) {
                         strandedBy(member, (before == null && counts) || openMs > HoldRule.BOUND_MS, time)
                                 .ifPresent(stranded::add);

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class HoldUps {
     private static final long CHECK_GAP_MS = 50;
     private static final long TELLING_GAP_MS = 250;
+    private static final int MOST_STREAMS_NAMED = 16;
 
     /** A large body takes its own time to read, which is no stall. */
     private static final long BYTES_IN_A_MS = 8 << 10;
@@ -150,7 +151,7 @@ public final class HoldUps {
         long nowMs = clock.steadyMs();
         boolean isOutOfTouch = ticks.self() == null || ticks.silenceMs() > Patience.STALL_MS;
         if (!signsUnderWay.isEmpty() && nowMs - signsUnderWay.element() > Patience.STALL_MS) {
-            return Patience.MOST_MS + 1;
+            return Math.max(Patience.MOST_MS + 1, nowMs - signsUnderWay.element());
         }
         long sinceMs = Math.min(
                 signsUnderWay.isEmpty() ? Long.MAX_VALUE : signsUnderWay.element(),
@@ -207,7 +208,7 @@ public final class HoldUps {
     private void check() {
         long nowMs = clock.steadyMs();
         if (nowMs - promptAtMs > Patience.STALL_MS + CHECK_GAP_MS && ticks.self() != null) {
-            tell(new Topic(null, true), 0);
+            tellOfWait(new Topic(null, true), nowMs - promptAtMs);
         }
         promptAtMs = isPromptSince(checkedAtMs, nowMs) ? nowMs : promptAtMs;
         checkedAtMs = nowMs;
@@ -216,8 +217,22 @@ public final class HoldUps {
                 .takeWhile(request -> nowMs - request.sinceMs > Patience.LEAST_MS)
                 .filter(request -> nowMs - request.sinceMs > Math.min(request.patienceMs, request.stallMs))
                 .toList()
-                .forEach(request -> tell(new Topic(request.streamId, nowMs - request.sinceMs > request.stallMs), 0));
+                .forEach(request -> tellOfWait(new Topic(request.streamId, nowMs - request.sinceMs > request.stallMs), nowMs - request.sinceMs));
         vouch(nowMs);
+    }
+
+    /** Rows that nobody has seen are taken to be for the streams that are in use, while the wait is short. */
+    private void tellOfWait(Topic topic, long waitMs) {
+        if (topic.streamId != null || !topic.isStall || waitMs > Patience.UNUSED_STREAMS_MS) {
+            tell(topic, 0);
+            return;
+        }
+        tell(new Topic(null, false), 0);
+        List<Topic> inUse = ticks.view().catalog().liveStreams().stream()
+                .filter(stream -> ticks.view().nextOffset(stream.id()) > 0)
+                .map(stream -> new Topic(stream.id(), true))
+                .toList();
+        (inUse.size() > MOST_STREAMS_NAMED ? List.of(topic) : inUse).forEach(each -> tell(each, 0));
     }
 
     private void vouch(long nowMs) {

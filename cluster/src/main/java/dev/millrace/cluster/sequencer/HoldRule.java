@@ -55,7 +55,10 @@ public final class HoldRule {
                         .filter(stream -> all.pastBound() || all.overdueMs() > Patience.of(stream))
                         .forEach(stream -> cover(stream, time, until(time, 0), all.pastBound(), isThird));
                 if (isThird && (all.pastBound() || all.overdueMs() > Patience.MOST_MS)) {
-                    view.catalog().liveStreams().forEach(stream -> noteStall(stream, proposal, time, 0));
+                    boolean sparesUnused = !all.pastBound() && all.overdueMs() <= Patience.UNUSED_STREAMS_MS && view.follows(Edition.SEVENTH);
+                    view.catalog().liveStreams().stream()
+                            .filter(stream -> !sparesUnused || view.nextOffset(stream.id()) > 0)
+                            .forEach(stream -> noteStall(stream, proposal, time, 0));
                 }
             } else if (decision instanceof Decision.ClocksSeemFast fast) {
                 view.catalog().liveStreams().stream()

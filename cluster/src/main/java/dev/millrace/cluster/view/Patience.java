@@ -19,6 +19,9 @@ public final class Patience {
      */
     public static final long STALL_MS = 450;
 
+    /** A stream that has never had a record is not marked for a shorter stall, unless its own rows are seen to wait. */
+    public static final long UNUSED_STREAMS_MS = 700;
+
     /** One part for a report to be due, one for it to be overdue, and one for the rows' age. */
     private static final int PARTS_OF_DELAY = 3;
 

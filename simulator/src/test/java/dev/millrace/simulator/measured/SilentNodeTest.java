@@ -1,5 +1,7 @@
 package dev.millrace.simulator.measured;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.delivery.Cursor;
@@ -101,6 +103,26 @@ final class SilentNodeTest {
         long pausedAt = pauseInMidWindow(2_000);
 
         assertThat(windowsAfter(pausedAt + 800)).isNotEmpty().allMatch(ResultLine.Window::gap);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"550, false", "1200, true"})
+    void aStreamThatHasHadNoRecordIsMarkedOnlyForALongStall(long pauseMs, boolean isMarked) {
+        begin(3, false);
+        desk.sql("CREATE STREAM unused (kw INT)");
+        desk.world.runFor(1_000);
+        desk.fleet.hosts().forEach(host -> host.machine().pause());
+        desk.world.runFor(pauseMs);
+        desk.fleet.hosts().forEach(host -> host.machine().resume());
+        desk.world.runFor(1_000);
+
+        assertThat(hasMarks("s")).isTrue();
+        assertThat(hasMarks("unused")).isEqualTo(isMarked);
+    }
+
+    private boolean hasMarks(String stream) {
+        ClusterView view = desk.view(0);
+        return view.spells(Objects.requireNonNull(view.catalog().findStream(stream)).id()).delayedBefore() > view.time();
     }
 
     private void begin(int nodes, boolean ofLeader) {
