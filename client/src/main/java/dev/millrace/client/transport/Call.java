@@ -174,7 +174,7 @@ final class Call {
         boolean allSilent = atLiveNodes == 0;
         // A request that still waits for a connection is held up by this client, and a copy would only add to that.
         boolean mayHelp = allSilent || open.get(open.size() - 1).isSent();
-        Node other = mayHelp && atLiveNodes < MOST_AT_ONCE ? route.best(node -> attemptAt(node) != null) : null;
+        Node other = mayHelp && atLiveNodes < MOST_AT_ONCE ? nodeForCopy() : null;
         awaitsPredecessor = other != null && !mayGoTo(other);
         if (other != null
                 && mayGoTo(other)
@@ -183,8 +183,17 @@ final class Call {
             sendTo(other);
         } else {
             // Checks thin out with age, or their cost alone could keep a backlog from clearing.
-            wakeIn(Math.max(LEAST_RECHECK_MS, (Dispatcher.nowMs() - open.get(0).sentAtMs) / 2));
+            wakeIn(Math.max(LEAST_RECHECK_MS, (Dispatcher.nowMs() - open.get(0).sentAtMs) / 4));
         }
+    }
+
+    /** A follower goes where its predecessor's copy went. */
+    private @Nullable Node nodeForCopy() {
+        Call before = predecessor();
+        Node ahead = before == null || before.open.isEmpty() ? null : before.open.get(before.open.size() - 1).node;
+        return ahead != null && ahead.health() == Node.Health.WELL && attemptAt(ahead) == null
+                ? ahead
+                : route.bestSince(open.get(0).sentAtMs, node -> attemptAt(node) != null);
     }
 
     private boolean mayCopyTo(Node other) {
@@ -355,6 +364,7 @@ final class Call {
         private void onServed(Bytes replyBody) {
             node.onServed();
             if (request.number() != null) {
+                route.onServedBy(node);
                 node.service().onServed(sentAtMs, Dispatcher.nowMs());
             }
             if (reply.isDone()) {

@@ -38,6 +38,7 @@ public final class Dispatcher {
     private final EventLoop loop;
     private final Map<Node, ConnectionPool> pools = new HashMap<>();
     private final Hedging hedging;
+    private final RecentServers servers;
     private final Set<CompletableFuture<?>> unfinished;
     private final AtomicBoolean closed;
     private final int connectionBudget;
@@ -53,6 +54,7 @@ public final class Dispatcher {
                 RejectedExecutionHandlers.reject(),
                 TASKS_BETWEEN_READS_MS);
         hedging = new Hedging();
+        servers = new RecentServers();
         unfinished = ConcurrentHashMap.newKeySet();
         closed = new AtomicBoolean();
         this.connectionBudget = connectionBudget;
@@ -62,6 +64,7 @@ public final class Dispatcher {
     Dispatcher(Dispatcher host, int connectionBudget) {
         loop = host.loop;
         hedging = host.hedging;
+        servers = host.servers;
         unfinished = host.unfinished;
         closed = host.closed;
         this.connectionBudget = connectionBudget;
@@ -128,6 +131,10 @@ public final class Dispatcher {
 
     Hedging hedging() {
         return hedging;
+    }
+
+    RecentServers servers() {
+        return servers;
     }
 
     ConnectionPool poolFor(Node node) {

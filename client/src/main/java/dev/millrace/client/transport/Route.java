@@ -13,6 +13,9 @@ public final class Route {
     private final int standIn;
     private final Turns turns = new Turns();
     private Node home;
+    /** The last node other than the home that served it. */
+    private @Nullable Node refuge;
+
     private boolean knowsNamedNodes = true;
 
     Route(Dispatcher dispatcher, List<Node> nodes, int turn, int standInTurn) {
@@ -35,8 +38,8 @@ public final class Route {
     @Nullable
     Node best(Predicate<Node> excluded) {
         Node best = null;
-        for (int step = -1; step < nodes.size(); step++) {
-            Node node = step < 0 ? home : nodes.get((standIn + step) % nodes.size());
+        for (int step = -2; step < nodes.size(); step++) {
+            Node node = step == -1 && refuge != null ? refuge : step < 0 ? home : nodes.get((standIn + step) % nodes.size());
             dispatcher.probeIfDue(node);
             if (excluded.test(node)) {
                 continue;
@@ -49,6 +52,24 @@ public final class Route {
             }
         }
         return best;
+    }
+
+    /** The same for a copy of a request that was sent at this time. A node that is known to have worked since then goes first. */
+    @Nullable
+    Node bestSince(long sentAtMs, Predicate<Node> excluded) {
+        Node best = best(excluded);
+        if (best == null || best.service().hasServedSince(sentAtMs)) {
+            return best;
+        }
+        Node proven = dispatcher.servers().find(
+                standIn,
+                node -> node.service().hasServedSince(sentAtMs) && node.health() == Node.Health.WELL && !excluded.test(node) && nodes.contains(node));
+        return proven == null ? best : proven;
+    }
+
+    void onServedBy(Node node) {
+        dispatcher.servers().add(node);
+        refuge = node == home ? refuge : node;
     }
 
     /** The best node not yet in {@code tried}, which it joins. Once all have been tried, a new round begins. */

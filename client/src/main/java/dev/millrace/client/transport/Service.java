@@ -12,6 +12,11 @@ public final class Service {
         }
     }
 
+    /** Whether it has served a request that was sent after this time. */
+    public boolean hasServedSince(long sentAtMs) {
+        return newestSentAtMs > sentAtMs;
+    }
+
     long servedAtMs() {
         return servedAtMs;
     }

@@ -126,6 +126,13 @@ final class ModelClient {
             return best;
         }
 
+        /** The same for a copy. One that has served a request since this time goes first. */
+        @Nullable
+        Contact bestSince(long sentAtMs, Predicate<Contact> excluded) {
+            Contact proven = best(excluded.or(contact -> !contact.service.hasServedSince(sentAtMs)));
+            return proven != null && proven.health == Health.WELL ? proven : best(excluded);
+        }
+
         /** The best that is not in {@code tried}, which it joins. Once all are, a new round begins. */
         Contact next(Set<Contact> tried) {
             if (tried.size() == contacts.size()) {
