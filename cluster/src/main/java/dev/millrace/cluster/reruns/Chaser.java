@@ -78,23 +78,28 @@ public final class Chaser {
     }
 
     /**
-     * A node that has been away would have all that it missed folded again, by nodes that results are waiting for. While another replica
+     * A replica that is new or has been away would have all that it missed folded again, by nodes that results are waiting for. While another replica
      * gives those results, it takes that one's checkpoint instead.
      */
     private boolean prefersCheckpoint(List<BatchRef> missing, long stateBytes) {
         ClusterView view = ticks.view();
         Member self = ticks.self();
-        if (self == null || !view.returning().contains(self.id()) || shard.isForked()) {
+        if (self == null || !isNewcomer(self) || shard.isForked()) {
             awaitsCheckpointSince = Long.MAX_VALUE;
             return false;
         }
         if (BatchRef.rowsIn(missing) * STATE_BYTES_PER_ROW < stateBytes
-                || view.replicaMembers(shard.partition()).stream().allMatch(view::isDegraded)) {
+                || view.replicaMembers(shard.partition()).stream().allMatch(each -> view.isDegraded(each) || isNewcomer(each))) {
             return false;
         }
         awaitsCheckpointSince = Math.min(awaitsCheckpointSince, view.time());
         awaitsCheckpoint = view.time() - awaitsCheckpointSince < CHECKPOINT_WITHIN_MS;
         return awaitsCheckpoint;
+    }
+
+    private boolean isNewcomer(Member replica) {
+        return ticks.view().returning().contains(replica.id())
+                || ticks.view().replicas(shard.partition()).indexOf(replica.id()) >= ClusterView.COPIES;
     }
 
     /**
