@@ -152,7 +152,8 @@ final class Call {
                 : new Attempt(node, request.after(before.request), before.attemptAt(node));
         open.add(attempt);
         attempt.start(dispatcher, ATTEMPT_TIMEOUT_MS + 10 * allowanceMs);
-        wakeIn(dispatcher.hedging().delayMs() + allowanceMs);
+        // A copy may have gone to a node that failed with the first.
+        wakeIn(dispatcher.hedging().delayMs() / (open.size() > 1 && node.silentForMs() > dispatcher.hedging().delayMs() / 2 ? 2 : 1) + allowanceMs);
         if (link != null) {
             link.wakeNext();
         }
