@@ -127,6 +127,17 @@ final class PaceTest {
     }
 
     @Test
+    void aBatchLooksForNoSecondHolderInASilentRack() {
+        start(15, 3);
+        assertThat(world.runUntil(Objects.requireNonNull(healthy().node()).sql("CREATE STREAM s (id BIGINT)", null)::isDone, 5000)).isTrue();
+        String leadersRack = rackOf(leader());
+        String lost = hosts.stream().map(this::rackOf).filter(rack -> !rack.equals(leadersRack)).findFirst().orElseThrow();
+        hosts.stream().filter(host -> rackOf(host).equals(lost)).forEach(host -> suffer(host, Trouble.PAUSED));
+
+        assertThat(hosts).filteredOn(host -> !troubled.contains(host)).allMatch(host -> isAcknowledgedWithin(host, 50));
+    }
+
+    @Test
     void aRelaysChildrenLeaveTheVotersAloneWhileThereIsNoLeader() {
         begin(60);
         List<Host> voters = view().voters().stream().map(this::hostAt).toList();
@@ -287,9 +298,13 @@ final class PaceTest {
     }
 
     private void start(int nodes) {
+        start(nodes, RACKS);
+    }
+
+    private void start(int nodes, int racks) {
         world.network().setDelayMicros(900, 1100);
         Fleet fleet =
-                new Fleet(world, new Shape(nodes, RACKS, 4, 256 << 20, NodeOptions.DEFAULT_SHARD_BUDGET), line -> {});
+                new Fleet(world, new Shape(nodes, racks, 4, 256 << 20, NodeOptions.DEFAULT_SHARD_BUDGET), line -> {});
         hosts = fleet.hosts();
         hosts.forEach(host -> host.machine().setCpuCount(4));
         CompletableFuture<Boolean> ready = new CompletableFuture<>();
@@ -308,6 +323,10 @@ final class PaceTest {
         Bytes row = Bytes.of("{}".getBytes(StandardCharsets.UTF_8));
         CompletableFuture<?> ack = Objects.requireNonNull(entry.node()).ingest("s", RecordFormat.NDJSON, row, null);
         return world.runUntil(ack::isDone, limitMs) && !ack.isCompletedExceptionally();
+    }
+
+    private String rackOf(Host host) {
+        return Objects.requireNonNull(view().member(host.address())).rack();
     }
 
     private void submitAt(Host host) {

@@ -134,7 +134,7 @@ final class Copier {
             // A node that is leaving keeps a copy for the queries to run on, but that copy does not count.
             int wanted = ClusterView.COPIES + (self.isActive() ? 0 : 1);
             while (tried.size() < wanted) {
-                Member next = choice.pick(self, self.isActive() ? tried : tried.subList(1, tried.size()), tried);
+                Member next = choice.pick(self, self.isActive() ? tried : tried.subList(1, tried.size()), tried, List.of());
                 if (next == null) {
                     break;
                 }
@@ -258,7 +258,10 @@ final class Copier {
         }
 
         private @Nullable Member nextToTry() {
-            return tried.size() < MAX_TRIED ? choice.pick(self, synced, tried) : null;
+            List<Member> silent = tried.stream()
+                    .filter(each -> !takers.contains(each.address()) && !refusals.containsKey(each))
+                    .toList();
+            return tried.size() < MAX_TRIED ? choice.pick(self, synced, tried, silent) : null;
         }
 
         private boolean recruit(boolean evenIfSlow) {

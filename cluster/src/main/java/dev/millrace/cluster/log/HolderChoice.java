@@ -64,17 +64,22 @@ final class HolderChoice {
                 : 2;
     }
 
-    /** The best neighbour that has not been tried, to hold a copy beside the given holders. It may be down. */
+    /**
+     * The best neighbour that has not been tried, to hold a copy beside the given holders. It may be down.
+     *
+     * @param silent those that have not answered for this batch. Their whole racks may have failed
+     */
     @Nullable
-    Member pick(Member self, List<Member> holders, Collection<Member> tried) {
+    Member pick(Member self, List<Member> holders, Collection<Member> tried, List<Member> silent) {
         Member best = null;
         int bestRank = -1;
         boolean needsNewRack = view.topology().racks().wouldLose(holders);
         for (Member member : nearest.get().computeIfAbsent(self.id(), id -> nearestTo(self))) {
             boolean isInNewRack = Placement.isInNewRack(member, holders);
-            int rank = (needsNewRack && isInNewRack && member.up() ? 8 : 0)
-                    + (isPrompt(member) ? 4 : 0)
-                    + (member.up() ? 2 : 0)
+            int rank = (needsNewRack && isInNewRack && member.up() ? 16 : 0)
+                    + (isPrompt(member) ? 8 : 0)
+                    + (member.up() ? 4 : 0)
+                    + (Placement.isInNewRack(member, silent) ? 2 : 0)
                     + (isInNewRack ? 1 : 0);
             if (rank > bestRank && tried.stream().noneMatch(other -> other.id() == member.id())) {
                 best = member;
