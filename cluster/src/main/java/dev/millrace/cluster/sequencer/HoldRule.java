@@ -169,10 +169,20 @@ public final class HoldRule {
         return view.catalog().liveStreams().stream().anyMatch(stream -> stream.id() == streamId);
     }
 
+    /** Once a stall has been called, nothing waits for the unused streams that it spared. */
     private boolean hasUnmarkedStreamAt(long time) {
-        return view.catalog().liveStreams().stream()
-                .anyMatch(stream ->
-                        takesRecords(stream) && view.spells(stream.id()).delayedBefore() < time);
+        boolean isAnyMarked = false;
+        boolean isAnySpared = false;
+        for (StreamInfo stream : view.catalog().liveStreams()) {
+            if (view.spells(stream.id()).delayedBefore() >= time) {
+                isAnyMarked = true;
+            } else if (takesRecords(stream) && (view.nextOffset(stream.id()) > 0 || !view.follows(Edition.SEVENTH))) {
+                return true;
+            } else {
+                isAnySpared |= takesRecords(stream);
+            }
+        }
+        return isAnySpared && !isAnyMarked;
     }
 
     private boolean jumps(Decision.OutOfStep off, long time) {
