@@ -45,6 +45,8 @@ final class StalledInputsTest {
             })
     void aStallInTheMiddleOfAnEventLeavesItsHoldStanding(String rule) {
         begin(STREAM + SECONDS + "CREATE ALARM a ON " + rule + " FOR 10 SECONDS");
+        // A reading that is sent just at a window's end may be stamped on either side of it.
+        desk.world.runFor(5);
         sendEvent(time -> time < 18_000);
         desk.world.runFor(7_500);
         pauseEntry(2_800);
