@@ -129,9 +129,16 @@ final class PaceTest {
     @Test
     void aBatchLooksForNoSecondHolderInASilentRack() {
         start(15, 3);
-        assertThat(world.runUntil(Objects.requireNonNull(healthy().node()).sql("CREATE STREAM s (id BIGINT)", null)::isDone, 5000)).isTrue();
+        assertThat(world.runUntil(
+                        Objects.requireNonNull(healthy().node()).sql("CREATE STREAM s (id BIGINT)", null)::isDone,
+                        5000))
+                .isTrue();
         String leadersRack = rackOf(leader());
-        String lost = hosts.stream().map(this::rackOf).filter(rack -> !rack.equals(leadersRack)).findFirst().orElseThrow();
+        String lost = hosts.stream()
+                .map(this::rackOf)
+                .filter(rack -> !rack.equals(leadersRack))
+                .findFirst()
+                .orElseThrow();
         hosts.stream().filter(host -> rackOf(host).equals(lost)).forEach(host -> suffer(host, Trouble.PAUSED));
 
         assertThat(hosts).filteredOn(host -> !troubled.contains(host)).allMatch(host -> isAcknowledgedWithin(host, 50));

@@ -153,7 +153,13 @@ final class Call {
         open.add(attempt);
         attempt.start(dispatcher, ATTEMPT_TIMEOUT_MS + 10 * allowanceMs);
         // A copy may have gone to a node that failed with the first.
-        wakeIn(dispatcher.hedging().delayMs() / (open.size() > 1 && node.silentForMs() > dispatcher.hedging().delayMs() / 2 ? 2 : 1) + allowanceMs);
+        wakeIn(dispatcher.hedging().delayMs()
+                        / (open.size() > 1
+                                        && node.silentForMs()
+                                                > dispatcher.hedging().delayMs() / 2
+                                ? 2
+                                : 1)
+                + allowanceMs);
         if (link != null) {
             link.wakeNext();
         }

@@ -39,7 +39,9 @@ public final class Route {
     Node best(Predicate<Node> excluded) {
         Node best = null;
         for (int step = -2; step < nodes.size(); step++) {
-            Node node = step == -1 && refuge != null ? refuge : step < 0 ? home : nodes.get((standIn + step) % nodes.size());
+            Node node = step == -1 && refuge != null
+                    ? refuge
+                    : step < 0 ? home : nodes.get((standIn + step) % nodes.size());
             dispatcher.probeIfDue(node);
             if (excluded.test(node)) {
                 continue;
@@ -61,9 +63,14 @@ public final class Route {
         if (best == null || best.service().hasServedSince(sentAtMs)) {
             return best;
         }
-        Node proven = dispatcher.servers().find(
-                standIn,
-                node -> node.service().hasServedSince(sentAtMs) && node.health() == Node.Health.WELL && !excluded.test(node) && nodes.contains(node));
+        Node proven = dispatcher
+                .servers()
+                .find(
+                        standIn,
+                        node -> node.service().hasServedSince(sentAtMs)
+                                && node.health() == Node.Health.WELL
+                                && !excluded.test(node)
+                                && nodes.contains(node));
         return proven == null ? best : proven;
     }
 

@@ -177,7 +177,8 @@ final class SilenceWatch {
         untoldMs.keySet().removeIf(address -> reports.silenceMs(address) > reportPeriodMs + Patience.MOST_MS);
         return untoldMs.entrySet().stream()
                 .mapToLong(node -> Math.min(
-                        node.getValue() + reports.silenceMs(node.getKey()), Math.max(node.getValue(), Patience.UNUSED_STREAMS_MS)))
+                        node.getValue() + reports.silenceMs(node.getKey()),
+                        Math.max(node.getValue(), Patience.UNUSED_STREAMS_MS)))
                 .max()
                 .orElse(0);
     }

@@ -134,7 +134,8 @@ final class Copier {
             // A node that is leaving keeps a copy for the queries to run on, but that copy does not count.
             int wanted = ClusterView.COPIES + (self.isActive() ? 0 : 1);
             while (tried.size() < wanted) {
-                Member next = choice.pick(self, self.isActive() ? tried : tried.subList(1, tried.size()), tried, List.of());
+                Member next =
+                        choice.pick(self, self.isActive() ? tried : tried.subList(1, tried.size()), tried, List.of());
                 if (next == null) {
                     break;
                 }

@@ -217,7 +217,9 @@ public final class HoldUps {
                 .takeWhile(request -> nowMs - request.sinceMs > Patience.LEAST_MS)
                 .filter(request -> nowMs - request.sinceMs > Math.min(request.patienceMs, request.stallMs))
                 .toList()
-                .forEach(request -> tellOfWait(new Topic(request.streamId, nowMs - request.sinceMs > request.stallMs), nowMs - request.sinceMs));
+                .forEach(request -> tellOfWait(
+                        new Topic(request.streamId, nowMs - request.sinceMs > request.stallMs),
+                        nowMs - request.sinceMs));
         vouch(nowMs);
     }
 

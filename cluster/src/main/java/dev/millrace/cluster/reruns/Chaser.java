@@ -7,7 +7,6 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Topology;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -89,7 +88,8 @@ public final class Chaser {
             return false;
         }
         if (BatchRef.rowsIn(missing) * STATE_BYTES_PER_ROW < stateBytes
-                || view.replicaMembers(shard.partition()).stream().allMatch(each -> view.isDegraded(each) || isNewcomer(each))) {
+                || view.replicaMembers(shard.partition()).stream()
+                        .allMatch(each -> view.isDegraded(each) || isNewcomer(each))) {
             return false;
         }
         awaitsCheckpointSince = Math.min(awaitsCheckpointSince, view.time());
@@ -107,10 +107,8 @@ public final class Chaser {
      * may have been lost with the leader, so those in its rack are asked, and the election's time is not wasted.
      */
     private void chaseAhead(long overdueThrough, RerunRequests reruns) {
-        IntSet silent = reruns.silentFolders();
-        boolean isStalled = ticks.silenceMs() > STALLED_AFTER_MS;
-        if ((isStalled || !silent.isEmpty()) && !shard.isForked()) {
-            IntPredicate mayBeLost = isStalled ? reruns.inLeadersRack().or(silent::contains) : silent::contains;
+        IntPredicate mayBeLost = reruns.mayBeLost(ticks.silenceMs() > STALLED_AFTER_MS);
+        if (mayBeLost != null && !shard.isForked()) {
             epochs.tailMap(overdueThrough, false).forEach((end, epoch) -> {
                 List<BatchRef> missing = epoch.lacking(batch -> mayBeLost.test(batch.entryNode()));
                 if (!missing.isEmpty() && hasRoomFor.test(end)) {

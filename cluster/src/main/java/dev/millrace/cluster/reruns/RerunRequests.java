@@ -89,7 +89,11 @@ public final class RerunRequests {
      */
     private final Set<String> backedUp = new HashSet<>();
 
+    /** Those that have been silent for longer than most pauses last. */
     private IntSet silentFolders = IntSets.EMPTY_SET;
+
+    private @Nullable Member lastLeader;
+    private long doubtsRackUntilMs = Long.MIN_VALUE;
 
     /** How many entry nodes answer, and are late for the founding shards. */
     private int crowd = 1;
@@ -119,15 +123,24 @@ public final class RerunRequests {
         return patienceMs() + view.topology().tickPeriodMs();
     }
 
-    /** Those that have been silent for longer than most pauses last. */
-    IntSet silentFolders() {
-        return silentFolders;
-    }
-
-    /** The members that may have failed together with the leader. */
-    IntPredicate inLeadersRack() {
-        Member last = Optional.ofNullable(leader.get()).map(view::member).orElse(null);
-        return id -> last == null || view.member(id).rack().equals(last.rack());
+    /**
+     * Which entry nodes' partials may never come, or null if none. When ticks stall, that takes in the leader's rack. It goes on doing so for
+     * long enough to find them silent, which may be longer than the election.
+     */
+    @Nullable
+    IntPredicate mayBeLost(boolean haveTicksStalled) {
+        long nowMs = clock.steadyMs();
+        if (haveTicksStalled) {
+            if (nowMs >= doubtsRackUntilMs) {
+                lastLeader = Optional.ofNullable(leader.get()).map(view::member).orElse(null);
+            }
+            doubtsRackUntilMs = nowMs + PATIENCES_IN_A_SHORT_TURN * patienceMs();
+        }
+        if (nowMs >= doubtsRackUntilMs) {
+            return silentFolders.isEmpty() ? null : silentFolders::contains;
+        }
+        Member last = lastLeader;
+        return id -> last == null || view.member(id).rack().equals(last.rack()) || silentFolders.contains(id);
     }
 
     private long patienceMs() {

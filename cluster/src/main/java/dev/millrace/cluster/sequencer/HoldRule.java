@@ -55,7 +55,9 @@ public final class HoldRule {
                         .filter(stream -> all.pastBound() || all.overdueMs() > Patience.of(stream))
                         .forEach(stream -> cover(stream, time, until(time, 0), all.pastBound(), isThird));
                 if (isThird && (all.pastBound() || all.overdueMs() > Patience.MOST_MS)) {
-                    boolean sparesUnused = !all.pastBound() && all.overdueMs() <= Patience.UNUSED_STREAMS_MS && view.follows(Edition.SEVENTH);
+                    boolean sparesUnused = !all.pastBound()
+                            && all.overdueMs() <= Patience.UNUSED_STREAMS_MS
+                            && view.follows(Edition.SEVENTH);
                     view.catalog().liveStreams().stream()
                             .filter(stream -> !sparesUnused || view.nextOffset(stream.id()) > 0)
                             .forEach(stream -> noteStall(stream, proposal, time, 0));

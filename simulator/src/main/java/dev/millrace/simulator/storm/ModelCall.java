@@ -74,7 +74,8 @@ final class ModelCall {
         open.forEach(attempt -> attempt.contact().onOverdue());
         long live =
                 open.stream().filter(attempt -> !attempt.contact().isSilent()).count();
-        ModelClient.Contact other = live < MOST_AT_ONCE ? route.bestSince(open.get(0).sentAtMs(), this::isOpenAt) : null;
+        ModelClient.Contact other =
+                live < MOST_AT_ONCE ? route.bestSince(open.get(0).sentAtMs(), this::isOpenAt) : null;
         if (other != null && !other.isSilent() && (live == 0 || (!other.waitsOnOthers() && mayCopyTo(other)))) {
             client.countHedge();
             sendTo(other);

@@ -1,7 +1,5 @@
 package dev.millrace.simulator.measured;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.delivery.Cursor;
@@ -14,8 +12,10 @@ import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Shape;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -122,7 +122,10 @@ final class SilentNodeTest {
 
     private boolean hasMarks(String stream) {
         ClusterView view = desk.view(0);
-        return view.spells(Objects.requireNonNull(view.catalog().findStream(stream)).id()).delayedBefore() > view.time();
+        return view.spells(Objects.requireNonNull(view.catalog().findStream(stream))
+                                .id())
+                        .delayedBefore()
+                > view.time();
     }
 
     private void begin(int nodes, boolean ofLeader) {
