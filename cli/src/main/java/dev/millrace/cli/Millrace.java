@@ -18,6 +18,7 @@ import dev.millrace.cli.client.TailCommand;
 import dev.millrace.cli.client.TokenCommand;
 import dev.millrace.cli.client.UpgradeCommand;
 import dev.millrace.cli.local.ClusterCommand;
+import dev.millrace.cli.local.FirstHeap;
 import dev.millrace.cli.local.NodeCommand;
 import dev.millrace.cli.output.Terminal;
 import dev.millrace.cli.run.RunCommand;
@@ -86,6 +87,7 @@ public final class Millrace {
     private Millrace() {}
 
     public static void main(String[] args) {
+        FirstHeap.touchIfAsked();
         System.exit(run(args));
     }
 
