@@ -1,5 +1,7 @@
 package dev.millrace.engine.sharing;
 
+import dev.millrace.records.ColumnVector;
+import java.util.function.Predicate;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.aggregate.StateKind;
@@ -79,20 +81,47 @@ public final class PackedRows {
     }
 
     private static Bytes within(Bytes rows, KeyRange range) {
-        boolean[] hasOthers = {false};
-        forEachKey(rows, key -> hasOthers[0] |= !range.contains(key));
-        if (!hasOthers[0]) {
+        ByteWriter key = new ByteWriter();
+        if (allBlocks(rows, batch -> areAllIn(range, batch, key))) {
             return rows;
         }
         RowsWriter kept = new RowsWriter(RowsReader.typesOf(rows));
-        ByteWriter key = new ByteWriter();
         forEach(rows, (batch, row) -> kept.write(batch, row, range.contains(keyOf(batch, row, key)) ? 1 : 0));
         return kept.finish().bytes();
     }
 
+    /** A slice's live rows all are, so this must be quick. A key is in the range if its first number lies between those of two that are. */
+    private static boolean areAllIn(KeyRange range, ColumnBatch batch, ByteWriter key) {
+        ColumnVector first = batch.column(0);
+        long least = Long.MAX_VALUE;
+        long greatest = Long.MIN_VALUE;
+        for (int row = 0; row < batch.rowCount(); row++) {
+            if (first.type.heldAsLong() && !first.isNull(row)) {
+                if (least < first.longs[row] && first.longs[row] < greatest) {
+                    continue;
+                }
+                least = Math.min(least, first.longs[row]);
+                greatest = Math.max(greatest, first.longs[row]);
+            }
+            if (!range.contains(keyOf(batch, row, key))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     private static void forEach(Bytes rows, ObjIntConsumer<ColumnBatch> action) {
+        allBlocks(rows, batch -> {
+            for (int row = 0; row < batch.rowCount(); row++) {
+                action.accept(batch, row);
+            }
+            return true;
+        });
+    }
+
+    private static boolean allBlocks(Bytes rows, Predicate<ColumnBatch> test) {
         if (rows.length() == 0) {
-            return;
+            return true;
         }
         List<ColumnType> types = RowsReader.typesOf(rows);
         ColumnBatch batch = new ColumnBatch(types, Math.min(ColumnBatch.MAX_ROWS, RowsReader.countRows(rows)));
@@ -100,9 +129,10 @@ public final class PackedRows {
         Arrays.fill(wanted, true);
         RowsReader reader = new RowsReader(types);
         for (reader.reset(rows); reader.next(batch, wanted); ) {
-            for (int row = 0; row < batch.rowCount(); row++) {
-                action.accept(batch, row);
+            if (!test.test(batch)) {
+                return false;
             }
         }
+        return true;
     }
 }
