@@ -1,13 +1,12 @@
 package dev.millrace.engine.sharing;
 
-import dev.millrace.records.ColumnVector;
-import java.util.function.Predicate;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.aggregate.StateKind;
 import dev.millrace.engine.group.GroupKeys;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
+import dev.millrace.records.ColumnVector;
 import dev.millrace.records.encoding.RowsReader;
 import dev.millrace.records.encoding.RowsWriter;
 import dev.millrace.records.wire.ByteReader;
@@ -17,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**

@@ -49,8 +49,9 @@ final class PatternEngineTest {
     private static final long END = ROWS_UNTIL + 7_000;
     private static final long DELAY_MS = 400;
 
-/** It sorts as the number does, and is too long for a word if that is odd. */
-private static final String TEXT_KEY = "'#' || LPAD(k::VARCHAR, 3, '0') || CASE WHEN k % 2 = 1 THEN ' and more' ELSE '' END";
+    /** It sorts as the number does, and is too long for a word if that is odd. */
+    private static final String TEXT_KEY =
+            "'#' || LPAD(k::VARCHAR, 3, '0') || CASE WHEN k % 2 = 1 THEN ' and more' ELSE '' END";
 
     private record Arrival(long acceptedAt, Event event) {}
 
@@ -72,7 +73,7 @@ private static final String TEXT_KEY = "'#' || LPAD(k::VARCHAR, 3, '0') || CASE 
     private Dice dice;
     private Schema schema;
     private boolean isMeasured;
-private boolean hasTextKeys;
+    private boolean hasTextKeys;
 
     static LongStream seeds() {
         return LongStream.rangeClosed(1, Long.getLong("patternSeeds", 150));
@@ -84,7 +85,7 @@ private boolean hasTextKeys;
     void givesWhatBacktrackingFinds(long seed) {
         dice = new Dice(new SplittableRandom(seed));
         isMeasured = dice.chance(0.5);
-hasTextKeys = dice.chance(0.3);
+        hasTextKeys = dice.chance(0.3);
         schema = ((Statement.CreateStream)
                         compile(
                                 "CREATE STREAM s (ts TIMESTAMP, k INT, id BIGINT, x INT, WATERMARK FOR ts AS accepted_at - INTERVAL '400 ms')"))
@@ -127,13 +128,21 @@ hasTextKeys = dice.chance(0.3);
     private Query drawQuery(long startsAt) {
         Query query = new Query();
         query.spec = PatternMaker.draw(dice);
-if (hasTextKeys && dice.chance(0.3)) {
-query.spec.measures().add(new PatternSpec.Term("PREV(FIRST(k), 2)", taken -> taken.start() < 2 ? null : (Object) taken.rows().get(taken.start() - 2).key()));
-}
+        if (hasTextKeys && dice.chance(0.3)) {
+            query.spec
+                    .measures()
+                    .add(new PatternSpec.Term(
+                            "PREV(FIRST(k), 2)",
+                            taken -> taken.start() < 2
+                                    ? null
+                                    : (Object)
+                                            taken.rows().get(taken.start() - 2).key()));
+        }
         query.leastKey = dice.chance(0.8) ? 0 : 1;
         query.endsAt = dice.chance(0.8) ? Long.MAX_VALUE : startsAt + dice.between(1, 8_000);
         QueryPlan plan = ((Statement.CreateQuery)
-                        compile("CREATE QUERY q AS SELECT * FROM (SELECT ts, %s AS k, id, x FROM s WHERE k >= %d) %s".formatted(hasTextKeys ? TEXT_KEY : "k", query.leastKey, sqlOf(query))))
+                        compile("CREATE QUERY q AS SELECT * FROM (SELECT ts, %s AS k, id, x FROM s WHERE k >= %d) %s"
+                                .formatted(hasTextKeys ? TEXT_KEY : "k", query.leastKey, sqlOf(query))))
                 .plan();
         query.registered = new RegisteredQuery(
                 queries.size(),
@@ -229,7 +238,8 @@ query.spec.measures().add(new PatternSpec.Term("PREV(FIRST(k), 2)", taken -> tak
                     .computeIfAbsent(block.describe(window, STEP_MS).end(), end -> new ArrayList<>());
             for (ByteReader in = new ByteReader(block.rowsOf(window)); in.remaining() > 0; ) {
                 Object value = ResultValues.read(in);
-values.add(value instanceof String key && key.startsWith("#") ? Long.valueOf(key.substring(1, 4)) : value);
+                values.add(
+                        value instanceof String key && key.startsWith("#") ? Long.valueOf(key.substring(1, 4)) : value);
             }
         }
     }
