@@ -29,20 +29,22 @@ record Cascade(Name stream, List<Definition> drops) {
         return submission instanceof Submission.Definitions request
                 && request.caller().has(Role.ADMIN)
                 && request.statements().stream().allMatch(statement -> isSure(statement, catalog))
-                && readersOf(request, catalog).limit(QUERIES).count() == QUERIES;
+                && liveReaders(request, catalog).limit(QUERIES).count() == QUERIES;
     }
 
     /** The ids of the live queries on the streams that it drops, but for subqueries, which go with their readers. */
     static LongStream readersOf(Submission.Definitions request, Catalog catalog) {
+        return liveReaders(request, catalog).mapToLong(QueryInfo::id).sorted();
+    }
+
+    private static Stream<QueryInfo> liveReaders(Submission.Definitions request, Catalog catalog) {
         Set<Integer> streamIds = request.statements().stream()
                 .flatMap(statement -> Stream.ofNullable(droppedStream(statement, catalog)))
                 .map(StreamInfo::id)
                 .collect(Collectors.toSet());
         return streamIds.stream()
                 .flatMap(catalog::queriesOn)
-                .filter(query -> !query.isDropped() && !query.name().isInternal())
-                .mapToLong(QueryInfo::id)
-                .sorted();
+                .filter(query -> !query.isDropped() && !query.name().isInternal());
     }
 
     /** One for each stream of those queries that are still live. */

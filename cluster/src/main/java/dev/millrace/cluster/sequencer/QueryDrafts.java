@@ -218,6 +218,8 @@ final class QueryDrafts {
                 .map(key -> Objects.requireNonNull(touched.get(key)));
         Stream<Standing> untouched = streamIds.stream()
                 .flatMap(catalog::queriesOn)
+                // Earlier editions put a name where its oldest life is, and sort every life to do so.
+                .filter(query -> !query.isDropped() || !view.follows(Edition.SEVENTH))
                 .sorted(Comparator.comparingLong(QueryInfo::id))
                 .filter(query -> reads.test(query.registration()))
                 .map(QueryInfo::name)

@@ -243,7 +243,7 @@ final class Registry {
         int room = view.follows(Edition.SEVENTH) ? Cascade.QUERIES : Integer.MAX_VALUE;
         for (LongIterator ids = successions.worthALookAt(time).iterator(); ids.hasNext() && room > 0; ) {
             QueryInfo understudy = Objects.requireNonNull(view.catalog().query(ids.nextLong()));
-            Succession succession = successions.of(understudy, () -> newestLife(understudy.name()));
+            Succession succession = successions.of(understudy);
             successions.leaveUntil(understudy.id(), succession.notDueBefore(view));
             OptionalLong overshot =
                     view.follows(Edition.THIRD) ? succession.overshotEnd(lastTime, view) : OptionalLong.empty();
@@ -350,7 +350,7 @@ final class Registry {
         if (change instanceof Change.QueryCreated created) {
             addQuery(new QueryText(nextQueryId++, text));
             if (created.query().isUnderstudy()) {
-                successions.add(created.query().id());
+                successions.add(created.query(), view.catalog());
             }
             Invariants.check(created.query().id() == nextQueryId - 1, "queries are numbered in order");
         } else if (change instanceof Change.RuleReplaced rule) {

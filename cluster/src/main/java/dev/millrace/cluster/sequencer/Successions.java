@@ -1,5 +1,7 @@
 package dev.millrace.cluster.sequencer;
 
+import java.util.List;
+import java.util.Objects;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.QueryInfo;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
@@ -14,14 +16,16 @@ import java.util.function.Supplier;
  * that comes too soon changes nothing.
  */
 final class Successions {
-    /** By understudy's id, worked out when first needed. Never iterated. */
+    /** By understudy's id. Never iterated. */
     private final Map<Long, Succession> byId = new HashMap<>();
 
     private final Long2LongLinkedOpenHashMap nextLookById = new Long2LongLinkedOpenHashMap();
 
     /** In order of id. */
-    void add(long understudyId) {
-        nextLookById.put(understudyId, 0);
+    void add(QueryInfo understudy, Catalog catalog) {
+        List<QueryInfo> lives = catalog.lives(understudy.name());
+        byId.put(understudy.id(), Succession.of(lives.get(lives.size() - 1), understudy));
+        nextLookById.put(understudy.id(), 0);
     }
 
     void remove(long understudyId) {
@@ -32,7 +36,7 @@ final class Successions {
     void restore(Catalog catalog) {
         byId.clear();
         nextLookById.clear();
-        catalog.understudies().forEach(understudy -> add(understudy.id()));
+        catalog.understudies().forEach(understudy -> add(understudy, catalog));
     }
 
     /** The ids of all that could be due, in order. */
@@ -46,8 +50,8 @@ final class Successions {
         return ids;
     }
 
-    Succession of(QueryInfo understudy, Supplier<QueryInfo> query) {
-        return byId.computeIfAbsent(understudy.id(), id -> Succession.of(query.get(), understudy));
+    Succession of(QueryInfo understudy) {
+ return Objects.requireNonNull(byId.get(understudy.id()));
     }
 
     void leaveUntil(long understudyId, long time) {
