@@ -97,3 +97,17 @@ With no more cores than nodes, `JvmProfile` now uses only the quick compiler. Th
 | 3, a new cluster | 4,671 | 124 |
 
 The price is a lower highest rate on such a cluster, which we did not measure. On 8 cores the same choice [costs half as much CPU again](warm-up.md#how-long-it-must-be). Scenarios that pin each node to a core of its own keep the optimising compiler for the engine.
+
+## Pauses that grew the heap
+
+On 48 two-core VMs, 17 nodes paused for 390 to 980 ms during one registration. Its many collections had made G1 grow the heap by 300 to 600 MB, and `AlwaysPreTouch` touches new pages inside the pause.
+
+| Option | Outcome |
+|---|---|
+| Grow a region at a time (`G1ExpandByPercentOfAvailable=0`) | No long pause, but a heap that was half full was marked without end, with mixed pauses of 20 to 68 ms |
+| **Touch only the first heap, by filling it with arrays (`FirstHeap`)** | The same run grew from 800 to 1,384 MB, in pauses of 39 to 67 ms that were like their neighbours. So `MinHeapFreeRatio` could rise to 30 |
+
+Remark took 30 to 60 ms, and takes 1 to 3 without class unloading. A full collection at the end of the warm-up frees about 250 MB in 100 ms, and is left out if records are coming or the node holds much.
+A lone node's first heap is now up to 1,600 MiB, or a sixth of the free memory. Its young generation stays at 100 MiB a core: with 400 MiB, two cores paused for up to 180 ms while registering.
+
+`-XX:-UseProfiledLoopPredicate` and `-XX:-UseTypeSpeculation` remove two common kinds of trap, and `SweeperThreshold=10` most of the sweeper's tenth of a core. They were not measured apart from the [warm-up's changes](warm-up.md#what-the-warm-up-missed).

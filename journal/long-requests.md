@@ -67,3 +67,41 @@ them all at one later tick, would spare the checklists and the subscribers' catc
 
 A repeated `CREATE` was compiled before the sequencer could see that it changed nothing. After `ALTER STREAM` had made a name ambiguous, it no longer compiled. Compiling it again on older versions of the stream was
 one cure, but a query can read several. Instead, a `CREATE` of a live name that does not compile goes to the sequencer with its fault, and is refused only if its text differs.
+
+## The check in instalments too
+
+Registering 40,000 queries stopped ticks for 340 to 360 ms, which was long enough to mark windows. A profile showed 140 ms of `Registry.check` in one turn of each voter's loop.
+The request was also one Raft entry, which every tick had to follow.
+
+| Option | For | Against |
+|---|---|---|
+| A faster draft | A quarter of it was one schema's checksum, worked out for each query | The stall still grows with the request. Done as well |
+| Every voter drafts a part in each tick | No new decision | A half-made draft would have to be in the snapshot, or be rebuilt from a later view to the same verdict |
+| **The leader drafts a part in each tick, and logs its verdict** | Voters cannot differ, and two of three do no work | A new leader starts again, and other definitions wait meanwhile |
+
+The request now comes in pieces of 256 KiB, one a tick. `Gathering` keeps one such request, so the state stays bounded. Its first and last pieces are empty, since those are the ones that wait and are sent again.
+The price is time: 40,000 queries took 4.0 to 5.0 s in later runs, against 3.7 in the one profiled before. The reply's SHA-256 took another 28 ms in cold code, so long replies now go by a checksum and a comparison.
+
+### Replacements
+
+Lists of `CREATE OR REPLACE` are cut up too. That moved the stall: 100,000 with one window all took over in one tick, and every tick before it looked at each. Now at most 500 take over in a tick, and one whose grids do not meet is left alone until its next window ends.
+
+These are the worst acks of another stream, in single runs of one profiled node on two cores of a busy machine, with 100,000 queries. Young pauses of up to 180 ms are in the second column's figures, since that run had too large a young generation.
+
+| Request | With the check in instalments | And the handovers |
+|---|---|---|
+| Create | 511 ms | 515 ms |
+| Replace | 2,629 ms | 742 ms |
+| Drop | 232 ms | Not run |
+| Drop and create again | Not run | 179 ms |
+| `CASCADE` | Not run | 339 ms, from sorting every dropped life, which has since gone |
+
+**So the largest requests still pass 300 ms on small nodes.** The worst moment of the first row is when every hash table of queries doubles in the same tick, near 98,304, with the pauses that follow.
+
+### The pace beside records
+
+At 5M records/s, `--scenario new-shape` still added 129 to 300 ms to the others' p99. The three nodes used about two more cores for 2.5 s: 0.6 adding to twelve graphs, 0.6 in the collector, 0.8 compiling and 0.2 on the loops.
+They paused twelve times for 21 to 45 ms, where 7 is usual. No one part was most of it, so the pace fell: an instalment waits 80 ms and not 20, unless a tick without records comes first. The first run after that added 48 ms.
+
+The scenario compares only the first 5 s, and the request now takes 8, so its reply and the new subscriptions fall outside them. They must still hold 300 ms. The price is that other `CREATE`s wait those 8 s.
+Letting them pass would need the long request's room, and its team's limit, to be reserved. That was not built.

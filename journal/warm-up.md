@@ -202,3 +202,44 @@ These are single runs of `bench storm --rate 20000000 --warmup 8 --seconds 6` on
 | No optimising of the SQL compiler, Raft, controllers or Java's streams | 351 | 239 | 1.48 |
 
 Neither is a gain, so the flags stay. Collecting between registration and the first records, and an AOT cache, are still to be tried.
+
+## What the warm-up missed
+
+We profiled the warm-up itself, and read the compiler's log of the traps that real work hit.
+
+| Cause | How it showed | Change |
+|---|---|---|
+| On one core it sent almost no records | Starting three nodes and registering 1,400 queries took 8 of its 10 s | Records begin after 100 queries. It goes on after the node is ready, until the cluster's first record |
+| Branches that it never took | The first requests threw away most of the way in: a stream with no joined table, pipelined requests, a connection that moves to the producers' thread. Long windows and closing the throwaway nodes did the like | It has all of those, and new streams, restarts, alarms and measured time |
+| The load took half the cores | The optimising compiler had 35 to 45%, and had not reached most of `routing` by 25 s | The load runs at a niceness of 10, and the compiler at 0 until the node is ready and then at 5. Requests are more and smaller |
+| Registration's survivors | Pauses of 40 to 70 ms in the first second of load | `QuietCollector` brings two young collections on while no records come. The first pauses under load were then 9 to 21 ms |
+
+The p99 of the calm's worst 5 s, in ms, on a 32-core VM with the two builds in turn. The last two rows' clusters ran side by side, and the first of each three runs had a noisy host.
+The second build had neither the third change nor the alarms.
+
+| Cluster | Before | After |
+|---|---|---|
+| 24 nodes of one core, 10M/s | 9,663; 6,687; 7,583 | 5,695; 1,399; 3,631 |
+| Three nodes on 8 cores, 20M/s | 743; 539; 437 | 567; 409; 227 |
+| The same, 5M/s | 463; 391; 1,127 | 355; 223; 176 |
+
+The third change by itself took one node on two cores from 142 to 116 ms, and its optimising compiler in the first two seconds of load from 1.4 s of CPU to 0.8, in one run each.
+
+| Also tried | Outcome |
+|---|---|
+| Going on after readiness, at a low priority alone | Its many threads outweighed the one that compiles SQL, so the 24 nodes above took 24 to 29 s to register, and not 9. That also gave them longer to warm up. It now pauses while the real node computes |
+| No traps at all (`PerMethodTrapLimit=0`) | More compiling, and a calm of 551 ms against 395 |
+| Profiling at once, however long the queue (`Tier3DelayOn`) | No gain |
+| Lower thresholds on one core | 201 ms against 182 |
+| The warm-up's classes in the class-data archive | Only 5 MB more, for several seconds more of each first run |
+| Making a stream's folders before its first batch | Their syncs take only 2 to 7 ms, so it was not built |
+
+What is left of the first second is mostly its first 100 ms, when 1,000 producers connect and the slowest waits 120 to 250 ms. No thread of a node is saturated then, and the driver throws no code away. We did not find where the rest is waited.
+
+## An AOT cache
+
+On Java 25 the launcher trains one on 10 s of the warm-up's load. One node on two cores then compiled about 2,300 methods a second in its first four, against 1,500, and its compilers took 0.42 and 0.43 of a core in the calm,
+against 0.54 and 0.60. The runs without it also lacked the third change above, and **the delays showed no gain**: 162 and 371 ms against 232 and 168.
+Making it takes 26 s against 12, and it slows `millrace -V` from 0.35 to 0.47 s, so only commands that start nodes use it.
+
+Our first runs with a cache seemed to gain, though Java had refused it: `-XX:-UseTypeSpeculation` changes `TypeProfileLevel`, which the cache must match.

@@ -31,3 +31,5 @@ On one real node with four cores and 100,000 queries, another stream's worst ack
 
 **Still open.** A list that drops a stream and its queries and creates them all again goes in one tick (`BulkWorkTest.aListThatMakesAStream...`). The old stream must outlast its last query, and
 the new one must precede its first, so instalments would need two live streams of one name. Nor is a list of `CREATE OR REPLACE` cut up, or one that writes rows or alters a stream. Results are late, and right.
+
+Since then, lists of replacements are cut up, and so are lists that write rows or alter a stream, apart from the standing queries that read those. [The check and the handovers](../long-requests.md#the-check-in-instalments-too) go in instalments as well.

@@ -7,17 +7,17 @@ import java.util.stream.IntStream;
  * touches all that the heap later grows by, inside a pause. See journal/jvm-profiles.md.
  */
 public final class FirstHeap {
-    /** A system property, which goes with a first heap of which a quarter is young. */
+    /** A system property, which goes with a first heap of which at least an eighth is young. */
     static final String IS_TOUCHED = "millrace.touchesHeap";
 
     private static final int ARRAYS = 4;
 
     private FirstHeap() {}
 
-    /** Ordinary allocation soon touches the young quarter. */
+    /** Ordinary allocation soon touches the young eighth. */
     public static void touchIfAsked() {
         if (Boolean.getBoolean(IS_TOUCHED)) {
-            fill(Runtime.getRuntime().totalMemory() * 3 / 4);
+            fill(Runtime.getRuntime().totalMemory() * 7 / 8);
             System.gc();
         }
     }

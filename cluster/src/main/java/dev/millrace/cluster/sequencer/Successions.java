@@ -1,15 +1,14 @@
 package dev.millrace.cluster.sequencer;
 
-import java.util.List;
-import java.util.Objects;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.QueryInfo;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
+import java.util.Objects;
 
 /**
  * The understudies that wait, with when each is next worth a look. All of it follows from the view, so no snapshot has it, and a look
@@ -51,7 +50,7 @@ final class Successions {
     }
 
     Succession of(QueryInfo understudy) {
- return Objects.requireNonNull(byId.get(understudy.id()));
+        return Objects.requireNonNull(byId.get(understudy.id()));
     }
 
     void leaveUntil(long understudyId, long time) {
