@@ -83,6 +83,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [patterns](patterns.md): Patterns: packed rows, short windows, and attempts that keep no rows
 - [peak-rate](peak-rate.md): What limits the storm's rate on 8 cores
 - [placing-by-backlog](placing-by-backlog.md): Where window state lives
+- [planned-restarts](planned-restarts.md): Planned restarts
 - [points-count-once](points-count-once.md): Line protocol: a fingerprint for each point
 - [postgres-protocol](postgres-protocol.md): The PostgreSQL protocol: one port, a thread each, and commits that wait
 - [priority](priority.md): Priority: stricter terms, and weights

@@ -40,6 +40,9 @@ used the same machine and disk, and each row is one run, so they show only that 
 
 No window was wrong or missing. The standby's lag, sampled every 2 s, was at most 1.5 s. Whether the standby caused the stall in its calm is not known.
 
+A later run compared the seconds of one storm, with `python3 -B -m experiments.beside_storm backup --warmup 10`. Each second's p99 was 87 to 108 ms in the seven before the backup, and 82 to 107 ms in the fifteen with
+the backup or the standby. No window was marked.
+
 A restore at first sent one request at a time, and reached 15 MB/s, since each waits for a sync. Eight at a time reached 56 MB/s. Restoring 450 MB to
 four nodes took 39 s, from the command until `Ready`.
 
@@ -52,6 +55,6 @@ four nodes took 39 s, from the command until `Ready`.
 
 ## Not done
 
-- `status` and the metrics say nothing of a standby. Only the command reports its lag.
+- The metrics say nothing of a standby. `status` and the command report its lag.
 - A first backup that is killed starts again from nothing.
 - An archive has only its newest point, so there is no restore to a chosen time.

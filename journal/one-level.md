@@ -25,3 +25,5 @@ beside the old needs nothing of the codec. The price is that nothing mechanical 
 
 The first run had three secure nodes with no warm-up and only the quick compiler, 4,000 queries and 100,000 records a second. All 531,370 windows were right, only finalizing raised the level, and the older build then refused its folder.
 It **failed** the bound of 1 s, with 5.3 s. The machine had three times as much work as cores, and the driver itself lagged by 4.9 s, so that says little either way.
+
+A second run, at 2M records a second, had all of its 8.5M windows right. It failed the bound too, with 1.8 s. [planned-restarts](planned-restarts.md) has the causes.

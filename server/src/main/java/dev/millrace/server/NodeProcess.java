@@ -27,6 +27,7 @@ public final class NodeProcess {
     private static final int EXIT_OUT_OF_HEAP = 3;
     private static final int EXIT_BUG = 70;
     private static final int EXIT_DISK_FAILED = 74;
+    private static final long LAST_REPLIES_MS = 500;
     private static final long STOP_WITHIN_MS = 1000;
 
     /** Made in advance, for a heap that has no room to format a line. */
@@ -61,7 +62,7 @@ public final class NodeProcess {
                 new MemoryAccount(memoryBytes, heapBytes), cores, NodeOptions.DEFAULT_SHARD_BUDGET, NodeProcess::halt);
         RunningNode running = new RunningNode(config, identity, means, warm);
         var unused = running.node().thenAccept(node -> {
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> prepareToStop(node), "stop"));
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> prepareToStop(running, node), "stop"));
             LOG.info(
                     "Listening on {}://{}, with data in {}, {} cores and {} MiB",
                     identity == null ? "http" : "https",
@@ -89,7 +90,8 @@ public final class NodeProcess {
         }
     }
 
-    private static void prepareToStop(Node node) {
+    private static void prepareToStop(RunningNode running, Node node) {
+        running.sendClientsAway(LAST_REPLIES_MS);
         node.prepareToStop()
                 .completeOnTimeout(null, STOP_WITHIN_MS, TimeUnit.MILLISECONDS)
                 .join();

@@ -51,6 +51,7 @@ public final class RunningNode implements AutoCloseable {
     private final StackedPool computePool;
     private final StackedPool diskPool;
     private final NettyLoop loop;
+    private final HttpServer http;
     private final List<EventLoopGroup> loops = new ArrayList<>();
     private final CompletableFuture<Node> node = new CompletableFuture<>();
 
@@ -78,7 +79,7 @@ public final class RunningNode implements AutoCloseable {
         EventLoopGroup httpLoops = own(Sockets.newSpacedLoops("http", Math.min((cores + 1) / 2, 8)));
         EventLoopGroup producerLoop = cores <= 2 ? httpLoops : own(Sockets.newSpacedLoops("http-records", 1));
         ProducerThread producers = new ProducerThread(producerLoop.next(), httpLoops, clock);
-        HttpServer http = new HttpServer(config.address(), httpLoops, producers, HttpLimits.within(memory), tls);
+        http = new HttpServer(config.address(), httpLoops, producers, HttpLimits.within(memory), tls);
         Environment environment = new Environment(
                 config.address().toString(),
                 clock,
@@ -112,6 +113,11 @@ public final class RunningNode implements AutoCloseable {
     /** Completes once it serves requests. */
     CompletableFuture<Node> node() {
         return node;
+    }
+
+    /** See {@link HttpServer#sendClientsAway}. */
+    void sendClientsAway(long lastRepliesMs) {
+        http.sendClientsAway(lastRepliesMs);
     }
 
     /** Whether any node has accepted records in about the last second. */

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * line. So a pid that has been reused is not mistaken for a node, nor is a zombie, whose command line is empty.
  */
 final class NodeProcesses {
-    private static final Duration GRACE = Duration.ofSeconds(2);
+    private static final Duration GRACE = Duration.ofSeconds(5);
     private static final Duration DEATH_PATIENCE = Duration.ofSeconds(60);
     private static final int LOG_TAIL_BYTES = 64 << 10;
 

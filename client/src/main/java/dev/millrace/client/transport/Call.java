@@ -186,6 +186,7 @@ final class Call {
         if (other != null
                 && mayGoTo(other)
                 && other.health() != Node.Health.SILENT
+                && !route.isSpared(other)
                 && (allSilent || (!other.waitsOnOthers() && mayCopyTo(other)))) {
             sendTo(other);
         } else {

@@ -25,6 +25,7 @@ final class Node {
     private final AtomicBoolean probing = new AtomicBoolean();
     private volatile Health health = Health.WELL;
     private volatile boolean isOnlySuspected;
+    private volatile boolean isReturning;
     private volatile boolean everAnswered;
     private volatile boolean runsPipelines;
     private volatile long heardAtMs = Long.MIN_VALUE / 2;
@@ -84,8 +85,17 @@ final class Node {
     }
 
     void onServed() {
-        nextProbeAtMs = Long.MIN_VALUE / 2;
-        health = Health.WELL;
+        if (isReturning) {
+            health = Health.AILING;
+        } else {
+            nextProbeAtMs = Long.MIN_VALUE / 2;
+            health = Health.WELL;
+        }
+    }
+
+    /** Whether it has missed a probe, and has not said since that it is ready. A node that has just started takes requests, but keeps them for seconds. */
+    boolean isReturning() {
+        return isReturning;
     }
 
     /** It may go on passing probes, so it is left alone for a while first. */
@@ -145,6 +155,7 @@ final class Node {
 
     void onProbed(Health found) {
         health = found;
+        isReturning = found == Health.SILENT || (isReturning && found != Health.WELL);
         isOnlySuspected = false;
         nextProbeAtMs = Dispatcher.nowMs() + PROBE_GAP_MS;
         probing.set(false);

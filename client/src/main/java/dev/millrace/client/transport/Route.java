@@ -81,13 +81,22 @@ public final class Route {
 
     /** The best node not yet in {@code tried}, which it joins. Once all have been tried, a new round begins. */
     Node next(Set<Node> tried) {
-        Node node = best(tried::contains);
+        Predicate<Node> excluded = each -> tried.contains(each) || isSpared(each);
+        Node node = best(excluded);
         if (node == null) {
             tried.clear();
-            node = Objects.requireNonNull(best(tried::contains));
+            node = Objects.requireNonNullElse(best(excluded), home);
         }
         tried.add(node);
         return node;
+    }
+
+    /** A returning node is left alone while another may serve. */
+    boolean isSpared(Node node) {
+        return node.isReturning()
+                && nodes.stream()
+                        .anyMatch(other ->
+                                other.everAnswered() && !other.isReturning() && other.health() != Node.Health.AILING);
     }
 
     /** Whether the URLs are likelier wrong than the cluster briefly down: all were tried, and none ever answered. */

@@ -10,6 +10,7 @@ import java.lang.management.ManagementFactory;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -27,6 +28,9 @@ final class Connections {
 
     /** An event on each connection: some token has been revoked. */
     static final Object REVOCATION = new Object();
+
+    /** Another: the node is about to stop. */
+    static final Object STOP = new Object();
 
     private final boolean needsTokens;
     private final int limit;
@@ -81,8 +85,16 @@ final class Connections {
                 strangers.add(channel);
             }
         });
+        tellAll(REVOCATION);
+    }
+
+    synchronized void tellAll(Object event) {
         all.forEach(
-                channel -> channel.eventLoop().execute(() -> channel.pipeline().fireUserEventTriggered(REVOCATION)));
+                channel -> channel.eventLoop().execute(() -> channel.pipeline().fireUserEventTriggered(event)));
+    }
+
+    synchronized List<Channel> all() {
+        return List.copyOf(all);
     }
 
     synchronized int count() {

@@ -131,6 +131,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (event instanceof ChannelInputShutdownEvent) {
             stopReceiving(unfinished("the connection closed before the body was whole"));
             proceed();
+        } else if (event.equals(Connections.STOP)) {
+            stopReceiving(unfinished("this node is stopping"));
+            proceed();
         } else if (event.equals(Connections.REVOCATION)) {
             onRevocation();
         }

@@ -13,12 +13,18 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.net.InetSocketAddress;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP listener. It binds first and serves later, so that a port in use is found before the node touches its data. */
 public final class HttpServer {
+
+    private static final long DISMISSAL_GAP_MS = 5;
+    private static final long ALL_DISMISSED_MS = 3000;
+
     private final BrowserGuard guard;
     private final ProducerThread producers;
     private final HttpLimits limits;
@@ -54,6 +60,28 @@ public final class HttpServer {
                 () -> postgres(Objects.requireNonNull(site)));
         gate.onRevocation(() -> listener.eventLoop().execute(() -> endRevoked(connections)));
         Sockets.startAccepting(listener);
+    }
+
+    /**
+     * Takes no more requests, and returns once every client has gone. Records that are under way get so long to be answered. Subscribers are then cut off in turn, since all at
+     * once would swamp the nodes that they move to.
+     */
+    @SuppressWarnings("FutureReturnValueIgnored") // The process is about to end, and that closes them in any case.
+    public void sendClientsAway(long lastRepliesMs) {
+        Connections connections = Objects.requireNonNull(site).connections();
+        listener.close();
+        connections.tellAll(Connections.STOP);
+        for (long waitedMs = 0; waitedMs < lastRepliesMs && callers() > 0; waitedMs += DISMISSAL_GAP_MS) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(DISMISSAL_GAP_MS));
+        }
+        long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(ALL_DISMISSED_MS);
+        for (Channel channel : connections.all()) {
+            if (channel.isOpen()) {
+                long shareNanos = (endNanos - System.nanoTime()) / Math.max(1, connections.count());
+                channel.close();
+                LockSupport.parkNanos(Math.min(shareNanos, TimeUnit.MILLISECONDS.toNanos(DISMISSAL_GAP_MS)));
+            }
+        }
     }
 
     /** How many connections have sent records and have no reply yet. */

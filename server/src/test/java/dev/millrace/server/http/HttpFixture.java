@@ -27,6 +27,7 @@ abstract class HttpFixture {
 
     final FakeNode node = new FakeNode();
     RawClient client;
+    HttpServer server;
 
     private final EventLoopGroup threads = Sockets.newSpacedLoops("http", 1);
     private final EventLoopGroup producerThread = Sockets.newSpacedLoops("http-records", 1);
@@ -53,13 +54,9 @@ abstract class HttpFixture {
 
     void serve(HttpLimits limits) throws IOException {
         address = FreePorts.address();
-        new HttpServer(
-                        address,
-                        threads,
-                        new ProducerThread(producerThread.next(), threads, new SystemClock()),
-                        limits,
-                        null)
-                .serve(node);
+        server = new HttpServer(
+                address, threads, new ProducerThread(producerThread.next(), threads, new SystemClock()), limits, null);
+        server.serve(node);
         client = connect();
     }
 

@@ -1,6 +1,7 @@
 package dev.millrace.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
@@ -21,6 +22,7 @@ import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -59,6 +61,24 @@ class StreamingTest extends HttpFixture {
                         json(
                                 "{'error':{'code':'unavailable','message':'cut off','retryable':true,'retry_after_ms':0}}"));
         assertThat(client.sendHead("GET /v1/ready").read().status()).isEqualTo(200);
+    }
+
+    @Test
+    void aNodeThatStopsAnswersWhatItTookAndThenCutsOffItsSubscribers() throws Exception {
+        subscribe("{'queries':[{'name':'q'}]}");
+        RawClient idle = connect();
+        idle.sendHead("GET /v1/ready").read();
+        RawClient producer = connect().request(INGEST, "k", CSV);
+        FakeNode.Ingest taken = node.ingests.take();
+
+        CompletableFuture<Void> gone = CompletableFuture.runAsync(() -> server.sendClientsAway(60_000));
+        assertThat(idle.wasClosedByServer()).isTrue();
+        taken.ack().complete(ACK);
+        assertThat(producer.read().status()).isEqualTo(200);
+        assertThat(producer.wasClosedByServer()).isTrue();
+        gone.join();
+        assertThat(client.wasClosedByServer()).isTrue();
+        assertThatThrownBy(this::connect).isInstanceOf(IOException.class);
     }
 
     @Test
