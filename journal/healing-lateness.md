@@ -58,4 +58,4 @@ Only the chosen designs were built. A region that is hot through very many light
 ## Still open
 
 The cold start of `assets` is seconds late, with the driver itself 400 to 700 ms behind. D1 stays: `CrowdTest` had a p99 of 3.7 s on a shared core, where requests wait unread in 8,000 sockets.
-`--scenario overload` still misses: three one-core nodes that were offered 6M records/s took 5M, about 1 s late, and up to 7.5 s at the onset.
+`--scenario overload` still misses: three one-core nodes that were offered 6M records/s took 5M, about 1 s late, and up to 7.5 s at the onset. [Both were taken up later](prompt-in-overload.md).

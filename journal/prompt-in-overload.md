@@ -22,6 +22,9 @@ CPU time of a byte, may come to a period and 10 ms. That needs no learning.
 The second row's onset was the compiler, which took a quarter of the core. A rule by CPU time cannot see that, so the third also looks at how long folds take.
 The last row leaves the core idle for 5% of the time, and its storm passes. Its verdict still fails on the first second of the calm, at 655 ms.
 
+On three nodes the slowest acceptances, of up to 680 ms, were small requests whose producers were changing way. Each such change waits for a reply, and a way was kept for only 100 ms, which is less than a reply then takes.
+For a second after any 429, these producers now keep their way while they have a request under way.
+
 ## Connections
 
 8,000 connections each sent 200 rows to one cold core, 100 ms after each reply. The p99 was 3.7 s. The queue was in the sockets and in the HTTP thread, where credit does not look.
@@ -31,8 +34,12 @@ Refusing does not shorten it, since a refusal costs what an ack does and the cli
 |---|---|---|
 | Refuse past 1,024 waiting connections a core, and hold each refusal for the time by which its retry was already spread | 121 to 142 | 410 to 725 |
 | And 256 while refusals are being held | 31 to 47 | 87, 116, 119, 184, 288, 313 |
+| But only while the served and the held come to over 1,024 | 42 to 65 | 169, 170, 205, 232, 458, and 3,111 beside a build |
+| And refusing the last of each wave too, which was not kept | 34 to 59 | 111, 128, 158, 272, 348, 484 |
 
 These count from the third second of a JVM with no warm-up. A limit of 256 from the start would refuse a thousand gateways that all send on the minute, which one core serves in 100 ms.
+
+The second row was a mistake. In the storm a one-core node has 333 producers, whose next requests release their held refusals. So they alone were refused fast enough to keep the limit of 256 on, and lost 4,000 requests a second to it.
 
 | Option | Why not |
 |---|---|

@@ -4,6 +4,7 @@ import dev.millrace.cluster.access.Administration;
 import dev.millrace.cluster.access.Backend;
 import dev.millrace.cluster.access.Gate;
 import dev.millrace.cluster.access.TokenGate;
+import dev.millrace.cluster.admission.Callers;
 import dev.millrace.cluster.admission.Client;
 import dev.millrace.cluster.consensus.LeadershipTransfer;
 import dev.millrace.cluster.definitions.KeptResults;
@@ -46,7 +47,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One node: makes its {@link Parts}, starts them, and brings clients' calls onto the loop. Make it on the loop. */
@@ -75,9 +75,9 @@ public final class Node implements Backend {
         self.requireForReadiness(condition);
     }
 
-    /** Tells it how many connections have sent records and have no reply yet. Call it on the loop. */
-    public void countCallersWith(IntSupplier count) {
-        parts.admission.countCallersWith(count);
+    /** For its protocols to keep up. */
+    public Callers callers() {
+        return parts.admission.callers();
     }
 
     /** Completes when this node can be stopped with no election to follow, and no needless mark. Safe from any thread. */

@@ -101,8 +101,8 @@ public final class RunningNode implements AutoCloseable {
             Node made = new Node(environment, config.toOptions(means.shardBudget()), new HttpReceivers());
             made.beReadyOnlyWhen(warm::isDone);
             made.ticks().addListener(records);
-            made.countCallersWith(http::callers);
-            http.serve(identity == null ? new OpenGate(made) : made.newTokenGate(identity.firstToken()));
+            http.serve(
+                    identity == null ? new OpenGate(made) : made.newTokenGate(identity.firstToken()), made.callers());
             Stream.of(httpLoops, producerLoop)
                     .distinct()
                     .forEach(threads -> new UnreadRequests(threads, loop, made::watchStandIn).keepWatch());

@@ -12,7 +12,6 @@ import dev.millrace.records.MillraceException;
 import dev.millrace.records.Priority;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,12 +47,6 @@ public final class Admission implements Ticks.Listener {
 
     private static final int BATCHES_IN_CREDIT = 5;
 
-    /** A core reads and answers about so many requests in 100 ms. Credit does not see their wait for that, and so cannot bound it. */
-    private static final int CALLERS_PER_CORE = 1024;
-
-    /** So many are let in while a crowd's refusals are still being spread out, since those take their part of the core too. */
-    private static final int CALLERS_PER_CROWDED_CORE = 256;
-
     /**
      * While requests use less of a core than this, they are not what keeps the CPU busy, and less and less of their wait for it is
      * held against them.
@@ -69,6 +62,7 @@ public final class Admission implements Ticks.Listener {
     private final RequestMemory memory;
     private final int cores;
     private final Credit credit;
+    private final Callers callers = new Callers();
     private final FadingSum spentCpuMs = new FadingSum(RATE_MEMORY_MS);
     private final FadingSum finishedBytes = new FadingSum(RATE_MEMORY_MS);
     private final FadingSum clusterRows = new FadingSum(RATE_MEMORY_MS);
@@ -87,7 +81,6 @@ public final class Admission implements Ticks.Listener {
     private boolean serving;
     private boolean checking;
     private long requestsRefused;
-    private IntSupplier callers = () -> 0;
 
     public Admission(Clock clock, Loop loop, ClusterView view, RequestMemory memory, int cores) {
         this.cores = cores;
@@ -131,7 +124,7 @@ public final class Admission implements Ticks.Listener {
         boolean isProtected = priority == Priority.HIGH && bytes <= SMALL_BYTES && protectedBytes < PROTECTED_BYTES;
         if (view.isOverloaded() && !isProtected) {
             refuse.accept(refusal(rank, "queries are far behind the log", BEHIND_RETRY_MS));
-        } else if (!isPatient && priority != Priority.HIGH && isCrowded(rank)) {
+        } else if (!isPatient && priority != Priority.HIGH && callers.areTooMany(cores, patientInLine())) {
             refuse.accept(refusal(rank, "too many connections are waiting for this node", retryAfterMs()));
         } else if (!memory.tryTake(bytes, priority)) {
             refuse.accept(refusal(rank, "this node has no memory for more records", retryAfterMs()));
@@ -177,20 +170,16 @@ public final class Admission implements Ticks.Listener {
         return requestsRefused;
     }
 
-    /** Tells it how many connections have sent records and have no reply yet. */
-    public void countCallersWith(IntSupplier count) {
-        callers = count;
+    public Callers callers() {
+        return callers;
     }
 
-    /** Those that prefer to wait cost nothing while they are in line. */
-    private boolean isCrowded(Rank rank) {
-        int mostPerCore = clock.steadyMs() < rank.spreadUntilMs ? CALLERS_PER_CROWDED_CORE : CALLERS_PER_CORE;
-        int excess = callers.getAsInt() - mostPerCore * cores;
-        return excess > 0
-                && excess
-                        > ranks.stream()
-                                .mapToInt(each -> each.line.patientCount())
-                                .sum();
+    private int patientInLine() {
+        int count = 0;
+        for (Rank rank : ranks) {
+            count += rank.line.patientCount();
+        }
+        return count;
     }
 
     private boolean hasRoomFor(long bytes, boolean isPatient) {
@@ -309,8 +298,7 @@ public final class Admission implements Ticks.Listener {
         refusedAtMs = clock.steadyMs();
         String message = rank.priority == Priority.LOW ? why + ", and this stream has low priority" : why;
         long spreadMs = rank.retries.nextWaitMs(refusedAtMs, retryAfterMs) - retryAfterMs;
-        rank.spreadUntilMs = refusedAtMs + spreadMs;
-        return spreadMs > 0
+        return spreadMs > 0 && callers.areACrowd(cores, patientInLine())
                 ? new CrowdRefusal(message, retryAfterMs, spreadMs)
                 : new MillraceException(ErrorCode.OVERLOADED, message, retryAfterMs);
     }
@@ -366,7 +354,6 @@ public final class Admission implements Ticks.Listener {
         final RetryTimes retries;
         final Line<Waiter> line = new Line<>(waiter -> waiter.producer, waiter -> !waiter.isPatient);
         long overloadedUntilMs = Long.MIN_VALUE;
-        long spreadUntilMs = Long.MIN_VALUE;
 
         Rank(Priority priority, RetryTimes retries) {
             this.retries = retries;

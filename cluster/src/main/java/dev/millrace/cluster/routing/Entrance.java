@@ -45,6 +45,9 @@ public final class Entrance {
     /** Requests that follow each other keep to one way for this long, since a change of way waits for a reply. */
     private static final long LEAST_STAY_MS = 100;
 
+    /** For so long after a 429, those that would rather be refused than late keep to it until none is under way. */
+    private static final long OVERLOAD_LASTS_MS = 1000;
+
     private static final Leg FROM_CLIENT = new Leg(Reason.HOME, Homes.NO_TAG, 0, "", 0);
 
     private final String address;
@@ -60,6 +63,7 @@ public final class Entrance {
     private final Occupancy occupancy;
     private final Router router;
     private final Forwarding forwarding;
+    private long overloadedUntilMs = Long.MIN_VALUE;
     private long rowsRunHere;
     private long rowsRoutedOn;
     private long rowsRunForOthers;
@@ -112,6 +116,12 @@ public final class Entrance {
 
     private static long memoryFor(Ingest request) {
         return (long) request.body().length() + Admission.REQUEST_OVERHEAD_BYTES;
+    }
+
+    private void noteOverload(@Nullable Throwable failure) {
+        if (failure instanceof MillraceException refusal && refusal.code() == ErrorCode.OVERLOADED) {
+            overloadedUntilMs = clock.steadyMs() + OVERLOAD_LASTS_MS;
+        }
     }
 
     private static int newRowsIn(Ack ack) {
@@ -263,7 +273,9 @@ public final class Entrance {
 
         private boolean mayKeepTo(Way way, Ingest request) {
             Member to = way.to();
-            return clock.steadyMs() - way.sinceMs() < LEAST_STAY_MS
+            long nowMs = clock.steadyMs();
+            boolean isInOverload = !request.client().prefersToWait() && nowMs < overloadedUntilMs;
+            return (nowMs - way.sinceMs() < LEAST_STAY_MS || isInOverload)
                     && (to == null ? !local.isDiskFull() : mayPass(request) && !peers.isLate(to.address()));
         }
 
@@ -331,6 +343,7 @@ public final class Entrance {
             PeerDelays.Outcome outcome = peers.onSent(to.address());
             CompletableFuture<Ack> passed = new CompletableFuture<>();
             loop.whenDone(passed, (ack, failure) -> {
+                noteOverload(failure);
                 if (failure == null) {
                     reply.complete(ack);
                 } else if (failure instanceof MillraceException refusal && refusal.code() == ErrorCode.DISK_FULL) {
@@ -375,6 +388,7 @@ public final class Entrance {
 
         private void take(Ingest request) {
             loop.whenDone(reply, (ack, failure) -> {
+                noteOverload(failure);
                 int rows = failure == null ? newRowsIn(ack) : 0;
                 if (leg.hops() == 0) {
                     rowsRunHere += rows;

@@ -274,7 +274,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         try {
             CompletableFuture<? extends Reply> answer = exchange.run();
             if (exchange.bringsRecords() && recordsUnderWay++ == 0) {
-                site.callers().incrementAndGet();
+                site.callers().countServed(1);
             }
             answer.whenComplete((reply, failure) -> {
                 if (channel.eventLoop().inEventLoop()) {
@@ -293,7 +293,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private void complete(Exchange exchange, Reply reply, @Nullable Throwable failure) {
         if (exchange.bringsRecords() && --recordsUnderWay == 0) {
-            site.callers().decrementAndGet();
+            site.callers().countServed(-1);
         }
         exchange.releaseBody();
         if (failure == null) {

@@ -1,6 +1,7 @@
 package dev.millrace.server.http;
 
 import dev.millrace.cluster.access.Gate;
+import dev.millrace.cluster.admission.Callers;
 import dev.millrace.server.postgres.PostgresServer;
 import dev.millrace.server.runtime.Address;
 import dev.millrace.server.runtime.ReplyBudget;
@@ -14,7 +15,6 @@ import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +30,6 @@ public final class HttpServer {
     private final HttpLimits limits;
     private final @Nullable Tls tls;
     private final Channel listener;
-    private final AtomicInteger callers = new AtomicInteger();
     private volatile @Nullable Site site;
     private @Nullable PostgresServer postgres;
 
@@ -45,7 +44,7 @@ public final class HttpServer {
         listener = Sockets.listen(socket, loops, channel -> accept(channel, Objects.requireNonNull(site)));
     }
 
-    public void serve(Gate gate) {
+    public void serve(Gate gate, Callers callers) {
         Connections connections = new Connections(tls != null, limits.connections());
         site = new Site(
                 gate,
@@ -71,7 +70,10 @@ public final class HttpServer {
         Connections connections = Objects.requireNonNull(site).connections();
         listener.close();
         connections.tellAll(Connections.STOP);
-        for (long waitedMs = 0; waitedMs < lastRepliesMs && callers() > 0; waitedMs += DISMISSAL_GAP_MS) {
+        for (long waitedMs = 0;
+                waitedMs < lastRepliesMs
+                        && Objects.requireNonNull(site).callers().served() > 0;
+                waitedMs += DISMISSAL_GAP_MS) {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(DISMISSAL_GAP_MS));
         }
         long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(ALL_DISMISSED_MS);
@@ -82,11 +84,6 @@ public final class HttpServer {
                 LockSupport.parkNanos(Math.min(shareNanos, TimeUnit.MILLISECONDS.toNanos(DISMISSAL_GAP_MS)));
             }
         }
-    }
-
-    /** How many connections have sent records and have no reply yet. */
-    public int callers() {
-        return callers.get();
     }
 
     private void accept(Channel channel, Site served) {

@@ -1,5 +1,6 @@
 package dev.millrace.server.http;
 
+import dev.millrace.cluster.admission.Callers;
 import dev.millrace.cluster.tables.TableVersion;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.server.runtime.ReplyBudget;
@@ -30,6 +31,7 @@ final class ReplyQueue {
     private final ArrayDeque<Exchange> unanswered = new ArrayDeque<>();
     private final Channel channel;
     private final ReplyCounts counts;
+    private final Callers callers;
     private final Outlet outlet;
     private final LongSupplier undecodedBytes;
     private final Runnable onProgress;
@@ -44,6 +46,7 @@ final class ReplyQueue {
         this.undecodedBytes = undecodedBytes;
         this.onProgress = onProgress;
         counts = site.replies();
+        callers = site.callers();
         outlet = new Outlet(channel, site.readers(), this::heldBytes);
     }
 
@@ -121,14 +124,16 @@ final class ReplyQueue {
 
     private void holdFor(long ms) {
         Runnable release = () -> {
-            hold = null;
+            endHold();
             onProgress.run();
         };
+        callers.countHeld(1);
         hold = channel.eventLoop().schedule(release, ms, TimeUnit.MILLISECONDS);
     }
 
     private void endHold() {
         if (hold != null) {
+            callers.countHeld(-1);
             hold.cancel(false);
             hold = null;
         }

@@ -1,10 +1,10 @@
 package dev.millrace.server.http;
 
 import dev.millrace.cluster.access.Gate;
+import dev.millrace.cluster.admission.Callers;
 import dev.millrace.server.postgres.PostgresServer;
 import dev.millrace.server.runtime.ReplyBudget;
 import java.time.Instant;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +17,6 @@ record Site(
         ReplyBudget readers,
         Connections connections,
         ReplyCounts replies,
-        AtomicInteger callers,
+        Callers callers,
         @Nullable Instant certificateExpiresAt,
         Supplier<PostgresServer> postgres) {}

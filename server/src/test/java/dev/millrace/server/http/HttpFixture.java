@@ -2,6 +2,7 @@ package dev.millrace.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.admission.Callers;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.records.Ack;
 import dev.millrace.server.runtime.Address;
@@ -56,7 +57,7 @@ abstract class HttpFixture {
         address = FreePorts.address();
         server = new HttpServer(
                 address, threads, new ProducerThread(producerThread.next(), threads, new SystemClock()), limits, null);
-        server.serve(node);
+        server.serve(node, new Callers());
         client = connect();
     }
 

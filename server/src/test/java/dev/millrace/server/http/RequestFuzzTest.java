@@ -1,5 +1,6 @@
 package dev.millrace.server.http;
 
+import dev.millrace.cluster.admission.Callers;
 import dev.millrace.fuzz.Fuzzer;
 import dev.millrace.records.Futures;
 import dev.millrace.records.MillraceException;
@@ -11,7 +12,6 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
 import java.nio.charset.StandardCharsets;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** Netty reads HTTP itself. These are the parts of a request that the server reads after it. */
@@ -29,7 +29,7 @@ class RequestFuzzTest {
                 new ReplyBudget(limits.memory()),
                 new Connections(false, limits.connections()),
                 new ReplyCounts(),
-                new AtomicInteger(),
+                new Callers(),
                 null,
                 () -> {
                     throw new UnsupportedOperationException();
