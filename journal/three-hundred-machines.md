@@ -64,3 +64,19 @@ About 20 s later came nine more of 0.9 to 2.8 s, which lasted until the run ende
 
 Do 96 four-core machines hold three times the rate of 24, now that reducers share out the hot query? And do 1,000 nodes on 84 of them hold 2M/s from 1,000 producers, now that a light load stays on 24 homes?
 No real run has shown reducers to gain, since one box has neither the folders nor the links that they are for. Nor has it the memory or cores for 1,000 nodes. One fleet of 96 answers both.
+
+Each row is one run at a8ccaae2, with no wrong or missing window. None passed. A ramp doubles every 10 s, and abandons what is refused, which was under 3%.
+
+| Machines | Load | Drivers | Result |
+|---|---|---|---|
+| 24 | A ramp to 120M/s | 5 | Held 300 ms to 51M/s. The last second had 631 ms |
+| 96 | A ramp to 240M/s | 10 | Held 300 ms to 51M/s. At 120M/s it had 839 ms, and at the end 2,527 |
+| 96 | 30M, then 150M/s | 10 | All accepted. The worst 5 s had 5,247 ms |
+| 84, with 1,008 nodes | 0.4M, then 2M/s | 3 | The calm's worst 5 s had 6,751 ms, and the storm's 1,503. The median second had 360 |
+
+So the rate that holds did not grow. In both ramps the first seconds to miss were mostly those in which the storm moved. At 150M/s the nodes used half a core each, and windows were decoded 269 ms after their ends at p99.
+The delay was in a few producers' acks: the median was 40 ms, and the p99 2,431. That may be one producer's connection or home, or it may be the drivers, one of which lost half its time to other guests. The run cannot tell which.
+
+The 1,008 nodes had the flags that `cluster start` gives crowded ones, with 1,300 MiB of heap and no warm-up. They used 57 cores in all, and 116 folded. The tick that ends an epoch came after 110 ms at the median.
+
+The marks at registration were the collector's. It grew a heap whose pages are touched ahead by half, inside a pause of up to 980 ms.
