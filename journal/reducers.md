@@ -59,4 +59,22 @@ We first turned reducers on from 16 folders, where the simulator showed neither 
 Every run was lost in the calm, where the compilers took 6 to 7.6 of the 24 cores. The shuffled storms were still repaying that backlog, so each core that reducers took counted several times.
 Two thirds of the nodes were reducers, and none had a core to spare. So the threshold is now 32 folders. That number is a judgment between this loss at 24 and the simulated gain at 46. No real run has yet shown a gain.
 
-The leader counts folders, and knows nothing of bytes. It would be better to choose the hands for each lane from the bytes that its replicas merge, since the lanes with short epochs cause most of the messages.
+## Hands by bytes
+
+The leader at first counted only folders. On 1,000 simulated nodes at 2M/s, 64 hands for every lane made 124,000 messages a second of 100 bytes each, which took 15 of 55 cores. Nodes now report the sizes of their partials.
+
+We first gave every lane hands by its bytes, from eight folders on. These are 24 one-core nodes at 10M/s, with [homes that are asked for room](room-for-producers.md). The real runs had 30 s of calm. Each figure is one run's worst 5 s, in ms.
+
+| | Plain, simulated | Plain, real | Shuffled, simulated | Shuffled, real |
+|---|---|---|---|---|
+| No reducers | 341 | 607 | 140 | 519 |
+| Reducers for every lane | 188 | 447 | 167 | 843 |
+
+That is the first real gain from reducers, and it shows where they have none. Plain input gives one shard 14 MB of each second's 16. Shuffled input gives each of the eight shards about an eighth, which is all that eight hands could do.
+So below 32 folders a lane has reducers only if some partial is lopsided. In the calm, the home of a region with a query per meter already has 540 kB of its 700 in one piece, so they are seated before the storm.
+
+The shuffled run also sent half as many messages again. Every replica's node questioned all 16 reducers once an epoch was 50 ms late, which it always was. A node now asks about one hand.
+
+We suspected that combining, which knows no queries, was slow. It is not: in a profile it took about half of what a shard takes for the same partial. On 48 real machines, dealing and reducing were 2.6% of the CPU.
+
+With hands by bytes alone, the first storm second on 1,000 slow nodes had 353 ms, since it was dealt as the calm's had been. Hence the eight hands a second that a lane always has.
