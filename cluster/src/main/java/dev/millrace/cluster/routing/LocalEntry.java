@@ -21,8 +21,12 @@ public final class LocalEntry {
     /** Reading a request, answering it and handing it on, as measured. For a small one that is more than its rows take. */
     private static final double REQUEST_CPU_MS = 0.035;
 
+    /** On one core the path of a request is not optimised, and its threads take turns, so it was measured at this much more. */
+    private static final double ONE_CORE_REQUEST_CPU_MS = 0.035;
+
     private static final double MIX_MEMORY_MS = 500;
 
+    private final double extraRequestCpuMs;
     private final Clock clock;
     private final Loop loop;
     private final Admission admission;
@@ -35,6 +39,7 @@ public final class LocalEntry {
     private volatile long lastDelayMs;
 
     public LocalEntry(Environment environment, Admission admission, TableHost tables, Log log, OwnBatches folds) {
+        extraRequestCpuMs = environment.cpuCount() == 1 ? ONE_CORE_REQUEST_CPU_MS : 0;
         clock = environment.clock();
         loop = environment.loop();
         this.admission = admission;
@@ -61,7 +66,8 @@ public final class LocalEntry {
 
     /** About what a request will take of the CPU, if its rows are like those of the last few. */
     double cpuMsOf(Ingest request) {
-        return cpuMsOf(request.body().length(), request.body().length() * rowsPerByte);
+        return extraRequestCpuMs
+                + cpuMsOf(request.body().length(), request.body().length() * rowsPerByte);
     }
 
     boolean wouldWait(Ingest request) {
