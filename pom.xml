@@ -25,7 +25,7 @@
     <module>rivals</module>
     <module>server</module>
     <module>client</module>
-    <module>kafka</module>
+    <module>connectors</module>
     <module>bench</module>
     <module>cli</module>
     <module>simulator</module>
@@ -243,7 +243,7 @@
       </dependency>
       <dependency>
         <groupId>dev.millrace</groupId>
-        <artifactId>millrace-kafka</artifactId>
+        <artifactId>millrace-connectors</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -255,6 +255,41 @@
         <groupId>org.apache.kafka</groupId>
         <artifactId>kafka_2.13</artifactId>
         <version>${kafka.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.avro</groupId>
+        <artifactId>avro</artifactId>
+        <version>1.12.2</version>
+      </dependency>
+      <dependency>
+        <groupId>com.google.protobuf</groupId>
+        <artifactId>protobuf-java</artifactId>
+        <version>4.36.2</version>
+      </dependency>
+      <dependency>
+        <groupId>com.squareup.wire</groupId>
+        <artifactId>wire-schema-jvm</artifactId>
+        <version>7.2.2</version>
+        <!-- Only its parser is used. -->
+        <exclusions>
+          <exclusion>
+            <groupId>com.google.guava</groupId>
+            <artifactId>*</artifactId>
+          </exclusion>
+          <exclusion>
+            <groupId>com.squareup</groupId>
+            <artifactId>*</artifactId>
+          </exclusion>
+          <exclusion>
+            <groupId>com.palantir.javapoet</groupId>
+            <artifactId>*</artifactId>
+          </exclusion>
+        </exclusions>
+      </dependency>
+      <dependency>
+        <groupId>com.hivemq</groupId>
+        <artifactId>hivemq-mqtt-client</artifactId>
+        <version>1.4.2</version>
       </dependency>
       <dependency>
         <groupId>com.influxdb</groupId>

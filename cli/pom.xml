@@ -76,15 +76,20 @@
       <artifactId>millrace-fuzz</artifactId>
       <scope>test</scope>
     </dependency>
-    <!-- Kept off the manifest, or every node would index these jars. The launcher adds them for "millrace kafka". -->
+    <!-- Kept off the manifest, or every node would index these jars. The launcher adds them for "millrace kafka" and "millrace mqtt". -->
     <dependency>
       <groupId>dev.millrace</groupId>
-      <artifactId>millrace-kafka</artifactId>
+      <artifactId>millrace-connectors</artifactId>
       <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka_2.13</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.hivemq</groupId>
+      <artifactId>hivemq-mqtt-client</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>
@@ -165,7 +170,7 @@
             <phase>package</phase>
             <configuration>
               <includeScope>provided</includeScope>
-              <outputDirectory>${project.build.directory}/lib/kafka</outputDirectory>
+              <outputDirectory>${project.build.directory}/lib/connectors</outputDirectory>
               <overWriteReleases>true</overWriteReleases>
             </configuration>
           </execution>

@@ -45,22 +45,36 @@
       <useProjectArtifact>false</useProjectArtifact>
       <excludes>
         <exclude>dev.millrace:millrace-cli</exclude>
-        <exclude>*:millrace-kafka</exclude>
+        <exclude>*:millrace-connectors</exclude>
         <exclude>*:kafka-clients</exclude>
         <exclude>*:lz4-java</exclude>
         <exclude>*:snappy-java</exclude>
         <exclude>*:zstd-jni</exclude>
+        <exclude>org.jetbrains:annotations</exclude>
+        <exclude>*:avro</exclude>
+        <exclude>*:kotlin-stdlib</exclude>
+        <exclude>*:netty-codec-mqtt</exclude>
+        <exclude>*:okio-jvm</exclude>
+        <exclude>*:protobuf-java</exclude>
+        <exclude>com.squareup.wire:*</exclude>
       </excludes>
     </dependencySet>
     <dependencySet>
-      <outputDirectory>lib/kafka</outputDirectory>
+      <outputDirectory>lib/connectors</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
       <includes>
-        <include>*:millrace-kafka</include>
+        <include>*:millrace-connectors</include>
         <include>*:kafka-clients</include>
         <include>*:lz4-java</include>
         <include>*:snappy-java</include>
         <include>*:zstd-jni</include>
+        <include>org.jetbrains:annotations</include>
+        <include>*:avro</include>
+        <include>*:kotlin-stdlib</include>
+        <include>*:netty-codec-mqtt</include>
+        <include>*:okio-jvm</include>
+        <include>*:protobuf-java</include>
+        <include>com.squareup.wire:*</include>
       </includes>
     </dependencySet>
   </dependencySets>

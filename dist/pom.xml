@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>dev.millrace</groupId>
-      <artifactId>millrace-kafka</artifactId>
+      <artifactId>millrace-connectors</artifactId>
     </dependency>
   </dependencies>
 

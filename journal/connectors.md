@@ -68,4 +68,4 @@ so a quote that is never closed could swallow its neighbours. The scanner gives 
 
 ## Kafka's jars
 
-The client and its compressors are 20 MB. A class loader that looks for a resource indexes every jar on its path, so they are in `lib/kafka`, which the launcher adds for that command alone.
+The client and its compressors are 20 MB. A class loader that looks for a resource indexes every jar on its path, so they are in `lib/connectors`, which the launcher adds for that command alone.

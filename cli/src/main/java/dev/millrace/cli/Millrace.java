@@ -9,6 +9,7 @@ import dev.millrace.cli.client.ExportCommand;
 import dev.millrace.cli.client.IngestCommand;
 import dev.millrace.cli.client.InitCommand;
 import dev.millrace.cli.client.KafkaCommand;
+import dev.millrace.cli.client.MqttCommand;
 import dev.millrace.cli.client.SqlCommand;
 import dev.millrace.cli.client.StandardOutput;
 import dev.millrace.cli.client.StandingCommand;
@@ -81,6 +82,7 @@ public final class Millrace {
             TokenCommand.class,
             AuditCommand.class,
             KafkaCommand.class,
+            MqttCommand.class,
             DemoCommand.class,
             BenchCommand.class);
 

@@ -103,7 +103,7 @@ class ApplyCommandTest {
             assertThat(run(apply).err()).contains("there is no .sql file in");
             write("rules/.git/junk.sql", "nonsense");
             write("rules/a.SQL", "CREATE STREAM s (k INT) -- no semicolon");
-            write("rules/c.sql", "CREATE QUERY c AS SELECT k FROM s /* the end */");
+            write("rules/c.sql", "\uFEFFCREATE QUERY c AS SELECT k FROM s /* the end */");
 
             write("rules/b.sql", "\nCREATE QUERY b AS SELECT nope FROM s;");
             assertThat(run(apply).err()).startsWith("millrace: " + rules + "/b.sql, line 2, column 26: ");

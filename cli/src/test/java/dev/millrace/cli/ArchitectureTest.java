@@ -23,7 +23,20 @@ class ArchitectureTest {
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .importPackages("dev.millrace");
     private static final List<String> LAYERS = List.of(
-            "records", "sql", "engine", "cluster", "rivals", "server", "client", "kafka", "bench", "cli", "simulator");
+            "records",
+            "sql",
+            "engine",
+            "cluster",
+            "rivals",
+            "server",
+            "client",
+            "connector",
+            "registry",
+            "kafka",
+            "mqtt",
+            "bench",
+            "cli",
+            "simulator");
     private static final List<String> CLUSTER_LAYERS = Stream.of(
                     "runtime storage view consensus ticks placement sequencer control",
                     "log admission coverage fold tables reduce reruns routing",
@@ -64,7 +77,8 @@ class ArchitectureTest {
     @Test
     void theClientAndTheSerialReferenceShareNoCodeWithTheEngine() {
         forbid("client", List.of("sql", "engine", "cluster", "server"));
-        forbid("kafka", List.of("sql", "engine", "cluster", "server"));
+        Stream.of("connector", "registry", "kafka", "mqtt")
+                .forEach(part -> forbid(part, List.of("sql", "engine", "cluster", "server")));
         forbid("bench", List.of("sql", "engine", "cluster", "server"));
     }
 

@@ -66,6 +66,12 @@ final class ChildJvm implements AutoCloseable {
         assertThat(process.isAlive()).as(this::output).isTrue();
     }
 
+    /** With SIGTERM. */
+    void stop() {
+        process.destroy();
+        process.onExit().join();
+    }
+
     /** As {@code kill -9}. */
     @Override
     public void close() {

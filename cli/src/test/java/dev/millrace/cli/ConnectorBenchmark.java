@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.cli.local.LocalCluster;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.server.runtime.FreePorts;
+import dev.millrace.testkit.FakeRegistry;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,11 +35,11 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Times line protocol and both Kafka connectors on three nodes, through the launcher. It runs only when it is named. */
+/** Times line protocol and the connectors on three nodes, through the launcher. It runs only when it is named. */
 @SuppressWarnings("FutureReturnValueIgnored") // The rows are counted at the other end.
 class ConnectorBenchmark {
-    private static final String COLUMNS = " (meter_id BIGINT, feeder_id INT, kw DOUBLE, voltage DOUBLE, ts TIMESTAMP)";
-    private static final long MESSAGES = 10_000_000;
+    private static final String COLUMNS = " (" + EncodedReadings.COLUMNS + ")";
+    private static final long MESSAGES = Long.getLong("messages", 10_000_000);
     private static final int SAMPLES = 300;
 
     /** The last digits of each stamp, which each body fills with its number, so that no point is taken for a repeat. */
@@ -93,14 +95,9 @@ class ConnectorBenchmark {
             LongStream.range(0, MESSAGES).forEach(row -> producer.send(new ProducerRecord<>("readings", json(row))));
             producer.flush();
 
-            long startNanos = System.nanoTime();
-            connectors.add(launch("kafka", "in", "readings", "--topic=readings", brokers, "--url=" + url()));
-            while (Logs.sizeOf(client, "readings") < MESSAGES) {
-                Thread.sleep(50);
-            }
-            report("kafka in", MESSAGES, startNanos, cpuOf(connectors.get(0).toHandle()));
+            connectors.add(drain("kafka in", MESSAGES, "kafka", "in", "readings", "--topic=readings", brokers));
 
-            startNanos = System.nanoTime();
+            long startNanos = System.nanoTime();
             connectors.add(
                     launch("kafka", "out", "every", "--from-start", "--topic=results", brokers, "--url=" + url()));
             read(results, MESSAGES / 2);
@@ -122,6 +119,82 @@ class ConnectorBenchmark {
                     "topic to topic: p50 %d ms, p99 %d ms%n", delays[SAMPLES / 2], delays[SAMPLES * 99 / 100]);
         } finally {
             connectors.forEach(Process::destroyForcibly);
+        }
+    }
+
+    @Test
+    void avroAndProtobuf() throws Exception {
+        try (KafkaBroker broker = new KafkaBroker(Files.createDirectory(dir.resolve("formats")), port + 6);
+                KafkaProducer<byte[], byte[]> producer =
+                        broker.producerOfBytes(Map.of("batch.size", 1 << 18, "compression.type", "lz4"));
+                FakeRegistry registry = new FakeRegistry()) {
+            for (EncodedReadings format : EncodedReadings.values()) {
+                String name = broker.createTopic(format.name());
+                client.sql("CREATE STREAM " + name + COLUMNS);
+                format.register(registry);
+                LongStream.range(0, MESSAGES)
+                        .forEach(row -> producer.send(new ProducerRecord<>(
+                                name,
+                                format.value(
+                                        row % 100_000,
+                                        (int) (row % 1000),
+                                        row % 977 / 100.0,
+                                        (2200 + row % 199) / 10.0,
+                                        1_800_000_000_000L + row))));
+                producer.flush();
+                drain(
+                                "kafka in, " + name,
+                                MESSAGES,
+                                "kafka",
+                                "in",
+                                name,
+                                "--topic=" + name,
+                                "--brokers=" + broker.address,
+                                "--format=" + name,
+                                "--schema-registry=" + registry.url())
+                        .destroyForcibly();
+            }
+        }
+    }
+
+    @Test
+    void mqtt() throws Exception {
+        client.sql("CREATE STREAM field" + COLUMNS);
+        try (Mosquitto broker = new Mosquitto(dir, port + 6, "")) {
+            String[] command = {"mqtt", "in", "field", "--broker=" + broker.url(), "--topic=meters/#"};
+            broker.publish("meters/0", true, Stream.of(json(0)));
+            Process connector = drain("mqtt in, its first message", 1, command);
+            Duration cpuBefore = cpuOf(connector.toHandle());
+            long startNanos = System.nanoTime();
+            broker.publish("meters/1", false, LongStream.range(0, MESSAGES / 10).mapToObj(ConnectorBenchmark::json));
+            awaitRows("field", MESSAGES / 10 + 1, connector);
+            report(
+                    "mqtt in",
+                    MESSAGES / 10,
+                    startNanos,
+                    cpuOf(connector.toHandle()).minus(cpuBefore));
+            connector.destroy();
+            connector.waitFor();
+            broker.publish("meters/1", false, LongStream.range(0, MESSAGES / 10).mapToObj(ConnectorBenchmark::json));
+            drain("mqtt in, a backlog", MESSAGES / 10, command).destroyForcibly();
+        }
+    }
+
+    /** Times a connector from its launch until its stream has so many more rows. */
+    private static Process drain(String what, long rows, String... command) throws Exception {
+        long before = Logs.sizeOf(client, command[2]);
+        long startNanos = System.nanoTime();
+        Process connector = launch(
+                Stream.concat(Stream.of(command), Stream.of("--url=" + url())).toArray(String[]::new));
+        awaitRows(command[2], before + rows, connector);
+        report(what, rows, startNanos, cpuOf(connector.toHandle()));
+        return connector;
+    }
+
+    private static void awaitRows(String stream, long rows, Process connector) throws InterruptedException {
+        while (Logs.sizeOf(client, stream) < rows) {
+            assertThat(connector.isAlive()).isTrue();
+            Thread.sleep(50);
         }
     }
 

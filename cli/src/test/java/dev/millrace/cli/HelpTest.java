@@ -27,7 +27,7 @@ class HelpTest {
     void everyCommandThatReportsTakesJson() {
         assertThat(commandsUnder(""))
                 .filteredOn(command -> !helpOf(command).contains("--json"))
-                .isSubsetOf("node", "demo", "export", "table", "kafka in", "kafka out", "bench hinder");
+                .isSubsetOf("node", "demo", "export", "table", "kafka in", "kafka out", "mqtt in", "bench hinder");
     }
 
     /** The launcher gives those jars to {@code kafka} alone, but the list of commands loads it too. */

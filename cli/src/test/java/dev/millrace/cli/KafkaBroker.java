@@ -17,6 +17,8 @@ import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InvalidMetadataException;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.serialization.Serializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.metadata.storage.Formatter;
@@ -132,9 +134,17 @@ final class KafkaBroker implements AutoCloseable {
     }
 
     KafkaProducer<String, String> producer(Map<String, Object> settings) {
+        return producer(settings, new StringSerializer());
+    }
+
+    KafkaProducer<byte[], byte[]> producerOfBytes(Map<String, Object> settings) {
+        return producer(settings, new ByteArraySerializer());
+    }
+
+    private <T> KafkaProducer<T, T> producer(Map<String, Object> settings, Serializer<T> serializer) {
         Map<String, Object> all = new HashMap<>(settings);
         all.put("bootstrap.servers", address);
-        return new KafkaProducer<>(all, new StringSerializer(), new StringSerializer());
+        return new KafkaProducer<>(all, serializer, serializer);
     }
 
     /** Reads a topic from its start, and sees only what is committed. */

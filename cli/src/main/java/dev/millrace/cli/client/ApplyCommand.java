@@ -50,6 +50,12 @@ public final class ApplyCommand extends ClientCommand {
     @Option(names = "--json", description = "Print the reply of POST /v1/sql.")
     private boolean json;
 
+    /** Every one of 200,000 rules may have changed. */
+    @Override
+    int usualTimeoutSeconds() {
+        return 120;
+    }
+
     @Override
     int run(MillraceClient client) throws IOException {
         Splice request = new Splice();

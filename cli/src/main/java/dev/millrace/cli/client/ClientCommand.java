@@ -42,10 +42,14 @@ abstract class ClientCommand implements Callable<Integer> {
             names = "--timeout",
             paramLabel = "SECONDS",
             description = "How long to keep trying a request. Default: ${DEFAULT-VALUE}.")
-    private int timeoutSeconds = 10;
+    private int timeoutSeconds = usualTimeoutSeconds();
 
     @Mixin
     private CredentialFlags credentials = new CredentialFlags();
+
+    int usualTimeoutSeconds() {
+        return 10;
+    }
 
     /** Returns the exit code. */
     abstract int run(MillraceClient client) throws IOException;
@@ -80,6 +84,11 @@ abstract class ClientCommand implements Callable<Integer> {
 
     final PrintWriter err() {
         return command().getErr();
+    }
+
+    /** For a command that runs until it is stopped. */
+    final void log(String sentence) {
+        err().println(Terminal.time(System.currentTimeMillis()) + " " + Terminal.plain(sentence));
     }
 
     final CommandLine.ParameterException misuse(String message) {

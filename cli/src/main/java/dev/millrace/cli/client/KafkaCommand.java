@@ -1,14 +1,20 @@
 package dev.millrace.cli.client;
 
+import dev.millrace.cli.input.InputFlags;
 import dev.millrace.cli.output.Terminal;
 import dev.millrace.client.MillraceClient;
+import dev.millrace.connector.Fields;
+import dev.millrace.connector.Target;
 import dev.millrace.kafka.Brokers;
 import dev.millrace.kafka.Kinship;
 import dev.millrace.kafka.QueryExport;
 import dev.millrace.kafka.TopicImport;
+import dev.millrace.registry.Decoders;
+import dev.millrace.registry.SchemaRegistry;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +26,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The launcher adds Kafka's jars for this command alone, so no field or signature here may name a class of theirs. */
+/** The launcher adds the connectors' jars only for their own commands, so no field or signature here may name a class of theirs. */
 @Command(
         name = "kafka",
         description = "Connects Kafka topics to streams and queries, exactly once.",
@@ -61,22 +67,43 @@ public final class KafkaCommand {
             connect(client, settings);
             return CommandLine.ExitCode.OK;
         }
-
-        final void log(String sentence) {
-            err().println(Terminal.time(System.currentTimeMillis()) + " " + Terminal.plain(sentence));
-        }
     }
 
     @Command(
             name = "in",
             description =
-                    "Reads a topic of JSON objects into a stream, until it is stopped. It resumes where it left off."
+                    "Reads a topic of JSON, Avro or Protobuf into a stream, until it is stopped. It resumes where it left off."
                             + " Bad messages go to STREAM_rejected.",
             footerHeading = Terminal.EXAMPLES,
-            footer = "  millrace kafka in readings --topic meter-readings --brokers kafka1:9092")
+            footer = {
+                "  millrace kafka in readings --topic meter-readings --brokers kafka1:9092",
+                "  millrace kafka in readings --topic ami --format avro --schema-registry http://registry:8081"
+            })
     static final class In extends Connector {
         @Parameters(paramLabel = "STREAM", description = "A stream or a table.")
         private String stream = "";
+
+        enum Format {
+            JSON,
+            AVRO,
+            PROTOBUF
+        }
+
+        @Option(names = "--format", description = "json, avro or protobuf. Default: json.")
+        private Format format = Format.JSON;
+
+        @Option(
+                names = "--schema-registry",
+                split = ",",
+                paramLabel = "URL",
+                description = "Where the schemas of Avro or Protobuf messages are.")
+        private List<URI> registry = new ArrayList<>();
+
+        @Option(
+                names = "--column",
+                paramLabel = "COLUMN=FIELD",
+                description = "Where a column is in a message: a field's name, or a path such as payload.kw.")
+        private List<String> columns = new ArrayList<>();
 
         /**
          * Saves reading a topic's history. It is off because those messages would never count. Turn it on at a first
@@ -130,13 +157,22 @@ public final class KafkaCommand {
 
         @Override
         void connect(MillraceClient client, Properties settings) {
+            if (registry.isEmpty() != (format == Format.JSON)) {
+                throw misuse("--schema-registry goes with --format avro or protobuf, and each needs the other");
+            }
+            Decoders decoders = switch (format) {
+                case JSON -> null;
+                case AVRO -> Decoders.ofAvro(new SchemaRegistry(registry, settings), skipLost);
+                case PROTOBUF -> Decoders.ofProtobuf(new SchemaRegistry(registry, settings), skipLost);
+            };
             Kinship kinship = Kinship.unstated();
             if (origin != null) {
                 kinship = origin.copy == null
                         ? Kinship.separate(origin.topicId)
                         : Kinship.continuing(origin.copy.earlierId, origin.copy.offsets);
             }
-            new TopicImport(topic, stream, fromNow, skipLost, kinship).run(client, new Brokers(settings), this::log);
+            Target target = Target.open(client, stream, new Fields(InputFlags.sourcesIn(columns)), this::log);
+            new TopicImport(topic, target, decoders, fromNow, skipLost, kinship).run(new Brokers(settings), this::log);
         }
     }
 

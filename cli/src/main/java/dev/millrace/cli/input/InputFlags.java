@@ -14,7 +14,6 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -114,8 +113,9 @@ public final class InputFlags {
         if (notes.contains("")) {
             throw new CommandFailure("--skip-lines needs the text that those lines start with");
         }
-        List<Dialect.Source> own =
-                sources().filter(source -> has(schema, source)).toList();
+        List<Dialect.Source> own = sourcesIn(sources).stream()
+                .filter(source -> source.isOf(schema))
+                .toList();
         return Dialect.ofFile(Set.copyOf(nullMarks), List.copyOf(notes), decimalMark, own, newTimes());
     }
 
@@ -134,26 +134,24 @@ public final class InputFlags {
 
     /** Refuses a {@code --column} that none of the command's streams has. */
     public void checkColumns(List<Schema> schemas) {
-        for (Dialect.Source source : sources().toList()) {
-            if (schemas.stream().noneMatch(schema -> has(schema, source))) {
+        for (Dialect.Source source : sourcesIn(sources)) {
+            if (schemas.stream().noneMatch(schema -> source.isOf(schema))) {
                 throw new CommandFailure("--column names " + source.column() + ", and there is no such column");
             }
         }
     }
 
-    private Stream<Dialect.Source> sources() {
-        return sources.stream().map(text -> {
-            String[] parts = text.split("=", 2);
-            if (parts.length < 2) {
-                throw new CommandFailure("--column takes COLUMN=FIELD, and not '" + text + "'");
-            }
-            return new Dialect.Source(parts[0], parts[1]);
-        });
-    }
-
-    private static boolean has(Schema schema, Dialect.Source source) {
-        return schema.columns().stream()
-                .anyMatch(column -> column.name().written().equalsIgnoreCase(source.column()));
+    /** Of the values of {@code --column}. */
+    public static List<Dialect.Source> sourcesIn(List<String> sources) {
+        return sources.stream()
+                .map(text -> {
+                    String[] parts = text.split("=", 2);
+                    if (parts.length < 2) {
+                        throw new CommandFailure("--column takes COLUMN=FIELD, and not '" + text + "'");
+                    }
+                    return new Dialect.Source(parts[0], parts[1]);
+                })
+                .toList();
     }
 
     /** The schema by which records for this stream are parsed. */

@@ -23,7 +23,7 @@ final class ColumnFinder {
     private final List<Column> columns;
     private final Map<String, Integer> byKey = new HashMap<>();
 
-    /** For a file: what each name that has been met means. */
+    /** For a file, or with sources: what each name that has been met means. */
     private final Map<String, Integer> byField = new HashMap<>();
 
     private final Dialect dialect;
@@ -40,7 +40,9 @@ final class ColumnFinder {
                 && columns.get(likelyIndex).name().written().equals(name)) {
             return likelyIndex;
         }
-        return dialect.isOfFile() ? byField.computeIfAbsent(name, this::findInFile) : findExactly(name);
+        return dialect.isOfFile() || !dialect.sources().isEmpty()
+                ? byField.computeIfAbsent(name, this::findWithSources)
+                : findExactly(name);
     }
 
     /** People head a column "Meter ID" that SQL calls meter_id, so at last only letters and digits are compared. */
@@ -56,14 +58,14 @@ final class ColumnFinder {
                 .orElse(NONE);
     }
 
-    private int findInFile(String field) {
+    private int findWithSources(String field) {
         for (Dialect.Source source : dialect.sources()) {
             if (source.field().equalsIgnoreCase(field)) {
                 dialect.unmet().remove(source);
                 return columnNamed(source.column());
             }
         }
-        return columnNamed(field);
+        return dialect.isOfFile() ? columnNamed(field) : findExactly(field);
     }
 
     private static String lettersOf(String name) {

@@ -1,6 +1,7 @@
 package dev.millrace.records.text;
 
 import dev.millrace.records.ColumnType;
+import dev.millrace.records.Schema;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,7 +38,19 @@ public record Dialect(
     }
 
     /** A field is given by its name, or in CSV by its place, as in {@code #1}. */
-    public record Source(String column, String field) {}
+    public record Source(String column, String field) {
+        public boolean isOf(Schema schema) {
+            return schema.columns().stream()
+                    .anyMatch(each -> each.name().written().equalsIgnoreCase(column));
+        }
+    }
+
+    /** The plain one, but for where these columns come from. */
+    static Dialect ofMessages(List<Source> sources) {
+        return sources.isEmpty()
+                ? PLAIN
+                : new Dialect(Set.of(), List.of(), null, sources, null, ConcurrentHashMap.newKeySet(), false, null);
+    }
 
     public static Dialect ofFile(
             Set<String> nullMarks,

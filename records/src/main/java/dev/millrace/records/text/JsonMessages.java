@@ -7,6 +7,7 @@ import dev.millrace.records.Schema;
 import dev.millrace.records.encoding.RowsWriter;
 import dev.millrace.records.wire.Bytes;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** Turns messages of JSON, as a broker holds them, into rows. A bad message harms no other. For one thread. */
@@ -23,13 +24,13 @@ public final class JsonMessages {
 
     /** It refuses the {@link DayNumbers} that are in doubt. */
     public JsonMessages(Schema schema) {
-        this(schema, true);
+        this(schema, List.of(), true);
     }
 
-    public JsonMessages(Schema schema, boolean refusesDays) {
+    public JsonMessages(Schema schema, List<Dialect.Source> sources, boolean refusesDays) {
         this.schema = schema;
         rows = new RowsWriter(schema.types());
-        parser = new NdjsonParser(schema, Dialect.PLAIN, rows);
+        parser = new NdjsonParser(schema, Dialect.ofMessages(sources), rows);
         doubtedColumns = IntStream.range(0, schema.columns().size())
                 .filter(column -> refusesDays && schema.columns().get(column).type() == ColumnType.TIMESTAMP)
                 .toArray();

@@ -5,10 +5,13 @@ import org.antlr.v4.runtime.misc.Interval;
 
 /**
  * Shows a request to the lexer without copying it. The lexer caches its moves only for ASCII, so every other character
- * appears as one of two stand-ins. Tokens still take their text from the request itself.
+ * appears as a stand-in. Tokens still take their text from the request itself.
  */
 final class RequestText implements CharStream {
     private static final char LAST_ASCII = 0x7F;
+
+    /** Some editors begin each file with it, and a request may be several files. */
+    private static final char BYTE_ORDER_MARK = '\uFEFF';
 
     private final String text;
     private int position;
@@ -28,7 +31,7 @@ final class RequestText implements CharStream {
         if (character <= LAST_ASCII) {
             return character;
         }
-        return Character.isLetter(character) ? '_' : LAST_ASCII;
+        return Character.isLetter(character) ? '_' : character == BYTE_ORDER_MARK ? ' ' : LAST_ASCII;
     }
 
     @Override

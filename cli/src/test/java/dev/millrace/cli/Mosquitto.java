@@ -1,0 +1,87 @@
+package dev.millrace.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hivemq.client.mqtt.datatypes.MqttQos;
+import com.hivemq.client.mqtt.mqtt5.Mqtt5BlockingClient;
+import com.hivemq.client.mqtt.mqtt5.Mqtt5Client;
+import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5Publish;
+import io.reactivex.Flowable;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+
+/** A real MQTT broker on loopback, with the settings that the manual advises. */
+final class Mosquitto implements AutoCloseable {
+    private static final Path PROGRAM = Path.of("/usr/sbin/mosquitto");
+
+    final int port;
+    private final Path config;
+    private Process process;
+
+    /** The further settings may add listeners. */
+    Mosquitto(Path dir, int port, String settings) throws IOException, InterruptedException {
+        this.port = port;
+        config = Files.writeString(dir.resolve("mosquitto-" + port + ".conf"), """
+                user %s
+                max_queued_messages 0
+                max_inflight_messages 10000
+                per_listener_settings true
+                listener %d 127.0.0.1
+                allow_anonymous true
+                %s
+                """.formatted(
+                        System.getProperty("user.name"), port, settings));
+        start();
+    }
+
+    /** CI installs it. */
+    static boolean isInstalled() {
+        return Files.isExecutable(PROGRAM);
+    }
+
+    /** It has forgotten every session. */
+    void start() throws IOException, InterruptedException {
+        Path log = Path.of(config + ".log");
+        process = new ProcessBuilder(PROGRAM.toString(), "-c", config.toString())
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile())
+                .start();
+        while (!Files.readString(log).contains(" running\n")) {
+            assertThat(process.isAlive()).as(Files.readString(log)).isTrue();
+            Thread.sleep(20);
+        }
+    }
+
+    String url() {
+        return "mqtt://127.0.0.1:" + port;
+    }
+
+    void publish(String topic, String... payloads) {
+        publish(topic, false, Stream.of(payloads));
+    }
+
+    /** At QoS 1. Returns once the broker has them all. */
+    void publish(String topic, boolean retains, Stream<String> payloads) {
+        Mqtt5BlockingClient meter =
+                Mqtt5Client.builder().serverHost("127.0.0.1").serverPort(port).buildBlocking();
+        meter.connect();
+        meter.toRx()
+                .publish(Flowable.fromIterable(payloads::iterator)
+                        .map(payload -> Mqtt5Publish.builder()
+                                .topic(topic)
+                                .qos(MqttQos.AT_LEAST_ONCE)
+                                .retain(retains)
+                                .payload(payload.getBytes(StandardCharsets.UTF_8))
+                                .build()))
+                .blockingForEach(result -> assertThat(result.getError()).isEmpty());
+        meter.disconnect();
+    }
+
+    @Override
+    public void close() {
+        process.destroyForcibly().onExit().join();
+    }
+}

@@ -1,0 +1,273 @@
+package dev.millrace.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.millrace.cli.local.LocalCluster;
+import dev.millrace.cli.local.LocalNode;
+import dev.millrace.cli.security.Keyring;
+import dev.millrace.client.ClientOptions;
+import dev.millrace.client.MillraceClient;
+import dev.millrace.server.runtime.FreePorts;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** {@code mqtt in} as a process, between a real broker and a real cluster. */
+@Timeout(300)
+class MqttInTest {
+    @TempDir
+    static Path dir;
+
+    private static LocalCluster cluster;
+    private static MillraceClient client;
+
+    private final List<ChildJvm> connectors = new ArrayList<>();
+    private Mosquitto broker;
+
+    @BeforeAll
+    static void start() throws Exception {
+        cluster = new LocalCluster(dir.resolve("cluster"), 3, FreePorts.inARow(6), null, List.of());
+        cluster.start();
+        client = MillraceClient.connect(
+                cluster.nodes().stream().map(LocalNode::url).toList(),
+                ClientOptions.DEFAULTS.withTimeout(Duration.ofMinutes(2)));
+    }
+
+    @AfterAll
+    static void stop() {
+        client.close();
+        cluster.stop();
+    }
+
+    @BeforeEach
+    void startBroker() throws Exception {
+        assumeTrue(Mosquitto.isInstalled());
+        broker = new Mosquitto(dir, FreePorts.inARow(1), "");
+    }
+
+    @AfterEach
+    void stopBroker() {
+        connectors.forEach(ChildJvm::close);
+        Optional.ofNullable(broker).ifPresent(Mosquitto::close);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"false", "true"})
+    void aMalformedMessageIsRejectedAndARestartBringsOnlyWhatWasMissed(String oldVersion) throws Exception {
+        String stream = "r_" + oldVersion;
+        client.sql("CREATE STREAM " + stream + " (m INT, v DOUBLE)");
+        broker.publish("meters/1", true, Stream.of("{}"));
+        ChildJvm connector =
+                connect(stream, broker.url(), "--mqtt3=" + oldVersion, "--column=m=$2", "--column=v=payload.v");
+        connector.awaitOutput("Reading");
+        broker.publish(
+                "meters/7",
+                "{\"payload\": {\"v\": 230}}",
+                "{\"payload\": {\"v\": \"NaN\"}}",
+                " { \"payload\": {\"v\": 231}}");
+        await(() -> Logs.sizeOf(client, stream) == 3);
+        assertThat(Logs.column(client, stream + "_rejected", "source")).containsExactly("mqtt meters/7");
+
+        client.sql("ALTER STREAM " + stream + " ADD COLUMN hz DOUBLE");
+        broker.publish("meters/8", "{\"hz\": 50}");
+        await(() -> Logs.sizeOf(client, stream) == 4);
+        connector.stop();
+        broker.publish("meters/9", "{}");
+        connector.start();
+        await(() -> Logs.column(client, stream, "m").contains(9L));
+        assertThat(Logs.column(client, stream, "m")).containsExactly(1L, 7L, 7L, 8L, 9L);
+        assertThat(Logs.column(client, stream, "v")).containsExactly(null, 230.0, 231.0, null, null);
+    }
+
+    @Test
+    void killedConnectorsAndAKilledLeaderLoseNothingAndTheManualsKeyCountsEachOnce() throws Exception {
+        client.sql(Files.readString(Path.of("../docs/mqtt.md"))
+                .split("```sql\n", -1)[1]
+                .split("```", -1)[0]
+                .replace("accepted_at - INTERVAL '1' MINUTE", "ts - INTERVAL '1' MINUTE"));
+        ChildJvm first = connect("readings", broker.url());
+        first.awaitOutput("Reading");
+        connect("readings", broker.url()).awaitOutput("Standing by");
+        int each = 10_000;
+        for (int round = 0; round < 4; round++) {
+            long from = (long) round * each;
+            CompletableFuture<Void> sent = CompletableFuture.runAsync(() -> broker.publish(
+                    "meters/1", false, LongStream.range(from, from + each).mapToObj(n -> reading(n, n))));
+            await(() -> Logs.sizeOf(client, "readings") > from);
+            if (round == 2) {
+                Object leader = client.status().get("leader");
+                cluster.nodes().stream()
+                        .filter(node -> node.address().equals(leader))
+                        .forEach(node ->
+                                ProcessHandle.of(node.pid()).orElseThrow().destroyForcibly());
+            }
+            connectors.stream()
+                    .filter(copy -> copy.output().contains("Reading"))
+                    .forEach(KafkaFixture::restart);
+            sent.join();
+        }
+        broker.publish("meters/1", reading(5, 5), reading(-1, 150_000), reading(-1, 150_001));
+        await(() -> Logs.column(client, "readings", "meter_id").contains(-1L));
+
+        assertThat(Logs.column(client, "readings", "meter_id").stream()
+                        .distinct()
+                        .limit(4 * each)
+                        .toList()
+                        .equals(LongStream.range(0, 4 * each).boxed().toList()))
+                .isTrue();
+        await(() -> countOf("once") >= 4 * each);
+        assertThat(countOf("once")).isEqualTo(4 * each);
+    }
+
+    /** Mosquitto then sends more at once than it was asked to, and more than there are packet ids. */
+    @Test
+    void aLongBacklogArrivesOnceAndInOrder() throws Exception {
+        client.sql("CREATE STREAM backlog (meter_id BIGINT, ts TIMESTAMP, kw DOUBLE)");
+        ChildJvm connector = connect("backlog", broker.url());
+        connector.awaitOutput("Reading");
+        connector.close();
+        broker.publish("meters/1", false, LongStream.range(0, 80_000).mapToObj(n -> reading(n, n)));
+        connector.start();
+        await(() -> Logs.sizeOf(client, "backlog") >= 80_000);
+        assertThat(Logs.column(client, "backlog", "meter_id")
+                        .equals(LongStream.range(0, 80_000).boxed().toList()))
+                .isTrue();
+    }
+
+    @Test
+    void aBrokerThatLosesTheSessionIsToldOf() throws Exception {
+        client.sql("CREATE TABLE forgotten (m INT PRIMARY KEY)");
+        ChildJvm connector = connect("forgotten", broker.url());
+        connector.awaitOutput("Reading");
+        broker.close();
+        connector.awaitOutput("Trying again");
+        broker.start();
+        await(() -> connector.output().matches("(?s).*has lost the session.*Reading.*"));
+        broker.publish("meters/1", "{\"m\": 1}", "{\"m\": 1}", "{\"m\": 2}");
+        await(() -> countOf("forgotten") == 2);
+        assertThat(Logs.column(client, "forgotten_rejected", "reason"))
+                .singleElement()
+                .asString()
+                .startsWith("The broker has lost the session");
+
+        client.sql("DROP TABLE forgotten; CREATE TABLE forgotten (m INT PRIMARY KEY)");
+        connector.assertExits(1, "dropped and created again");
+    }
+
+    @Test
+    void aSecureBrokerNeedsItsCertificateAndPassword() throws Exception {
+        client.sql("CREATE STREAM secret (m INT)");
+        Keyring keys = new Keyring(dir.resolve("keys"));
+        keys.equip("127.0.0.1", List.of(), false);
+        Path users = dir.resolve("users");
+        assertThat(new ProcessBuilder("mosquitto_passwd", "-c", "-b", users.toString(), "ana", "sesame")
+                        .start()
+                        .waitFor())
+                .isZero();
+        int port = FreePorts.inARow(2);
+        broker.close();
+        broker = new Mosquitto(dir, port, """
+                listener %1$d 127.0.0.1
+                certfile %2$s/node.pem
+                keyfile %2$s/node.key
+                password_file %3$s
+                """.formatted(port + 1, keys.folderOf("127.0.0.1"), users));
+        String url = "mqtts://127.0.0.1:" + (port + 1);
+        String trust = "--broker-ca=" + keys.authority();
+
+        connect("secret", url).assertExits(1, "the broker's certificate is not trusted");
+        connect("secret", url, trust, "--user=ana").assertExits(1, "the broker refused the connection: NOT_AUTHORIZED");
+        connect("secret", url, "--topic=a/#/b").assertExits(1, "wildcard");
+        connect("secret", url.replace("//", "//ana:sesame@")).assertExits(1, "with no user or password");
+        connectors.clear();
+        connect(
+                        "secret",
+                        url,
+                        trust,
+                        "--user=ana",
+                        "--password-file=" + Files.writeString(dir.resolve("password"), "sesame\r\n"))
+                .awaitOutput("Reading");
+        broker.publish("meters/1", "{\"m\": 1}");
+        await(() -> Logs.sizeOf(client, "secret") == 1);
+    }
+
+    @Test
+    void anOldBrokerIsAskedAgainInItsOwnVersion() throws Exception {
+        client.sql("CREATE STREAM old (m INT)");
+        List<Integer> versions = new ArrayList<>();
+        try (ServerSocket old = new ServerSocket(FreePorts.inARow(1), 1, InetAddress.getLoopbackAddress())) {
+            connect("old", "tcp://127.0.0.1:" + old.getLocalPort());
+            while (versions.size() < 2) {
+                try (Socket connection = old.accept()) {
+                    InputStream in = connection.getInputStream();
+                    versions.add((int) in.readNBytes(in.readNBytes(2)[1])[6]);
+                    // CONNACK: unacceptable protocol version.
+                    connection.getOutputStream().write(new byte[] {0x20, 2, 0, 1});
+                }
+            }
+        }
+        assertThat(versions).containsExactly(5, 4);
+    }
+
+    private static String reading(long meter, long afterMs) {
+        return "{\"meter_id\": " + meter + ", \"ts\": " + (KafkaFixture.YEAR_2020 + afterMs) + ", \"kw\": 1.5}";
+    }
+
+    private static long countOf(String name) {
+        return (Long) client.sql("SELECT COUNT(*) FROM " + name)
+                .get(0)
+                .listing()
+                .orElseThrow()
+                .rows()
+                .get(0)
+                .get(0);
+    }
+
+    private ChildJvm connect(String stream, String url, String... options) throws IOException {
+        String nodes =
+                cluster.nodes().stream().map(node -> node.url().toString()).collect(Collectors.joining(","));
+        String[] command = Stream.concat(
+                        Stream.of(
+                                "mqtt",
+                                "in",
+                                stream,
+                                "--broker=" + url,
+                                "--topic=meters/#",
+                                "--url=" + nodes,
+                                "--timeout=60"),
+                        Stream.of(options))
+                .toArray(String[]::new);
+        connectors.add(new ChildJvm(Files.createTempFile(dir, stream, ".log"), Millrace.class.getName(), command));
+        return connectors.get(connectors.size() - 1);
+    }
+
+    private void await(BooleanSupplier condition) {
+        while (!condition.getAsBoolean()) {
+            connectors.forEach(ChildJvm::assertAlive);
+            KafkaFixture.pause(10);
+        }
+    }
+}

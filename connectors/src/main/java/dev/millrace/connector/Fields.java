@@ -1,0 +1,47 @@
+package dev.millrace.connector;
+
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.Schema;
+import dev.millrace.records.text.Dialect;
+import dev.millrace.records.text.JsonMessages;
+import dev.millrace.records.wire.Bytes;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** How the fields of a connector's messages become columns: by name, apart from those that {@code --column} gives. */
+public record Fields(List<Dialect.Source> sources) {
+    public static final Fields BY_NAME = new Fields(List.of());
+    public static final int MOST_MESSAGE_BYTES = 8 << 20;
+    public static final String TOO_LARGE = "the message is over the limit of " + MOST_MESSAGE_BYTES + " bytes";
+
+    public JsonMessages readerOf(Schema schema, boolean refusesDays) {
+        return new JsonMessages(schema, sources, refusesDays);
+    }
+
+    /** Adds the message as a row. Returns why it gave none, or null. */
+    public static @Nullable String add(Bytes json, JsonMessages rows) {
+        if (json.length() > MOST_MESSAGE_BYTES) {
+            return TOO_LARGE;
+        }
+        try {
+            rows.add(json);
+            return null;
+        } catch (MillraceException fault) {
+            return fault.getMessage();
+        }
+    }
+
+    /** As a JSON string. */
+    public static String quoted(String text) {
+        return '"' + new String(JsonStringEncoder.getInstance().quoteAsString(text)) + '"';
+    }
+
+    void checkAreIn(Schema schema) {
+        for (Dialect.Source source : sources) {
+            if (!source.isOf(schema)) {
+                throw new ConnectorFailure("--column names " + source.column() + ", and there is no such column");
+            }
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package dev.millrace.connector;
+
+import dev.millrace.client.MillraceClient;
+import dev.millrace.client.StreamDescription;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import java.util.function.Consumer;
+
+/** The stream or table that a connector fills, and its companion for the messages that give no row. */
+public final class Target {
+    /** About as many bytes of messages go in one request. */
+    public static final int REQUEST_BYTES = 4 << 20;
+
+    private final Source.Destination rows;
+    private final Source.Destination rejected;
+    private final Fields fields;
+    private final long createdAt;
+
+    private Target(MillraceClient client, String stream, Fields fields) {
+        this.fields = fields;
+        rows = new Source.Destination(client, stream);
+        rejected = new Source.Destination(client, client.rejectedOf(stream).name());
+        StreamDescription description = client.describe(stream);
+        createdAt = description.createdAt();
+        fields.checkAreIn(description.schema());
+    }
+
+    /** These are a connector's first requests. If no node can even be reached, the URLs are likely wrong, and that is not waited out. */
+    public static Target open(MillraceClient client, String stream, Fields fields, Consumer<String> log) {
+        while (true) {
+            try {
+                return new Target(client, stream, fields);
+            } catch (MillraceException failure) {
+                if (failure.code() == ErrorCode.UNAVAILABLE) {
+                    throw failure;
+                }
+                Attempts.waitOut(failure, log);
+            }
+        }
+    }
+
+    public Source.Destination rows() {
+        return rows;
+    }
+
+    public Source.Destination rejected() {
+        return rejected;
+    }
+
+    public Fields fields() {
+        return fields;
+    }
+
+    public long createdAt() {
+        return createdAt;
+    }
+
+    /** As it is now. */
+    public StreamDescription describe() {
+        StreamDescription stream = rows.client().describe(rows.stream());
+        if (stream.createdAt() != createdAt) {
+            throw new ConnectorFailure(rows.stream()
+                    + " was dropped and created again. Start again to read the topic into the new stream");
+        }
+        return stream;
+    }
+}

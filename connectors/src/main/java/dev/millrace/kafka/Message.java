@@ -1,0 +1,80 @@
+package dev.millrace.kafka;
+
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.registry.Decoded;
+import dev.millrace.registry.Decoders;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+
+/** A Kafka message, with its value as JSON whatever the topic's format. It may still be being decoded, and is waited for only when it is read. */
+final class Message {
+    private final ConsumerRecord<byte[], byte[]> stored;
+
+    /** Of all that were fetched with it. Each is empty if those need no decoding. */
+    private final List<Decoded> keys;
+
+    private final List<Decoded> values;
+    private final int index;
+
+    private Message(ConsumerRecord<byte[], byte[]> stored, List<Decoded> keys, List<Decoded> values, int index) {
+        this.stored = stored;
+        this.keys = keys;
+        this.values = values;
+        this.index = index;
+    }
+
+    static Message ofJson(ConsumerRecord<byte[], byte[]> stored) {
+        return new Message(stored, List.of(), List.of(), 0);
+    }
+
+    static List<Message> decoded(List<ConsumerRecord<byte[], byte[]>> stored, Decoders decoders, boolean withKeys) {
+        List<Decoded> keys = withKeys
+                ? decoders.decode(stored.stream().map(ConsumerRecord::key).toList())
+                : List.of();
+        List<Decoded> values =
+                decoders.decode(stored.stream().map(ConsumerRecord::value).toList());
+        return IntStream.range(0, stored.size())
+                .mapToObj(at -> new Message(stored.get(at), keys, values, at))
+                .toList();
+    }
+
+    ConsumerRecord<byte[], byte[]> stored() {
+        return stored;
+    }
+
+    /** A key may be plain text beside a value that is not, so one that cannot be decoded stays as it is. */
+    byte @Nullable [] key() {
+        Bytes decoded = keys.isEmpty() ? null : keys.get(index).bytes();
+        return decoded == null ? stored.key() : decoded.toArray();
+    }
+
+    /** As it is stored, if it has a fault. */
+    @Nullable
+    Bytes value() {
+        return stored.value() == null
+                ? null
+                : values.isEmpty()
+                        ? Bytes.of(stored.value())
+                        : values.get(index).bytes();
+    }
+
+    /** Why its value could not be decoded. */
+    @Nullable
+    String fault() {
+        return values.isEmpty() ? null : values.get(index).fault();
+    }
+
+    int partition() {
+        return stored.partition();
+    }
+
+    long offset() {
+        return stored.offset();
+    }
+
+    String place() {
+        return "kafka " + stored.topic() + "/" + partition() + "/" + offset();
+    }
+}

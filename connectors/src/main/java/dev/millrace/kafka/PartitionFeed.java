@@ -1,0 +1,200 @@
+package dev.millrace.kafka;
+
+import dev.millrace.connector.Fields;
+import dev.millrace.records.Schema;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+
+/** One partition's messages that have been fetched and wait for their turn. */
+final class PartitionFeed {
+    /** A jump that nothing has followed for so long is taken as it is. */
+    private static final long DOUBT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    final TopicPartition partition;
+    private final Fields fields;
+
+    private List<Message> messages = List.of();
+    private long[] stamps = {};
+    private int next;
+
+    /** The messages from here on begin with a jump, and wait for a later one to show whether it was a wrong clock. */
+    private int settled;
+
+    /** Of the messages before {@link #settled}. */
+    private long highestSettled = MessageStamps.NONE;
+
+    private long doubtedSinceNanos;
+    private long fetchedAtNanos;
+
+    /** Where the fetched messages end. Aborted transactions, their markers and compaction leave gaps in offsets. */
+    private Mark end = Mark.NONE;
+
+    private long highestPassed = MessageStamps.NONE;
+    private long heardAtNanos;
+
+    /** Fetching earlier messages again is no news. Copies that take over from each other would never find it idle. */
+    private long heardUpTo;
+
+    PartitionFeed(TopicPartition partition, Fields fields, long nowNanos) {
+        this.fields = fields;
+        this.partition = partition;
+        heardAtNanos = nowNanos;
+    }
+
+    /** Forgets the waiting messages. */
+    void restartAt(Mark mark, long nowNanos) {
+        hear(mark.offset(), nowNanos); // Another copy may have read on.
+        release();
+        end = mark;
+        highestPassed = MessageStamps.NONE;
+    }
+
+    /**
+     * This bounds the memory that it takes. Partitions run low together, and if each had to run dry first, each would cut a request short.
+     */
+    boolean wantsMore() {
+        return !isWaiting() || messages.size() - next < messages.size() / 4;
+    }
+
+    /** Call it only when it {@link #wantsMore}. */
+    void take(List<Message> fetched, Mark after, Schema stream, long watermark, long nowMs, long nowNanos) {
+        long doubted = holdsAny() ? head().offset() : -1;
+        List<Message> all = new ArrayList<>(messages.subList(next, messages.size()));
+        all.addAll(fetched);
+        messages = all;
+        stamps = MessageStamps.of(messages, stream, fields, highestPassed, watermark, nowMs);
+        next = 0;
+        end = after;
+        fetchedAtNanos = nowNanos;
+        int jump = MessageStamps.unsettledJump(stamps, stream, highestPassed, watermark);
+        settle(jump < 0 ? messages.size() : jump);
+        if (jump >= 0 && messages.get(jump).offset() != doubted) {
+            doubtedSinceNanos = nowNanos;
+        }
+        int last = MessageStamps.lastIn(stamps);
+        if (last >= 0) {
+            hear(messages.get(last).offset() + 1, nowNanos);
+        }
+    }
+
+    void endOverdueDoubt(long nowNanos) {
+        if (settled < messages.size() && nowNanos - doubtedSinceNanos >= DOUBT_NANOS) {
+            settle(messages.size());
+        }
+    }
+
+    long fetchedAtNanos() {
+        return fetchedAtNanos;
+    }
+
+    /** The first offset that has not been fetched. */
+    long fetchedUpTo() {
+        return end.offset();
+    }
+
+    /** The first offset that is unfetched or in doubt. */
+    long settledUpTo() {
+        return offsetAt(settled);
+    }
+
+    /** The first offset that has not been passed. */
+    long passedUpTo() {
+        return offsetAt(next);
+    }
+
+    long highestPassed() {
+        return highestPassed;
+    }
+
+    /** The highest stamp of the messages that have been passed, and of those that wait before this offset. */
+    long highestBefore(long offset) {
+        if (settledUpTo() <= offset) {
+            return Math.max(highestPassed, highestSettled);
+        }
+        long highest = highestPassed;
+        for (int at = next; at < settled && messages.get(at).offset() < offset; at++) {
+            highest = Math.max(highest, stamps[at]);
+        }
+        return highest;
+    }
+
+    boolean holdsAny() {
+        return next < messages.size();
+    }
+
+    /** The first offset before {@code after} that gave no message. Call it before they are taken. */
+    OptionalLong firstHole(List<ConsumerRecord<byte[], byte[]>> fetched, Mark after) {
+        int whole = 0;
+        while (whole < fetched.size() && fetched.get(whole).offset() == end.offset() + whole) {
+            whole++;
+        }
+        return end.offset() + whole < after.offset() ? OptionalLong.of(end.offset() + whole) : OptionalLong.empty();
+    }
+
+    /** Whether its first message is ready for its turn. */
+    boolean isWaiting() {
+        return next < settled;
+    }
+
+    Message head() {
+        return messages.get(next);
+    }
+
+    /** The stamp of the first waiting message. With none, what later messages are at least if they are in order. */
+    long stamp() {
+        return isWaiting() ? stamps[next] : highestPassed;
+    }
+
+    void pass() {
+        highestPassed = Math.max(highestPassed, stamps[next++]);
+        if (!holdsAny()) {
+            release();
+        }
+    }
+
+    /** After the messages that have been passed. */
+    Mark reached() {
+        if (!holdsAny()) {
+            return end;
+        }
+        Message last = messages.get(next - 1);
+        return new Mark(last.offset() + 1, last.stored().leaderEpoch().orElse(Mark.NO_DETAIL));
+    }
+
+    boolean hasPassedAny() {
+        return next > 0 || !holdsAny();
+    }
+
+    /** When it last gave a message with a stamp. */
+    long heardAtNanos() {
+        return heardAtNanos;
+    }
+
+    private long offsetAt(int place) {
+        return place < messages.size() ? messages.get(place).offset() : end.offset();
+    }
+
+    private void settle(int count) {
+        settled = count;
+        highestSettled = Arrays.stream(stamps, 0, count).max().orElse(MessageStamps.NONE);
+    }
+
+    private void hear(long upTo, long nowNanos) {
+        if (upTo > heardUpTo) {
+            heardUpTo = upTo;
+            heardAtNanos = nowNanos;
+        }
+    }
+
+    private void release() {
+        messages = List.of();
+        stamps = new long[0];
+        settle(0);
+        next = 0;
+    }
+}
