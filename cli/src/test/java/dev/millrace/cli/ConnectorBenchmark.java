@@ -27,6 +27,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -34,6 +36,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Times line protocol and the connectors on three nodes, through the launcher. It runs only when it is named. */
 @SuppressWarnings("FutureReturnValueIgnored") // The rows are counted at the other end.
@@ -122,14 +126,18 @@ class ConnectorBenchmark {
         }
     }
 
-    @Test
-    void avroAndProtobuf() throws Exception {
-        try (KafkaBroker broker = new KafkaBroker(Files.createDirectory(dir.resolve("formats")), port + 6);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 8})
+    void avroAndProtobuf(int partitions) throws Exception {
+        try (KafkaBroker broker =
+                        new KafkaBroker(Files.createDirectory(dir.resolve("formats-" + partitions)), port + 6);
                 KafkaProducer<byte[], byte[]> producer =
                         broker.producerOfBytes(Map.of("batch.size", 1 << 18, "compression.type", "lz4"));
+                Admin admin = broker.admin();
                 FakeRegistry registry = new FakeRegistry()) {
             for (EncodedReadings format : EncodedReadings.values()) {
-                String name = broker.createTopic(format.name());
+                String name = format + "_" + partitions;
+                KafkaBroker.create(admin, new NewTopic(name, partitions, (short) 1));
                 client.sql("CREATE STREAM " + name + COLUMNS);
                 format.register(registry);
                 LongStream.range(0, MESSAGES)
@@ -150,7 +158,7 @@ class ConnectorBenchmark {
                                 name,
                                 "--topic=" + name,
                                 "--brokers=" + broker.address,
-                                "--format=" + name,
+                                "--format=" + format,
                                 "--schema-registry=" + registry.url())
                         .destroyForcibly();
             }

@@ -23,17 +23,28 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 public final class Brokers {
     private static final Map<String, Object> DEFAULTS = Map.of(
             // Otherwise a name that does not resolve, as a container's while it is down, counts as a wrong setting.
-            CommonClientConfigs.BOOTSTRAP_RESOLVE_TIMEOUT_MS_CONFIG, 10_000,
-            ConsumerConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, 15_000,
-            ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG, 15_000,
-            ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 500_000,
+            CommonClientConfigs.BOOTSTRAP_RESOLVE_TIMEOUT_MS_CONFIG,
+            10_000,
+            ConsumerConfig.DEFAULT_API_TIMEOUT_MS_CONFIG,
+            15_000,
+            ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG,
+            15_000,
+            // About one request's worth. The collector copies all that wait.
+            ConsumerConfig.MAX_POLL_RECORDS_CONFIG,
+            150_000,
             // A fetch from quiet partitions holds up the next one from busy ones.
-            ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 50,
-            ConsumerConfig.FETCH_MAX_BYTES_CONFIG, 16 << 20,
-            ConsumerConfig.RECEIVE_BUFFER_CONFIG, -1,
-            ProducerConfig.BATCH_SIZE_CONFIG, 256 << 10,
-            ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4",
-            ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, 30_000);
+            ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG,
+            50,
+            ConsumerConfig.FETCH_MAX_BYTES_CONFIG,
+            16 << 20,
+            ConsumerConfig.RECEIVE_BUFFER_CONFIG,
+            -1,
+            ProducerConfig.BATCH_SIZE_CONFIG,
+            256 << 10,
+            ProducerConfig.COMPRESSION_TYPE_CONFIG,
+            "lz4",
+            ProducerConfig.TRANSACTION_TIMEOUT_CONFIG,
+            30_000);
 
     /** For all of a topic's partitions, since each may have a fetch waiting its turn. */
     private static final int FETCHED_BYTES = 16 << 20;

@@ -70,7 +70,7 @@ final class Merge {
         while (first != null) {
             if (!first.isWaiting()
                     || first.fetchedAtNanos() > mostFetchedAt
-                    || first.stamp() > (first.head().stored().key() != null ? mostWithKey : mostWithout)) {
+                    || first.stamp() > (first.head().hasKey() ? mostWithKey : mostWithout)) {
                 hindmost = hindmost == null ? first : hindmost;
                 mostFetchedAt = Math.min(mostFetchedAt, readAsOfNanos(first));
                 mostWithKey = Math.min(mostWithKey, horizon.beyond(first, true));

@@ -10,7 +10,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A Kafka message, with its value as JSON whatever the topic's format. It may still be being decoded, and is waited for only when it is read. */
 final class Message {
-    private final ConsumerRecord<byte[], byte[]> stored;
+    // Kafka's own record is four objects, which the collector would copy while a backlog waits for its turn.
+    private final String topic;
+    private final int partition;
+    private final long offset;
+    private final int leaderEpoch;
+    private final long timestamp;
+    private final byte @Nullable [] storedKey;
+    private final byte @Nullable [] storedValue;
 
     /** Of all that were fetched with it. Each is empty if those need no decoding. */
     private final List<Decoded> keys;
@@ -19,7 +26,13 @@ final class Message {
     private final int index;
 
     private Message(ConsumerRecord<byte[], byte[]> stored, List<Decoded> keys, List<Decoded> values, int index) {
-        this.stored = stored;
+        topic = stored.topic();
+        partition = stored.partition();
+        offset = stored.offset();
+        leaderEpoch = stored.leaderEpoch().orElse(Mark.NO_DETAIL);
+        timestamp = stored.timestamp();
+        storedKey = stored.key();
+        storedValue = stored.value();
         this.keys = keys;
         this.values = values;
         this.index = index;
@@ -40,24 +53,31 @@ final class Message {
                 .toList();
     }
 
-    ConsumerRecord<byte[], byte[]> stored() {
-        return stored;
+    long timestamp() {
+        return timestamp;
+    }
+
+    /** Where its partition is once it has been passed. */
+    Mark end() {
+        return new Mark(offset + 1, leaderEpoch);
+    }
+
+    boolean hasKey() {
+        return storedKey != null;
     }
 
     /** A key may be plain text beside a value that is not, so one that cannot be decoded stays as it is. */
     byte @Nullable [] key() {
         Bytes decoded = keys.isEmpty() ? null : keys.get(index).bytes();
-        return decoded == null ? stored.key() : decoded.toArray();
+        return decoded == null ? storedKey : decoded.toArray();
     }
 
     /** As it is stored, if it has a fault. */
     @Nullable
     Bytes value() {
-        return stored.value() == null
+        return storedValue == null
                 ? null
-                : values.isEmpty()
-                        ? Bytes.of(stored.value())
-                        : values.get(index).bytes();
+                : values.isEmpty() ? Bytes.of(storedValue) : values.get(index).bytes();
     }
 
     /** Why its value could not be decoded. */
@@ -67,14 +87,14 @@ final class Message {
     }
 
     int partition() {
-        return stored.partition();
+        return partition;
     }
 
     long offset() {
-        return stored.offset();
+        return offset;
     }
 
     String place() {
-        return "kafka " + stored.topic() + "/" + partition() + "/" + offset();
+        return "kafka " + topic + "/" + partition() + "/" + offset();
     }
 }

@@ -31,9 +31,7 @@ final class MessageStamps {
     static long[] of(List<Message> messages, Schema stream, Fields fields, long before, long watermark, long now) {
         Watermark rule = stream.watermark();
         if (rule == null || !rule.followsData()) {
-            return messages.stream()
-                    .mapToLong(message -> message.stored().timestamp())
-                    .toArray();
+            return messages.stream().mapToLong(Message::timestamp).toArray();
         }
         long[] stamps = new long[messages.size()];
         Arrays.fill(stamps, NONE);

@@ -162,8 +162,7 @@ final class PartitionFeed {
         if (!holdsAny()) {
             return end;
         }
-        Message last = messages.get(next - 1);
-        return new Mark(last.offset() + 1, last.stored().leaderEpoch().orElse(Mark.NO_DETAIL));
+        return messages.get(next - 1).end();
     }
 
     boolean hasPassedAny() {

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * or the topic has shown that it counts its time from 0.
  */
 final class Slice {
+    /** Rows with repeated text are far smaller than their JSON, but a node counts every repeat. */
+    private static final int MOST_JSON_BYTES = 16 << 20;
+
     private final Fields fields;
     private final Schema stream;
     private final List<Mark> judged;
@@ -45,7 +48,8 @@ final class Slice {
     private boolean countsFromZero;
 
     private @Nullable JsonMessages rows;
-    private long bytes;
+    private long jsonBytes;
+    private long rejectedBytes;
     private boolean isFull;
     private @Nullable ConnectorFailure failure;
 
@@ -75,7 +79,10 @@ final class Slice {
             reading = due;
             rows = fields.readerOf(firstColumns(), reading.refusesDays());
         }
-        isFull = bytes >= Target.REQUEST_BYTES || !due.equals(reading) || showsStrayKey(message);
+        isFull = rows.mostBytes() + rejectedBytes >= Target.REQUEST_BYTES
+                || jsonBytes >= MOST_JSON_BYTES
+                || !due.equals(reading)
+                || showsStrayKey(message);
         if (isFull) {
             return false;
         }
@@ -83,7 +90,7 @@ final class Slice {
         Bytes content = value != null ? value : Bytes.of(Objects.requireNonNullElse(message.key(), new byte[0]));
         String fault = add(message, rows);
         if (fault == null) {
-            bytes += content.length() + reading.columns();
+            jsonBytes += content.length();
             countsFromZero |= rows.showsCountFromZero();
         } else if (!again || message.fault() != null) {
             // The registry may have had its schema the last time. Rejecting it twice is better than losing it.
@@ -93,7 +100,7 @@ final class Slice {
                         + fault + ". To reject it and leave its row, start with --skip-lost, and then DELETE the row");
                 return false;
             }
-            bytes += rejected.computeIfAbsent(message.partition(), partition -> new RejectedRows())
+            rejectedBytes += rejected.computeIfAbsent(message.partition(), partition -> new RejectedRows())
                     .add(message.place(), fault, content);
         }
         return true;

@@ -507,7 +507,7 @@ class MergeTest {
         merge.drain(feed -> {
             int second =
                     logs.get(feed.partition.partition()).get((int) feed.head().offset());
-            if (feed.head().stored().timestamp() < watermark) {
+            if (feed.head().timestamp() < watermark) {
                 late.add(second);
             } else if (feed.stamp() != MessageStamps.NONE) {
                 highestWritten = Math.max(highestWritten, feed.stamp());

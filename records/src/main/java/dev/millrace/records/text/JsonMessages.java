@@ -22,6 +22,9 @@ public final class JsonMessages {
 
     private boolean showsCountFromZero;
 
+    /** No less than the rows that are not encoded yet will take. */
+    private long unencodedBytes;
+
     /** It refuses the {@link DayNumbers} that are in doubt. */
     public JsonMessages(Schema schema) {
         this(schema, List.of(), true);
@@ -45,11 +48,21 @@ public final class JsonMessages {
             rows.discardRow();
             throw fault;
         }
+        int encoded = rows.encodedBytes();
         rows.endRow();
+        unencodedBytes = rows.encodedBytes() > encoded
+                ? 0
+                : unencodedBytes + message.length() + schema.columns().size();
+    }
+
+    /** No less than the rows so far will take. */
+    public long mostBytes() {
+        return rows.encodedBytes() + unencodedBytes;
     }
 
     /** Hands over the rows, and starts afresh. */
     public EncodedRows finish() {
+        unencodedBytes = 0;
         return rows.finish();
     }
 

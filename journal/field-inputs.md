@@ -1,0 +1,29 @@
+# Avro, Protobuf and MQTT
+
+## The problem
+
+Head ends write Avro or Protobuf with a schema registry, and field devices speak MQTT. One connector should read 500,000 messages a second from Kafka, and 50,000 from MQTT.
+
+## Decoding to JSON
+
+Both formats become JSON as they are fetched. The rules for values, unknown fields, stamps, tombstones and rejected rows then exist once. Decoding straight to rows would save about a fifth of the connector's time, and need all those rules twice more.
+
+FIGURES
+
+Avro is walked by its schema over the library's `BinaryDecoder`, since the datum reader allocates whatever a damaged length asks for. Protobuf's Java library cannot parse `.proto` text.
+A registry can give descriptors with `format=serialized`, but Karapace fails on that with references (its issue 1263), and Redpanda gained it only in 25.2. So Wire parses the text, and Protobuf links it.
+Confluent's registry is on neither Maven Central nor Debian, so the tests use a stand-in.
+
+A 404 rejects a message only if it has the registry's own error code, or the registry has given a schema before. Otherwise a wrong URL would reject a whole topic.
+
+## MQTT with a codec, and not a client library
+
+The first version used HiveMQ's client, and passed its tests. A backlog of 250,000 messages broke it. On a resumed session, Mosquitto 2.0.11 sent more than the Receive Maximum of 16,384. The client rightly disconnected, before its acknowledgments had left,
+and the same happened on each new connection: 377,727 rows held 87,994 messages. The library has no way to be lenient.
+
+`Link` now uses Netty's MQTT codec, and holds the broker back by not reading. That also bounds memory in bytes whatever the QoS, and needs eight jars fewer. A test resumes a session with 80,000 messages, which is more than there are packet ids.
+
+## Why at least once
+
+A position could hold the last saved packet id, and a restart could skip redelivered messages up to it. But ids come round every 65,535 messages, and brokers differ in what they resend, so a wrong match would lose rows unseen.
+Devices resend too, which only a key in the message can mend. The position serves for what it can prove: whether a write with an unknown outcome was taken, which copy is the writer, and that a session once existed.
