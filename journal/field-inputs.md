@@ -6,13 +6,23 @@ Head ends write Avro or Protobuf with a schema registry, and field devices speak
 
 ## Decoding to JSON
 
-Both formats become JSON as they are fetched. The rules for values, unknown fields, stamps, tombstones and rejected rows then exist once. Decoding straight to rows would save about a fifth of the connector's time, and need all those rules twice more.
+Both formats become JSON as they are fetched. The rules for values, unknown fields, stamps, tombstones and rejected rows then exist once. Decoding straight to rows would save parsing the JSON, which is over a quarter of the main thread's time, and need all those rules twice more.
 
-FIGURES
+These are single runs of `ConnectorBenchmark` on 12 shared cores, in thousands of messages a second from the connector's launch.
+
+| Step | Avro; Protobuf, 1 partition | 8 partitions |
+|---|---|---|
+| A parallel stream decodes each poll | 437; 428 | |
+| Decoding overlaps the writes, into shared buffers | 441; 423 | |
+| A request is 4 MiB of rows and not of JSON, and a poll is 150,000 messages and not 500,000 | 587; 551 | 568; 459 |
+| Kafka's own records are let go at once | 608; 548 | 537; 486 |
+
+The second step was a wrong guess: the connector was waiting for two ticks a request, and for the collector. The last is within the noise, and the run before it had a profiler on. With 8 partitions the collector had a quarter of the time in that run,
+since each partition keeps a poll waiting. The next gain is to fill a request while the last is in flight.
 
 Avro is walked by its schema over the library's `BinaryDecoder`, since the datum reader allocates whatever a damaged length asks for. Protobuf's Java library cannot parse `.proto` text.
 A registry can give descriptors with `format=serialized`, but Karapace fails on that with references (its issue 1263), and Redpanda gained it only in 25.2. So Wire parses the text, and Protobuf links it.
-Confluent's registry is on neither Maven Central nor Debian, so the tests use a stand-in.
+Confluent does not publish its registry on Maven Central, so the tests use a stand-in.
 
 A 404 rejects a message only if it has the registry's own error code, or the registry has given a schema before. Otherwise a wrong URL would reject a whole topic.
 

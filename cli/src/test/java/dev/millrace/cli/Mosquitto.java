@@ -69,7 +69,7 @@ final class Mosquitto implements AutoCloseable {
                 Mqtt5Client.builder().serverHost("127.0.0.1").serverPort(port).buildBlocking();
         meter.connect();
         meter.toRx()
-                .publish(Flowable.fromIterable(payloads::iterator)
+                .publish(Flowable.fromIterable(payloads.toList())
                         .map(payload -> Mqtt5Publish.builder()
                                 .topic(topic)
                                 .qos(MqttQos.AT_LEAST_ONCE)

@@ -111,9 +111,9 @@ class MqttInTest {
         ChildJvm first = connect("readings", broker.url());
         first.awaitOutput("Reading");
         connect("readings", broker.url()).awaitOutput("Standing by");
-        int each = 10_000;
+        long each = 10_000;
         for (int round = 0; round < 4; round++) {
-            long from = (long) round * each;
+            long from = round * each;
             CompletableFuture<Void> sent = CompletableFuture.runAsync(() -> broker.publish(
                     "meters/1", false, LongStream.range(from, from + each).mapToObj(n -> reading(n, n))));
             await(() -> Logs.sizeOf(client, "readings") > from);
