@@ -19,7 +19,7 @@ class BroadLoadTest {
 
     @Test
     void manySmallQueriesAreGivenRoomAndStay() {
-        assertThat(forksAmong(800, "id %% 400 = %d %% 400 AND id <> -1 - %<d")).isEmpty();
+        assertThat(forksAmong(3200, "id %% 400 = %d %% 400 AND id <> -1 - %<d")).isEmpty();
     }
 
     @Test
