@@ -23,3 +23,6 @@ those keys' rows against the clearing condition too. A key on hold still wakes i
 within a few rows, **rose** from 61 to 68 and from 57 to 67, probably since more rows are now read twice.
 
 Dropping the rows that neither raise nor clear at the fold would spare the mixes most of theirs. It was not built: most real readings meet the clearing condition, a hold needs every row, and a rule can be replaced.
+
+**Long keys.** An alarm on silence cost six times as much with keys that are texts as with numbers. Each lookup went from a slot to a key to its bytes, and missed the cache at each step. A block's lookups are now fetched
+ahead, a step at a time, so that the misses overlap. The windows of `silence-text-1` fell from 620 to 434 ns a record, against 100 with numbers. Keys packed into one array would spare a step, but need compacting as keys leave.

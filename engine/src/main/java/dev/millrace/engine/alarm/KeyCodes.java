@@ -4,12 +4,14 @@ import dev.millrace.engine.group.GroupKeys;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A long for each key, so that millions of keys need no object each. A key of up to eight bytes, such as any id below
@@ -21,14 +23,63 @@ final class KeyCodes {
     /** Its two objects, and its slots in both maps. */
     private static final int BYTES_BESIDE_A_LONG_KEY = 90;
 
-    private final Object2LongOpenHashMap<Bytes> codesOfLongKeys = new Object2LongOpenHashMap<>(0);
+    /** Fewer keys than this stay in the processor's cache. */
+    private static final int KEYS_WORTH_WARMING = 1 << 15;
+
+    /** Opens the map's slots, only to have the cache fetch them. */
+    @SuppressWarnings("serial") // It is never serialised.
+    private static final class CodesByKey extends Object2LongOpenHashMap<Bytes> {
+        /** About as many as a lookup compares. */
+        private static final int SLOTS_WARMED = 2;
+
+        CodesByKey() {
+            super(0);
+        }
+
+        /** A lookup goes from slot to key to bytes. With a loop for each, the misses of many lookups overlap. */
+        long warm(long[] hashes, int count) {
+            long sum = 0;
+            for (int i = 0; i < count; i++) {
+                int slot = HashCommon.mix((int) hashes[i]) & mask;
+                sum += value[slot] + (keyIn(slot) == null ? 0 : 1);
+            }
+            for (int i = 0; i < count * SLOTS_WARMED; i++) {
+                Bytes held = keyIn(HashCommon.mix((int) hashes[i / SLOTS_WARMED]) + i % SLOTS_WARMED);
+                sum += held == null ? 0 : held.length();
+            }
+            for (int i = 0; i < count * SLOTS_WARMED; i++) {
+                Bytes held = keyIn(HashCommon.mix((int) hashes[i / SLOTS_WARMED]) + i % SLOTS_WARMED);
+                sum += held == null ? 0 : held.array()[held.length() - 1];
+            }
+            return sum;
+        }
+
+        private @Nullable Bytes keyIn(int slot) {
+            return (Bytes) ((Object[]) key)[slot & mask];
+        }
+    }
+
+    private final CodesByKey codesOfLongKeys = new CodesByKey();
     private final Long2ObjectOpenHashMap<Bytes> longKeys = new Long2ObjectOpenHashMap<>(0);
     private final ByteBuffer shortKey = ByteBuffer.allocate(Long.BYTES);
     private long nextCode = NUMBERED;
     private long longKeyBytes;
 
+    /** Only written, so that the compiler keeps the reads that warm the cache. */
+    long warmed;
+
     long retainedBytes() {
         return longKeyBytes + (long) BYTES_BESIDE_A_LONG_KEY * longKeys.size();
+    }
+
+    /** Fetches what looking up the block's keys will read. It overwrites the block's scratch space. */
+    void warm(KeyFormat keys, Readings readings) {
+        if (longKeys.size() >= KEYS_WORTH_WARMING) {
+            for (int row = 0; row < readings.count(); row++) {
+                readings.scratch[row] = keys.encode(readings.batch, row).hashCode();
+            }
+            warmed = codesOfLongKeys.warm(readings.scratch, readings.count());
+        }
     }
 
     /** A long key keeps its code until it is {@linkplain #release released}. */

@@ -44,6 +44,7 @@ final class RecentStamps {
     boolean noteNewest(Readings readings) {
         sawOutdated = false;
         int before = size();
+        codes.warm(readings.keys, readings);
         long[] scratch = readings.scratch;
         for (int row = 0; row < readings.count(); row++) {
             scratch[row] = codes.codeOf(readings.keys.encode(readings.batch, row));

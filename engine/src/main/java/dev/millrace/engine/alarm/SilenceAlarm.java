@@ -99,6 +99,7 @@ public final class SilenceAlarm implements Alarm {
             takeOneByOne(readings, believed);
             return true;
         }
+        codes.warm(keys, readings);
         long[] rowCodes = readings.scratch;
         for (int row = 0; row < readings.count(); row++) {
             Bytes key = keys.encode(readings.batch, row);
