@@ -23,5 +23,8 @@ The node could have refused clients until it was ready. We did not do that, sinc
 |---|---|---|---|
 | Before | 425 | 1,191 | 6,623 |
 | After | 387 | 333 | 443 |
+| After, a second run | 735 | 497 | 863 |
 
 The two changes were measured only together. The worst seconds now come during the restarted node's warm-up, which here shares cores with the others. Windows around each restart are still marked, as after any absence of a node.
+
+The whole of `python3 -B -m promises roll` has since been run only on overloaded cores, at 100,000 records a second. All 935,711 windows were right. It failed the bound, with the driver itself 85 s behind, so it is still to be run on a quiet machine.
