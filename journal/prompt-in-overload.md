@@ -23,7 +23,10 @@ The second row's onset was the compiler, which took a quarter of the core. A rul
 The last row leaves the core idle for 5% of the time, and its storm passes. Its verdict still fails on the first second of the calm, at 655 ms.
 
 On three nodes the slowest acceptances, of up to 680 ms, were small requests whose producers were changing way. Each such change waits for a reply, and a way was kept for only 100 ms, which is less than a reply then takes.
-For a second after any 429, these producers now keep their way while they have a request under way.
+For a second after any 429, these producers now keep their way while they have a request under way. Such waits fell from 180 a second to 10, the slowest acceptance to 275 ms, and the worst 5 s from 899 to 579 ms, with 16M and 14M/s offered.
+What is left is the one thread that folds, and also merges and closes windows for primaries and spares alike. Folds waited 55 ms for it at p90.
+
+With the whole mix, three one-core nodes are full in the calm. They then refused 6,000 requests of 17 rows a second, which saved nothing. So a request of under 1 KiB never finds the cores booked. That was not measured again.
 
 ## Connections
 

@@ -26,6 +26,9 @@ final class Credit {
     /** The same for hurried requests, whose producers would rather be refused than late. */
     private static final double HURRIED_QUEUE_MS = 10;
 
+    /** So few rows take less of a core than their refusal would. */
+    private static final long NOT_WORTH_REFUSING_BYTES = 1 << 10;
+
     private static final double FIRST_FLOOR_MS = 500;
 
     /** At an overload's onset a request can seem to be alone, and yet meet a queue. */
@@ -113,7 +116,7 @@ final class Credit {
      * before a queue has formed, so it holds from an overload's first moment.
      */
     boolean areCoresBooked(long bytes) {
-        return hurried.aheadOf(bytes) >= promptBytes;
+        return bytes > NOT_WORTH_REFUSING_BYTES && hurried.aheadOf(bytes) >= promptBytes;
     }
 
     boolean isUnderHalfOfMeanLoan(long bytes) {

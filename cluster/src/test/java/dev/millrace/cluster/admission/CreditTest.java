@@ -110,10 +110,20 @@ class CreditTest {
 
         credit.setWorkRate(100_000, PACE_MS, 4 * PACE_MS);
         assertThat(credit.areCoresBooked(500_000)).isTrue();
-        assertThat(credit.areCoresBooked(1000)).isFalse();
+        assertThat(credit.areCoresBooked(5000)).isFalse();
 
         credit.takeBack(hurried);
         assertThat(credit.areCoresBooked(500_000)).isFalse();
+    }
+
+    @Test
+    void tinyRequestsNeverFindTheCoresBooked() {
+        credit.setWorkRate(1, PACE_MS, 4 * PACE_MS);
+        for (int request = 0; request < 1000; request++) {
+            credit.lend(700, true);
+        }
+        assertThat(credit.areCoresBooked(700)).isFalse();
+        assertThat(credit.areCoresBooked(5000)).isTrue();
     }
 
     @Test
