@@ -58,3 +58,25 @@ counted. Since [hulls](matching.md#hulls), both seeds finish with every window r
 
 `process` held 3M records a second with a p99 of 104 to 177 ms, but its first two seconds had 539 and 477. A node calls on its second worker just then, and that worker's index had seen no rows: the first worker had spent about 200 ms
 on splitting leaves when the calm began. So the next two workers now fold copies of a few batches beforehand. One index for all workers would need no practice, but rows change it, so it would need locks.
+
+## Where the mixes stand after booklets
+
+Three new nodes shared 8 cores of a quiet 32-core VM with JDK 17, beside a second such cluster, for 20 s of calm and 15 s of storm. Each cell is one run. The figure is the p99 of the storm's worst 5 s, in ms.
+
+| Mix | Before booklets | After |
+|---|---|---|
+| `process`, 3M/s | 377, in its first two seconds | 143, and the whole verdict passed |
+| `latency`, 6M/s † | Took the rate | Took the rate |
+| `payments`, 3M/s † ‡ | Fell behind | Took the rate |
+| `usage`, 6M/s ‡ | Fell behind † | 5,375 |
+| `drawn`, seed 83, 3M/s | 11,327 | 11,647 |
+| `varied`, seed 52, 1M/s † | Took 0.3M/s | Took 0.5M/s |
+
+† Ended before its check, so there is no verdict. ‡ The VM's host was busy.
+
+No step of `drawn` or `varied` takes much over a tenth of the workers' time now. A record of `drawn` costs 0.8 µs in the engine alone, but folding it costs about 3 µs in a new cluster's calm.
+The likely causes are small blocks, cold caches and code that is not compiled yet. The collector took 0.8 to 1.1 cores in the storms of `usage` and `drawn`.
+
+Beside the folds, `kafka in` took 344,000 rows a second at 1.8 µs of its own CPU a row, with a broker and three nodes on the same six busy cores. One message went from topic to topic in 52 ms, with a p99 of 93.
+Over PostgreSQL's protocol, `SELECT 1` took 2 ms. With a million rows kept, the last ten took 141 ms, a count 140, a grouping 210 and all of them 608.
+On those cores a layer added about 18 ms. 10,000 readers of one query had a p99 of 217 ms, and one reader of a million keys had 146.
