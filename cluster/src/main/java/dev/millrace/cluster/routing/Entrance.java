@@ -114,6 +114,10 @@ public final class Entrance {
         return arrival;
     }
 
+    private double weightOf(Ingest request) {
+        return occupancy.weightOf(local.cpuMsOf(request), request.body().length());
+    }
+
     private static long memoryFor(Ingest request) {
         return (long) request.body().length() + Admission.REQUEST_OVERHEAD_BYTES;
     }
@@ -210,7 +214,7 @@ public final class Entrance {
                 return;
             }
             boolean hasTurnedHeavy =
-                    producer != null && producer.weigh(request.body().length(), local.cpuMsOf(request));
+                    producer != null && producer.weigh(request.body().length(), weightOf(request));
             Way best = bestWay(request);
             if (producer == null || best.to() != null) {
                 goInOrder(request, best);
@@ -396,7 +400,7 @@ public final class Entrance {
                     rowsRunForOthers += rows;
                 }
             });
-            occupancy.onTaken(local.cpuMsOf(request));
+            occupancy.onTaken(weightOf(request));
             Priority priority = StreamInfo.priorityOf(ticks.view().catalog().findStream(request.stream()));
             local.take(
                     request,

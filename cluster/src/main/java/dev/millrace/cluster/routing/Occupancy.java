@@ -22,6 +22,9 @@ public final class Occupancy {
     /** About what ticks, copies, windows and subscribers take of a node, whatever its own producers send. */
     private static final double FIXED_CORES = 0.4;
 
+    /** So a home is crowded at 50 MB/s, which is about what one connection to a holder carries between cloud machines. */
+    private static final double FULL_BYTES_PER_MS = 200_000;
+
     private final Clock clock;
     private final double cores;
     private final FadingSum cpuMs = new FadingSum(MEMORY_MS);
@@ -29,6 +32,11 @@ public final class Occupancy {
     Occupancy(Clock clock, int cpuCount) {
         this.clock = clock;
         cores = Math.min(MOST_CORES, cpuCount) - FIXED_CORES;
+    }
+
+    /** What a request counts as: its CPU time, or as much of the node as its bytes take of a link, if that is more. */
+    double weightOf(double requestCpuMs, int bodyBytes) {
+        return Math.max(requestCpuMs, cores * bodyBytes / FULL_BYTES_PER_MS);
     }
 
     void onTaken(double requestCpuMs) {

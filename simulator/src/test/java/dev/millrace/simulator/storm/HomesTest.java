@@ -85,6 +85,16 @@ class HomesTest {
     }
 
     @Test
+    void producersOfManyBytesAndLittleWorkDoNotFillOneHomesLink() {
+        paddingBytes = 90_000;
+        offer(3000, true, producer -> 7);
+
+        assertThat(IntStream.of(entries).distinct()).hasSizeBetween(2, 3);
+        cluster.settleAndCheck();
+        assertThat(errors).isEmpty();
+    }
+
+    @Test
     void aStormsFirstRequestsDoNotWaitForCreditAtTheirCalmHome() {
         offer(4500, true, producer -> 7);
         long passedBefore = passedOn();
