@@ -70,6 +70,18 @@ class RulesAsCodeTest {
     }
 
     @Test
+    void aBackfillIsNoChange() {
+        String rule = "CREATE QUERY a %s AS SELECT DISTINCT ON (k) k, id FROM s ORDER BY k, accepted_at DESC";
+        apply("", rule.formatted("WITH (backfill = '1 second')"));
+        assertThat(apply("", rule.formatted(""))).hasSize(1);
+        assertThat(apply("", rule.formatted("WITH (backfill = '1 second', retention = '1 hour')")))
+                .hasSize(2);
+        assertThat(apply("", rule.formatted("WITH (retention = '1 hour', BACKFILL = INTERVAL '2' SECOND)")))
+                .hasSize(1);
+        assertThat(apply("", rule.formatted("WITH (retention = '1 hour')"))).hasSize(1);
+    }
+
+    @Test
     void readersGoOnThroughAReplacementAndStartAfreshAfterOtherColumns() {
         apply("", LOAD + READERS);
         scene.subscribe(1, "twice");

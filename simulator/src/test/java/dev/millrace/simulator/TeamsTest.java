@@ -114,6 +114,22 @@ class TeamsTest {
         assertThat(scene.rows(0, "SHOW OWNERS").get(0).get(2)).isEqualTo(0L);
     }
 
+    @Test
+    void applyTellsOnlyAnAdministratorWhetherASinksSecretIsRight() {
+        String sink =
+                "CREATE SINK k FROM q WITH (connector = 'http', url = 'http://receiver/a', format = 'json', authorization = 'right')";
+        run(ADMIN, sink + "; ALTER SINK k PAUSE");
+        assertThat(refusal("ana", "APPLY DRY RUN;" + sink))
+                .contains("role admin")
+                .isEqualTo(refusal("ana", "APPLY DRY RUN;" + sink.replace("right", "wrong")));
+        run(
+                "ana",
+                "APPLY;"
+                        + scene.rows(0, "SHOW CREATE ALL").stream()
+                                .map(row -> (String) row.get(0))
+                                .collect(Collectors.joining()));
+    }
+
     private static String[] numbered(String prefix, int count) {
         return IntStream.range(0, count).mapToObj(n -> prefix + n).toArray(String[]::new);
     }

@@ -3,6 +3,7 @@ package dev.millrace.cluster.definitions;
 import dev.millrace.cluster.view.ApplyPlan;
 import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Owners;
+import dev.millrace.cluster.view.Role;
 import dev.millrace.cluster.view.Sink;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.sql.Inquiry;
@@ -24,12 +25,14 @@ final class Difference {
 
     private final RuleSet rules;
     private final Deployed deployed;
+    private final Caller caller;
     private final StreamDifference streams;
     private final QueryDifference queries;
 
     Difference(RuleSet rules, Deployed deployed, Caller caller) {
         this.rules = rules;
         this.deployed = deployed;
+        this.caller = caller;
         streams = new StreamDifference(rules, deployed);
         queries = new QueryDifference(rules, deployed, streams, caller);
     }
@@ -85,6 +88,11 @@ final class Difference {
 
     private void addSinks(Edits edits) {
         forEach(rules.of(Rule.Kind.SINK, Rule.Kind.SINK_ORDER), (rule, statement) -> {
+            // Otherwise the answer would tell anyone whether a guess at the secret is right.
+            if (statement instanceof Statement.CreateSink create
+                    && !create.target().equals(create.target().withoutSecrets())) {
+                caller.require(Role.ADMIN);
+            }
             Sink live = deployed.sink(rule.name());
             if (statement instanceof Statement.OrderSink order) {
                 boolean pauses = order.verb() == Statement.OrderSink.Verb.PAUSE;

@@ -3,6 +3,7 @@ package dev.millrace.sql.syntax;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -48,14 +49,14 @@ public record Rule(Kind kind, String head, Name name, String body, Splice.Origin
         return new MillraceException(code, "line " + origin.line() + ": " + cause);
     }
 
-    /** Whether a query's stored text differs only in layout, comments, and the case of words that do not name one of its columns. */
+    /** Whether a query's stored text differs only in layout, comments, its backfill, and the case of words that do not name one of its columns. */
     public boolean repeats(String stored, List<String> columnNames) {
         String own = head + " " + body;
         if (own.equals(stored)) {
             return true;
         }
-        List<? extends Token> these = tokensOf(own);
-        List<? extends Token> those = tokensOf(stored);
+        List<? extends Token> these = withoutBackfill(tokensOf(own));
+        List<? extends Token> those = withoutBackfill(tokensOf(stored));
         if (these.size() != those.size()) {
             return false;
         }
@@ -109,6 +110,30 @@ public record Rule(Kind kind, String head, Name name, String body, Splice.Origin
                 inForce.add(Tokens.name(subquery.name()).key());
             }
         }
+    }
+
+    /** That option says only how a query starts. A list of options that it leaves empty goes too. */
+    private static List<? extends Token> withoutBackfill(List<? extends Token> tokens) {
+        boolean inOptions = false;
+        for (int at = 2; at < tokens.size(); at++) {
+            String before = tokens.get(at - 1).getText();
+            boolean isFirst = before.equals("(") && tokens.get(at - 2).getType() == SqlLexer.WITH;
+            inOptions = isFirst || (inOptions && !before.equals(")"));
+            if (inOptions
+                    && (isFirst || before.equals(","))
+                    && keyOf(tokens.get(at)).matches("backfill|'backfill'")) {
+                int end = at;
+                while (end < tokens.size() - 1 && !tokens.get(end).getText().matches("[,)]")) {
+                    end++;
+                }
+                boolean isLast = tokens.get(end).getType() == SqlLexer.CLOSE;
+                List<Token> kept = new ArrayList<>(tokens);
+                kept.subList(!isLast ? at : isFirst ? at - 2 : at - 1, isLast && !isFirst ? end : end + 1)
+                        .clear();
+                return kept;
+            }
+        }
+        return tokens;
     }
 
     private static List<? extends Token> tokensOf(String text) {
