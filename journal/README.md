@@ -98,6 +98,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [prompt-in-overload](prompt-in-overload.md): Keeping accepted records prompt in an overload
 - [queries-over-queries](queries-over-queries.md): Queries over queries
 - [quiet-alarms](quiet-alarms.md): Alarms that keep no key are not woken
+- [quick-failover](quick-failover.md): Failing over within 300 ms
 - [raft-on-the-loop](raft-on-the-loop.md): MicroRaft on the node's loop
 - [raised-counts](raised-counts.md): Alarms on RAISED
 - [reducers](reducers.md): Reducers

@@ -30,6 +30,7 @@ Files, checkpoints and views each had their own way of being fetched in pieces, 
 We had expected that fetches which each slow down would share a link well. They do once they are under way, but not while they all begin.
 
 On real processes, on a busy machine and with one run each, the empty node above was ready after 60 s and 645 MiB. Its bytes need 24 s, so that misses twice their time, and we did not trace why it received each about twice.
+A later run counted the bytes by kind. It was ready after 44 s and 428 MiB, with no change aimed at it. In the run before, checkpoints came about once, and 130 MB were the live partials that every replica gets.
 A node that had missed 36,128 batches on loopback was ready after 15 s.
 
 ## Left

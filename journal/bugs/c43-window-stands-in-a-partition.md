@@ -5,7 +5,12 @@
 **Cause.** A one-way partition kept the node's requests from two replicas of the shard, and the third did not have the window yet. A trace of the read shows all three asked in turn until the partition healed,
 1.3 s later. `progress` cannot be sent inside a window's line, and a read is given up only after 2 s. This is what [D10](d10-lost-piece-stalls-a-window.md) left.
 
-**Still open.** `LostPiecesTest.aWindowThatNoReplicaCanFinish...` stages it. These were reasoned about, and not built.
+**Fix.** Once a piece is overdue, the node also calls each replica on the connection that ticks use, and that call needs no disk. If none that may have the window answers within about 300 ms, the subscription ends, and
+its client resumes elsewhere. `LostPiecesTest.aWindowThatNoReplicaCanFinish...` stages it. A window still stands while a replica that answers is reading it from a slow disk.
+
+Seed 1000125 showed the same silence among crashes and slow disks. It passed again before this fix, since other changes had moved its timing, so its cause was never found.
+
+These ways were reasoned about, and not built.
 
 | Way | Why not |
 |---|---|

@@ -7,4 +7,7 @@ A nearly idle simulated storm on 100 nodes is marked too. Groups of about 16 nod
 
     simulator/storm --nodes 100 --rate 10 --producers 40 --subscribers 1 --seconds 1 --settle 0 --cpu-slowdown 1
 
-**Still open.** Why the reports are missing was not traced. Changes of relay are a guess. It was not tried on real processes. `SimulationTest` runs the seed.
+**Cause.** A stall was judged by reports, and by frames that came straight from the node. A relay's child sends the leader none, so late reports alone marked every stream, though the nodes were idle.
+Why those reports were late was not traced. Changes of relay are a guess.
+
+**Fix.** Missing reports are a stall that early only if [rows may be waiting for the node](../quick-failover.md#who-may-hold-a-window). `SimulationTest` runs the seed, and `SilentNodeTest` has the rule.
