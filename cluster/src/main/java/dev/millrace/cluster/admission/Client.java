@@ -8,4 +8,7 @@ package dev.millrace.cluster.admission;
  */
 public record Client(String address, boolean prefersToWait) {
     public static final Client UNKNOWN = new Client("", false);
+
+    /** The node itself, with results for a derived stream. */
+    public static final Client OWN = new Client("", true);
 }

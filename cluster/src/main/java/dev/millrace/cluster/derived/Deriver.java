@@ -1,5 +1,6 @@
 package dev.millrace.cluster.derived;
 
+import dev.millrace.cluster.admission.Client;
 import dev.millrace.cluster.routing.Ingest;
 import dev.millrace.cluster.view.DerivedStream;
 import dev.millrace.cluster.view.Marks;
@@ -220,7 +221,8 @@ final class Deriver {
                                 name,
                                 RecordFormat.BINARY,
                                 piece.rows().bytes(),
-                                new ProducerNumber(name, piecesSent++, condition)),
+                                new ProducerNumber(name, piecesSent++, condition),
+                                Client.OWN),
                         reply);
     }
 
