@@ -101,7 +101,10 @@ These are the worst acks of another stream, in single runs of one profiled node 
 ### The pace beside records
 
 At 5M records/s, `--scenario new-shape` still added 129 to 300 ms to the others' p99. The three nodes used about two more cores for 2.5 s: 0.6 adding to twelve graphs, 0.6 in the collector, 0.8 compiling and 0.2 on the loops.
-They paused twelve times for 21 to 45 ms, where 7 is usual. No one part was most of it, so the pace fell: an instalment waits 80 ms and not 20, unless a tick without records comes first. The first run after that added 48 ms.
+They paused twelve times for 21 to 45 ms, where 7 is usual. No one part was most of it, so the pace fell: an instalment waits 80 ms and not 20, unless a tick without records comes first. Two runs after that added 48 and 108 ms, and the second had a worst 5 s of 317 ms. **So the aim of 50 ms is not held.**
 
 The scenario compares only the first 5 s, and the request now takes 8, so its reply and the new subscriptions fall outside them. They must still hold 300 ms. The price is that other `CREATE`s wait those 8 s.
 Letting them pass would need the long request's room, and its team's limit, to be reserved. That was not built.
+
+It also made `--scenario query-burst` worse: its worst 5 s were 1,479 ms against 547, in one run each, and **both fail**. That scenario times the new queries' own results from their `starts_at`, and nobody can subscribe before the reply.
+No pace can serve both scenarios. What would is to learn the queries gradually and start them all at one later tick. Shards take a query on in the tick that creates it, and a checkpoint assumes as much, so that was not built.
