@@ -126,7 +126,7 @@ public final class PlacementController {
         long floor = map.floorOf(shard);
         List<FoldCost> folds = usage.folds().stream()
                 .filter(fold -> budget.isLarge(fold)
-                        && !map.foldedAfter(shard, fold.queryIds(), floor).isEmpty())
+                        && map.foldsAnyAfter(shard, fold.queryIds(), floor))
                 .toList();
         long weight = folds.stream().mapToLong(budget::weigh).sum();
         long stateWeight = folds.stream().mapToLong(budget::weighState).sum();
@@ -216,7 +216,7 @@ public final class PlacementController {
                 orders.make(new Change.ForkStaged(shard, Fork.Stage.ESTABLISHED));
             }
         } else if (!map.hasNewbornChild(shard)) {
-            if (map.queriesOf(shard).stream().allMatch(query -> hasExpiredIn(shard, query))) {
+            if (map.unexpiredIn(shard).allMatch(query -> hasExpiredIn(shard, query))) {
                 orders.make(new Change.ForkStaged(shard, Fork.Stage.RETIRED));
             } else if (!map.isFinished(shard) && isSafeThrough(shard, map.lastPlaceIn(fork))) {
                 orders.make(new Change.ForkStaged(shard, Fork.Stage.FINISHED));

@@ -85,7 +85,7 @@ public final class RecentWrites {
 
     /** Whether the shard has one of the {@link #hogs} that were last named, and that has yet to be stopped. */
     boolean hasHog(ShardId shard) {
-        return !view.shardMap().foldedAfter(shard, lastHogs, view.time()).isEmpty();
+        return view.shardMap().foldsAnyAfter(shard, lastHogs, view.time());
     }
 
     private long[] findHogs() {

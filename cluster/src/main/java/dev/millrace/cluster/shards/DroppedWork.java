@@ -201,7 +201,7 @@ final class DroppedWork {
             held.add(shard);
         } else if (map.hasCheckpoints(shard)
                 && map.canSplit(shard, floor + 1)
-                && !map.foldedAfter(shard, ids, floor).isEmpty()) {
+                && map.foldsAnyAfter(shard, ids, floor)) {
             held.add(shard);
             splitOff(shard, ids, floor);
         }

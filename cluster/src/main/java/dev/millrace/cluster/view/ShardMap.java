@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,7 +82,7 @@ public final class ShardMap {
     public List<Fork> workingForks() {
         return forks().stream()
                 .filter(fork ->
-                        !foldedAfter(fork.shard(), fork.queryIds(), view.time()).isEmpty())
+                        foldsAnyAfter(fork.shard(), fork.queryIds(), view.time()))
                 .toList();
     }
 
@@ -90,14 +91,22 @@ public final class ShardMap {
         List<QueryInfo> queries = new ArrayList<>();
         for (long id : queryIds) {
             QueryInfo query = view.catalog().query(id);
-            if (query != null
-                    && hasHad(shard, query)
-                    && departure(shard, id) == null
-                    && foldsUntil(shard, query) > time) {
+            if (query != null && foldsAfter(shard, query, time)) {
                 queries.add(query);
             }
         }
         return queries;
+    }
+
+    /** Whether {@link #foldedAfter} has any. A fork may have thousands, and the leader asks this of each several times a second. */
+    public boolean foldsAnyAfter(ShardId shard, long[] queryIds, long time) {
+        return Arrays.stream(queryIds)
+                .mapToObj(view.catalog()::query)
+                .anyMatch(query -> query != null && foldsAfter(shard, query, time));
+    }
+
+    private boolean foldsAfter(ShardId shard, QueryInfo query, long time) {
+        return departure(shard, query.id()) == null && hasHad(shard, query) && foldsUntil(shard, query) > time;
     }
 
     /** Null unless the shard came from a split. */
@@ -218,7 +227,8 @@ public final class ShardMap {
     /** No window that anyone will ask the fork for is placed after this. It only ever falls. */
     public long lastPlaceIn(Fork fork) {
         long last = fork.edge();
-        for (QueryInfo query : queriesOf(fork.shard())) {
+        for (Iterator<QueryInfo> rest = unexpiredIn(fork.shard()).iterator(); last < Stay.STILL_THERE && rest.hasNext(); ) {
+            QueryInfo query = rest.next();
             Change.QueryStopped stopped = view.catalog().stop(query.id());
             long endsAt = Math.min(query.endsAt(), leavesAt(fork.shard(), query.id()));
             last = Math.max(
@@ -280,15 +290,19 @@ public final class ShardMap {
 
     /** The unexpired queries that the shard has or had, in order of id. For a founding shard it goes through the whole catalog. */
     public List<QueryInfo> queriesOf(ShardId shard) {
+        return unexpiredIn(shard).toList();
+    }
+
+    /** The same, for a caller that may not need them all. */
+    public Stream<QueryInfo> unexpiredIn(ShardId shard) {
         Fork fork = fork(shard);
         Catalog catalog = view.catalog();
-        Stream<QueryInfo> queries = fork == null
+        return fork == null
                 ? catalog.queries().stream().filter(query -> query.shard().equals(shard))
                 : Arrays.stream(fork.queryIds())
                         .mapToObj(catalog::query)
                         .filter(Objects::nonNull)
                         .filter(query -> !catalog.hasExpired(query));
-        return queries.toList();
     }
 
     /** The same in the order in which an engine must be given them. Only in a backfill is that another. */
