@@ -227,6 +227,7 @@ class PostgresToolsTest {
             SELECT * FROM readings                                         => 42P01 => through a query
             SELECT kw FROM loads GROUP BY feeder                           => 42601 => 'kw' must be in GROUP BY
             SELECT * FROM loads JOIN feeders ON TRUE                       => 0A000 => JOIN is not supported
+            SELECT * FROM loads MATCH_RECOGNIZE (PATTERN (A))              => 0A000 => a standing query can
             """)
     void whatCannotBeAnsweredIsRefused(String sql, String state, String words) throws SQLException {
         assertRefused(state, words, () -> execute(jdbc, sql));

@@ -56,7 +56,7 @@ public final class StatementReader {
         readTokens();
         checkLength();
         for (int at = 1; at < tokens.size(); at++) {
-            SyntaxErrors.checkFitForRead(tokens.get(at), tokens.get(Math.max(0, at - 2)));
+            SyntaxErrors.checkFitForRead(tokens.get(at), tokens.get(at - 1), tokens.get(Math.max(0, at - 2)));
         }
         return parser.parseRead(withoutSchemas());
     }

@@ -51,9 +51,11 @@ final class SyntaxErrors {
     }
 
     /** A subquery can stand only in FROM. */
-    static void checkFitForRead(Token token, Token twoBefore) {
+    static void checkFitForRead(Token token, Token previous, Token twoBefore) {
         if (token.getType() == SqlLexer.JOIN) {
             throw SqlErrors.unfitForRead(token, "JOIN");
+        } else if (previous.getType() == SqlLexer.MATCH_RECOGNIZE && token.getType() == SqlLexer.OPEN) {
+            throw SqlErrors.unfitForRead(previous, "MATCH_RECOGNIZE");
         } else if (token.getType() == SqlLexer.SELECT && twoBefore.getType() != SqlLexer.FROM) {
             throw SqlErrors.unfitForRead(token, "a second SELECT outside FROM");
         }
