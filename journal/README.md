@@ -80,6 +80,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [outside-assumptions](outside-assumptions.md): Checking what the code assumes of others, and its defaults
 - [packaging](packaging.md): Packaging, and pages that are tested
 - [packed-panes](packed-panes.md): Panes by tiles of 64 groups, packed
+- [patterns-and-backfill-tried](patterns-and-backfill-tried.md): Patterns, backfill and rules, tried from the manual
 - [patterns](patterns.md): Patterns: packed rows, short windows, and attempts that keep no rows
 - [peak-rate](peak-rate.md): What limits the storm's rate on 8 cores
 - [placing-by-backlog](placing-by-backlog.md): Where window state lives

@@ -47,4 +47,4 @@ The storm's engine took 52, 69 and 81 ns a record before the change, and 57, 61 
 
 - `PREV` over millions of keys misses 300 ms, since every row rewrites its key's history.
 - Each slice of a fold holds objects for every one of its patterns, which the account does not see, and placement's work grows with queries times forks. So thousands of patterns on one source do badly once it is cut.
-- A late row or a gap can change where a key's next match begins. The notice or mark is at that stamp, and the later match has none of its own.
+- A late row or a gap can change where a key's next match begins. The notice [says so](bugs/notices-of-patterns.md), but the later match has no mark of its own.

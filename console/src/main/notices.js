@@ -10,7 +10,7 @@ const REASONS = {
 };
 
 export class Notices {
-  /** By name and cause: `{id, name, cause, from, to, count}`, which spans all of that kind. The newest comes last. */
+  /** By name and cause: `{id, name, cause, from, to, count, onward}`, which spans all of that kind. The newest comes last. */
   #heard;
   /** By name: `{noticesAfter, life}`, either of which may be missing. */
   #places;
@@ -78,7 +78,7 @@ export class Notices {
     notices.filter((notice) => this.#heard.get(notice.id) === notice).forEach(({ id }) => this.#heard.delete(id));
   }
 
-  #hear(name, { short: { cause, from, to, count = 0 }, at }) {
+  #hear(name, { short: { cause, from, to, count = 0, onward }, at }) {
     const id = `${cause} ${name}`;
     const earlier = this.#heard.get(id) ?? { from, to, count: 0 };
     this.#heard.delete(id);
@@ -89,6 +89,7 @@ export class Notices {
       from: Math.min(earlier.from, from),
       to: Math.max(earlier.to, to),
       count: earlier.count + count,
+      ...((onward || earlier.onward) && { onward: true }),
     });
     this.#told.delete(name);
     this.#told.add(name);
@@ -108,5 +109,5 @@ export class Notices {
 }
 
 /** Such as "from 10:00:00.000 to 10:00:05.000: 12 rows came late". */
-export const spanAndReason = ({ cause, from, to, count }) =>
-  `from ${instant(from)} to ${instant(to)}: ${REASONS[cause]?.(count) ?? cause}`;
+export const spanAndReason = ({ cause, from, to, count, onward }) =>
+  `from ${instant(from)} to ${instant(to)}: ${REASONS[cause]?.(count) ?? cause}${onward ? ", and later matches may differ" : ""}`;

@@ -48,7 +48,10 @@ class NoticesTest {
         client.sql("""
                 CREATE STREAM s (ts TIMESTAMP, k INT, WATERMARK FOR ts AS ts);
                 CREATE QUERY q AS SELECT k, COUNT(*) AS n FROM TUMBLE(s, ts, INTERVAL '1' SECOND) GROUP BY window_end, k;
-                CREATE QUERY above AS SELECT n FROM q WHERE n > 9""");
+                CREATE QUERY above AS SELECT n FROM q WHERE n > 9;
+                CREATE QUERY episodes AS SELECT * FROM s MATCH_RECOGNIZE (PARTITION BY k ORDER BY ts
+                  MEASURES COUNT(*) AS n PATTERN (A+? B) DEFINE B AS ts = %d);
+                CREATE QUERY long_episodes AS SELECT n FROM episodes WHERE n > 9""".formatted(T + 1000L * (WINDOWS - 1)));
         try (Producer producer = client.producer("s")) {
             for (long second = 0; second <= WINDOWS; second++) {
                 var unused = producer.append(T + 1000 * second, 1);
@@ -88,6 +91,16 @@ class NoticesTest {
                 .contains("notice: 1 row came late, so results of " + query + " may be short");
         assertThat(succeed("sql", url, select + "<= " + (T + 1000))).doesNotContain("came late");
         assertThat(succeed("sql", url, select + "> " + (T + 2000) + " LIMIT 1")).doesNotContain("came late");
+    }
+
+    /** The late row is in the match, which is given hours after it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"episodes", "long_episodes"})
+    void aPatternsNoticeReachesItsLaterMatches(String query) {
+        String select = "SELECT n FROM " + query + " WHERE window_end ";
+        assertThat(succeed("sql", url, select + "> " + (T + 60_000)))
+                .contains("20,000", "1 row came late", "later matches may differ");
+        assertThat(succeed("sql", url, select + "<= " + (T + 1000))).doesNotContain("came late");
     }
 
     @Test

@@ -111,7 +111,8 @@ final class ResultLine {
                 Json.field(shortfall, "from", Long.class),
                 Json.field(shortfall, "to", Long.class),
                 shortfall.get("count") instanceof Long count ? count : 0,
-                at);
+                at,
+                shortfall.get("onward") instanceof Boolean onward && onward);
     }
 
     static MillraceException stopped(String query, MillraceException cause) {

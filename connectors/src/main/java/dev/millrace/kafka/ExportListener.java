@@ -148,7 +148,7 @@ final class ExportListener implements SubscriptionListener {
 
     private void tell(String query, Notice notice, Place place) {
         log.accept("Results of " + query + " from " + notice.from() + " to " + notice.to() + " may be short: "
-                + notice.reason());
+                + notice.reason() + notice.beyondSpan());
         put(WindowMessages.ofLoss(query, LossLines.notice(query, notice), place));
     }
 

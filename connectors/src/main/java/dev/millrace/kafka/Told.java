@@ -50,13 +50,13 @@ record Told(long stoppedLife, List<Notice> stretches) {
         for (Notice old : stretches) {
             if (touch(old, notice)) {
                 if (from < old.from()) {
-                    news.add(stretch(notice.cause(), from, old.from()));
+                    news.add(partOf(notice, from, old.from()));
                 }
                 from = Math.max(from, old.to());
             }
         }
         if (from < notice.to()) {
-            news.add(stretch(notice.cause(), from, notice.to()));
+            news.add(partOf(notice, from, notice.to()));
         }
         return news;
     }
@@ -80,6 +80,10 @@ record Told(long stoppedLife, List<Notice> stretches) {
 
     private static boolean touch(Notice one, Notice other) {
         return one.cause() == other.cause() && one.from() <= other.to() && other.from() <= one.to();
+    }
+
+    private static Notice partOf(Notice whole, long from, long to) {
+        return new Notice(whole.cause(), from, to, 0, 0, whole.onward());
     }
 
     private static Notice stretch(Notice.Cause cause, long from, long to) {

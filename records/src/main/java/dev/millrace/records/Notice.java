@@ -9,8 +9,10 @@ import java.util.Locale;
  * @param to exclusive
  * @param count how many rows came late, or 0 for the other causes, where nobody can know
  * @param at the position of a late notice among its query's notices, or 0 for the other causes
+ * @param onward whether results after {@code to} may differ as well. They may if they rest on a pattern, since a match can be given long after
+ *     its rows, and decides where the next one begins
  */
-public record Notice(Cause cause, long from, long to, long count, long at) {
+public record Notice(Cause cause, long from, long to, long count, long at, boolean onward) {
     public enum Cause {
         /** Rows that the query matches came after their windows had closed. */
         LATE,
@@ -30,6 +32,16 @@ public record Notice(Cause cause, long from, long to, long count, long at) {
     /** With no position. */
     public Notice(Cause cause, long from, long to, long count) {
         this(cause, from, to, count, 0);
+    }
+
+    /** That ends at {@code to}. */
+    public Notice(Cause cause, long from, long to, long count, long at) {
+        this(cause, from, to, count, at, false);
+    }
+
+    /** What a sentence for people says after the span, if anything. */
+    public String beyondSpan() {
+        return onward ? ", and later matches may differ" : "";
     }
 
     public boolean covers(long time) {

@@ -52,7 +52,7 @@ final class WindowText {
                 ? Terminal.time(notice.to()) + "  " + query + SHORT
                 : Terminal.time(notice.at()) + "  " + query + LATE;
         return Terminal.plain(head + notice.reason() + ", so results from " + Terminal.time(notice.from()) + " to "
-                        + Terminal.time(notice.to()) + " may be short or missing")
+                        + Terminal.time(notice.to()) + " may be short or missing" + notice.beyondSpan())
                 + "\n";
     }
 

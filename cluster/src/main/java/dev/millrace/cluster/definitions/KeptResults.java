@@ -5,6 +5,7 @@ import dev.millrace.cluster.ticks.LayerWait;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.LateSource;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.WindowClock;
 import dev.millrace.records.ErrorCode;
@@ -25,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
  * @param time the log's time
  * @param leftOut why the name's kept windows that end by {@code beginsAfter} are not among them
  * @param firstCursor where a subscription to all that is kept under the name begins, whatever its columns
+ * @param lateRowsReachOnward whether a late row may have changed any later window
  */
 public record KeptResults(
         QueryInfo query,
@@ -34,7 +36,8 @@ public record KeptResults(
         long through,
         long time,
         LeftOut leftOut,
-        long firstCursor) {
+        long firstCursor,
+        boolean lateRowsReachOnward) {
     public enum LeftOut {
         NONE,
         OTHER_COLUMNS,
@@ -66,7 +69,15 @@ public record KeptResults(
 
     private KeptResults from(long cursor) {
         return new KeptResults(
-                query, firstId, beginsAfter, Math.max(keptAfter, cursor), through, time, leftOut, cursor);
+                query,
+                firstId,
+                beginsAfter,
+                Math.max(keptAfter, cursor),
+                through,
+                time,
+                leftOut,
+                cursor,
+                lateRowsReachOnward);
     }
 
     private static KeptResults of(List<QueryInfo> lives, ClusterView view) {
@@ -91,7 +102,8 @@ public record KeptResults(
                 first == 0
                         ? LeftOut.NONE
                         : haveSameColumns(lives.get(first - 1), newest) ? LeftOut.DROPPED_QUERY : LeftOut.OTHER_COLUMNS,
-                gone > lives.get(0).givesEndsAfter() ? gone : 0);
+                gone > lives.get(0).givesEndsAfter() ? gone : 0,
+                LateSource.of(newest, view).stream().anyMatch(LateSource::reachesOnward));
     }
 
     /** The last window end that may have been purged, or be past its retention. */

@@ -175,9 +175,10 @@ final class NameNotices implements CatalogFollower {
             LateRows rows = first.getValue().rows;
             long at = atOf(first.getKey());
             if (start.wants(at, rows)) {
+                boolean onward = twins.values().stream().anyMatch(TwinTrack::reachesOnward);
                 subscription.send(new ResultLine.QueryNotice(
                         track.spell(first.getValue().life),
-                        new Notice(Notice.Cause.LATE, rows.from(), rows.to(), rows.count(), at)));
+                        new Notice(Notice.Cause.LATE, rows.from(), rows.to(), rows.count(), at, onward)));
             }
         }
     }

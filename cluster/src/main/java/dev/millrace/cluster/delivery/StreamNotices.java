@@ -53,7 +53,7 @@ final class StreamNotices {
         }
     }
 
-    private record Told(int streamId, Gap stamps) {}
+    private record Told(int streamId, Gap stamps, boolean onward) {}
 
     private final ClusterView view;
     private final List<Track> tracks;
@@ -198,13 +198,14 @@ final class StreamNotices {
             Spread.Hit hit = hits.apply(each.life);
             if (hit != null && each.hasWindowsIn(hit.stamps())) {
                 concerned
-                        .computeIfAbsent(new Told(hit.streamId(), hit.stamps()), told -> new ArrayList<>())
+                        .computeIfAbsent(
+                                new Told(hit.streamId(), hit.stamps(), hit.onward()), told -> new ArrayList<>())
                         .add(each);
             }
         }
         concerned.forEach((told, some) -> out.accept(new ResultLine.StreamNotice(
                 view.catalog().stream(told.streamId).name().written(),
-                new Notice(cause, told.stamps.from(), told.stamps.to(), 0),
+                new Notice(cause, told.stamps.from(), told.stamps.to(), 0, 0, told.onward),
                 namesOf(some))));
     }
 

@@ -110,6 +110,10 @@ final class TwinTrack implements Reading {
         return strand == null ? after : strand.through();
     }
 
+    boolean reachesOnward() {
+        return source.reachesOnward();
+    }
+
     boolean isFinished() {
         return through() >= lastPlace;
     }

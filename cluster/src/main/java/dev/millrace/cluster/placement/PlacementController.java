@@ -125,8 +125,7 @@ public final class PlacementController {
         ShardBudget budget = new ShardBudget(workBudget, usage.roomBytes());
         long floor = map.floorOf(shard);
         List<FoldCost> folds = usage.folds().stream()
-                .filter(fold -> budget.isLarge(fold)
-                        && map.foldsAnyAfter(shard, fold.queryIds(), floor))
+                .filter(fold -> budget.isLarge(fold) && map.foldsAnyAfter(shard, fold.queryIds(), floor))
                 .toList();
         long weight = folds.stream().mapToLong(budget::weigh).sum();
         long stateWeight = folds.stream().mapToLong(budget::weighState).sum();

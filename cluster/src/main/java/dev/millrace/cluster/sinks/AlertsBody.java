@@ -92,7 +92,10 @@ final class AlertsBody extends Body {
 
     @Override
     String asideOf(Notice notice, Name query) {
-        return noticeOf(query, notice.cause().word(), notice.reason() + between(notice.from(), notice.to()));
+        return noticeOf(
+                query,
+                notice.cause().word(),
+                notice.reason() + between(notice.from(), notice.to()) + notice.beyondSpan());
     }
 
     private String noticeOf(Name query, String cause, String summary) {

@@ -118,6 +118,11 @@ public final class LateSource {
         return Objects.requireNonNull(read);
     }
 
+    /** Whether the query is a pattern or rests on one, so that a row may change results after the stamps that it is told with. */
+    public boolean reachesOnward() {
+        return layers.stream().anyMatch(layer -> layer.query.registration().findsPatterns());
+    }
+
     /** That of the twin's query. */
     public WindowClock clock() {
         return clock;

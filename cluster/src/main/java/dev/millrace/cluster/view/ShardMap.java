@@ -81,8 +81,7 @@ public final class ShardMap {
     /** Those that still have a query that is neither dropped, stopped nor split off. */
     public List<Fork> workingForks() {
         return forks().stream()
-                .filter(fork ->
-                        foldsAnyAfter(fork.shard(), fork.queryIds(), view.time()))
+                .filter(fork -> foldsAnyAfter(fork.shard(), fork.queryIds(), view.time()))
                 .toList();
     }
 
@@ -227,7 +226,8 @@ public final class ShardMap {
     /** No window that anyone will ask the fork for is placed after this. It only ever falls. */
     public long lastPlaceIn(Fork fork) {
         long last = fork.edge();
-        for (Iterator<QueryInfo> rest = unexpiredIn(fork.shard()).iterator(); last < Stay.STILL_THERE && rest.hasNext(); ) {
+        for (Iterator<QueryInfo> rest = unexpiredIn(fork.shard()).iterator();
+                last < Stay.STILL_THERE && rest.hasNext(); ) {
             QueryInfo query = rest.next();
             Change.QueryStopped stopped = view.catalog().stop(query.id());
             long endsAt = Math.min(query.endsAt(), leavesAt(fork.shard(), query.id()));

@@ -18,10 +18,12 @@ public final class Spread {
      * @param streamId of the lowest query that lacks them
      * @param stamps in the rows that the query reads
      * @param isWindowed whether that query, or one between, puts rows into windows
+     * @param onward whether they pass through a pattern, whose later matches they may change
      */
-    public record Hit(int streamId, Gap stamps, boolean isWindowed) {
+    public record Hit(int streamId, Gap stamps, boolean isWindowed, boolean onward) {
         private Hit joinedWith(Hit other) {
-            return new Hit(streamId, stamps.joinedWith(other.stamps), isWindowed || other.isWindowed);
+            return new Hit(
+                    streamId, stamps.joinedWith(other.stamps), isWindowed || other.isWindowed, onward || other.onward);
         }
     }
 
@@ -44,10 +46,16 @@ public final class Spread {
         Hit hit = under(query);
         if (own != null) {
             hit = hit == null
-                    ? new Hit(query.registration().streamId(), own, false)
-                    : hit.joinedWith(new Hit(hit.streamId, own, false));
+                    ? new Hit(query.registration().streamId(), own, false, false)
+                    : hit.joinedWith(new Hit(hit.streamId, own, false, false));
         }
-        return hit == null || query.sizeMs() == 1 ? hit : new Hit(hit.streamId, hit.stamps, true);
+        return hit == null || query.sizeMs() == 1
+                ? hit
+                : new Hit(
+                        hit.streamId,
+                        hit.stamps,
+                        true,
+                        hit.onward || query.registration().findsPatterns());
     }
 
     /** What the query lacks through its inputs. */
@@ -98,6 +106,6 @@ public final class Spread {
             return null;
         }
         long to = reachThrough(input.registration().wholePlan(), hit.stamps.to());
-        return new Hit(hit.streamId, new Gap(hit.stamps.from(), to), hit.isWindowed);
+        return new Hit(hit.streamId, new Gap(hit.stamps.from(), to), hit.isWindowed, hit.onward);
     }
 }

@@ -84,6 +84,9 @@ public final class WindowJson {
         if (notice.cause() == Notice.Cause.LATE) {
             out.writeNumberField("count", notice.count());
         }
+        if (notice.onward()) {
+            out.writeBooleanField("onward", true);
+        }
         out.writeEndObject();
     }
 

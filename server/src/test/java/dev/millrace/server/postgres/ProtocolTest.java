@@ -323,7 +323,8 @@ class ProtocolTest {
                                 NOW,
                                 NOW,
                                 KeptResults.LeftOut.NONE,
-                                0));
+                                0,
+                                false));
                     case "raised" -> completedFuture(List.of(new ResultLine.Raised(ALARM, NOW, raised)));
                     case "subscribe" -> {
                         Cursor cursor = (Cursor) ((List<?>) arguments[0]).get(0);

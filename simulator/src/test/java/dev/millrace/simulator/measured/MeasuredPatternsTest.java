@@ -2,6 +2,7 @@ package dev.millrace.simulator.measured;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.records.Notice;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;
@@ -168,7 +169,10 @@ final class MeasuredPatternsTest {
                             answer.valuesThrough(Math.min(answer.knownThrough(), serial.watermarkAt(now))));
             assertThat(watcher.lateNotices.get(seeker.name))
                     .as("the notices of %s", seeker.query)
-                    .isEqualTo(serial.notices(List.of(seeker.query)));
+                    .isEqualTo(serial.notices(List.of(seeker.query)).stream()
+                            .map(late ->
+                                    new Notice(late.cause(), late.from(), late.to(), late.count(), late.at(), true))
+                            .toList());
         }
     }
 

@@ -38,6 +38,11 @@ final class RangeNotices implements Subscriber {
         return kept.query().hasTwin();
     }
 
+    /** The cursor from which to gather them. */
+    long after() {
+        return kept.lateRowsReachOnward() ? Math.min(kept.keptAfter(), range.after()) : range.after();
+    }
+
     /** Completes once it has the notices of each whole second before the statement began. */
     CompletableFuture<Void> gathered() {
         return gathered;
@@ -64,7 +69,7 @@ final class RangeNotices implements Subscriber {
         if (grid == null) {
             grid = WindowGrid.of(kept.query().registration().plan());
         }
-        if (notice.to() > grid.startOf(grid.firstEndAfter(range.after()))
+        if ((notice.onward() || notice.to() > grid.startOf(grid.firstEndAfter(range.after())))
                 && notice.from() < grid.lastEndAtOrBefore(range.through())
                 && !told.contains(notice.cause())) {
             untold.merge(notice.cause(), notice, RangeNotices::join);
@@ -77,7 +82,7 @@ final class RangeNotices implements Subscriber {
             out.accept(
                     notice.reason() + ", so results of " + kept.query().name().written()
                             + " may be short or missing between " + Values.time(notice.from()) + " and "
-                            + Values.time(notice.to()));
+                            + Values.time(notice.to()) + notice.beyondSpan());
         }
         told.addAll(untold.keySet());
         untold.clear();
@@ -96,6 +101,8 @@ final class RangeNotices implements Subscriber {
                 one.cause(),
                 Math.min(one.from(), other.from()),
                 Math.max(one.to(), other.to()),
-                one.count() + other.count());
+                one.count() + other.count(),
+                0,
+                one.onward() || other.onward());
     }
 }

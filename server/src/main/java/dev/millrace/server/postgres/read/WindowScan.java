@@ -234,14 +234,17 @@ final class WindowScan implements Source, Subscriber {
         if (subscription != null) {
             return subscription.join();
         }
-        List<Cursor> cursors = List.of(new Cursor(kept.query().name().key(), range.after()).withLife(Cursor.ANY_LIFE));
-        subscription = context.node().subscribe(cursors, this);
+        subscription = context.node().subscribe(cursorsAfter(range.after()), this);
         if (notices.mayHaveLateRows()) {
-            gatherNotices(context.node().subscribe(cursors, notices));
+            gatherNotices(context.node().subscribe(cursorsAfter(notices.after()), notices));
         }
         Subscription open = context.interruption().await(subscription);
         open.start();
         return open;
+    }
+
+    private List<Cursor> cursorsAfter(long end) {
+        return List.of(new Cursor(kept.query().name().key(), end).withLife(Cursor.ANY_LIFE));
     }
 
     private void gatherNotices(CompletableFuture<Subscription> asked) {
