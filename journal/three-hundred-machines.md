@@ -80,3 +80,7 @@ The delay was in a few producers' acks: the median was 40 ms, and the p99 2,431.
 The 1,008 nodes had the flags that `cluster start` gives crowded ones, with 1,300 MiB of heap and no warm-up. They used 57 cores in all, and 116 folded. The tick that ends an epoch came after 110 ms at the median.
 
 The marks at registration were the collector's. It grew a heap whose pages are touched ahead by half, inside a pause of up to 980 ms.
+
+## The first question again
+
+Each cause that the first run showed has had a change, and so have the collector's pauses and the loss of a site. Does the brief's row now pass? Only 300 machines have the second level of the tree, and 250 idle nodes that must delay nothing.
