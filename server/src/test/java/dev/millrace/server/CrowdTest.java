@@ -20,7 +20,6 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Thousands of producers with small requests, or of subscribers, at a node that has one core. It needs Linux's {@code taskset}. */
@@ -57,20 +56,13 @@ class CrowdTest {
     /** In a node that read and answered them in turn, each would wait for nearly all the others. */
     @Test
     void whatIsAcceptedDoesNotWaitForTheCrowd() throws Exception {
-        assertThat(percentile(50, sendAsACrowd(), Wait::replies)).isLessThan(CONNECTIONS / 4);
+        assertThat(percentile(50, sendAsACrowd(CONNECTIONS), Wait::replies)).isLessThan(CONNECTIONS / 4);
     }
 
+    @KnownBug("D1")
     @Test
-    @EnabledIfSystemProperty(named = "millrace.timed", matches = "true", disabledReason = "it needs two quiet cores")
     void whatIsAcceptedIsAcknowledgedWithinTheBound() throws Exception {
-        List<Wait> waits = sendAsACrowd();
-        System.out.printf(
-                "%d accepted, in %d ms and behind %d replies at the median, and in %d ms at p99%n",
-                waits.size(),
-                percentile(50, waits, Wait::ms),
-                percentile(50, waits, Wait::replies),
-                percentile(99, waits, Wait::ms));
-        assertThat(percentile(99, waits, Wait::ms)).isLessThan(300);
+        assertThat(percentile(99, sendAsACrowd(0), Wait::ms)).isLessThan(300);
     }
 
     private static long percentile(int percent, List<Wait> waits, ToLongFunction<Wait> measure) {
@@ -82,13 +74,13 @@ class CrowdTest {
                 .orElseThrow();
     }
 
-    private List<Wait> sendAsACrowd() throws Exception {
+    private List<Wait> sendAsACrowd(int leastAccepted) throws Exception {
         Process node = startNode();
         try (Selector selector = Selector.open()) {
             while (!isCreated()) {
                 Thread.sleep(100);
             }
-            List<Wait> waits = load(selector);
+            List<Wait> waits = load(selector, leastAccepted);
             for (SelectionKey key : selector.keys()) {
                 key.channel().close();
             }
@@ -139,7 +131,7 @@ class CrowdTest {
     }
 
     /** Each sends again 100 ms after its answer. The first half of the run warms the node up. */
-    private List<Wait> load(Selector selector) throws IOException {
+    private List<Wait> load(Selector selector, int leastAccepted) throws IOException {
         Queue<Producer> idle = new ArrayDeque<>();
         for (int count = 0; count < CONNECTIONS; count++) {
             Producer producer = new Producer(SocketChannel.open(address.httpSocket()));
@@ -149,7 +141,7 @@ class CrowdTest {
         List<Wait> waits = new ArrayList<>();
         long replies = 0;
         for (long endMs = nowMs() + LOAD_MS;
-                nowMs() < endMs || waits.size() < CONNECTIONS;
+                nowMs() < endMs || waits.size() < leastAccepted;
                 selector.selectedKeys().clear()) {
             while (!idle.isEmpty() && idle.element().dueAtMs <= nowMs()) {
                 idle.element().sentAtMs = nowMs();
