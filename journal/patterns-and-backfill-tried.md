@@ -11,8 +11,9 @@ These trials used three real nodes with 1 GB heaps on a busy machine, unless the
 | Six rules over four days with 12 records, in the simulator (`SparseBackfillTest`) | Six shutdowns of 17 hours | Twins |
 | A sink, an alarm on `RAISED` and a reader, each created in one request with its backfilled input | None | The manual |
 | About 40 statements on owners, teams, limits, `CASCADE`, sinks and retention, from seven users of a secure cluster | None | The manual |
+| `mqtt in` from Mosquitto, with 16,000 good messages and 20 odd ones | The connector killed twice, and all nodes once | What was published: each gave a row or was rejected with its reason |
 
-Days of history on a cluster that stayed up were not tried.
+Avro, Protobuf, and days of history on a cluster that stayed up were not tried.
 
 ## What did not
 
@@ -29,7 +30,7 @@ Days of history on a cluster that stayed up were not tried.
 
 `PatternsBenchmark` with `define ts 2000000`, on six busy cores, had not ended after 100 s. The voters were then in their 39th term, so the harm is not confined to the patterns.
 
-A third of the nodes' loop time was the leader's review of placement. It listed all 10,000 queries of each slice several times, mostly to learn whether there was any. Those questions now stop at the first query that answers them.
+A third of the nodes' loop time was the leader's review of placement. It listed all 10,000 queries of each slice several times, mostly to learn whether there was any. Those questions now stop at the first query that answers them. What that gains has not been measured.
 
 The cause remains: one fold can be cut only by key, so each slice decodes, indexes and delivers every pattern. `ManyPatternsTest` counts 2,400 placements of 300 patterns. To share the patterns out instead
 would send every row to every fork, so the cure is probably slices that share their plans and their index.
