@@ -70,7 +70,7 @@ We first gave every lane hands by its bytes, from eight folders on. These are 24
 | No reducers | 341 | 607 | 140 | 519 |
 | Reducers for every lane | 188 | 447 | 167 | 843 |
 
-That is the first real gain from reducers, and it shows where they have none. Plain input gives one shard 14 MB of each second's 16. Shuffled input gives each of the eight shards about an eighth, which is all that eight hands could do.
+That real gain [did not repeat](room-for-producers.md#what-is-left-on-24-one-core-nodes) in two later runs. The table does show where there is none to be had. Plain input gives one shard 14 MB of each second's 16. Shuffled input gives each of the eight shards about an eighth, which is all that eight hands could do.
 So below 32 folders a lane has reducers only if some partial is lopsided. In the calm, the home of a region with a query per meter already has 540 kB of its 700 in one piece, so they are seated before the storm.
 
 The shuffled run also sent half as many messages again. Every replica's node questioned all 16 reducers once an epoch was 50 ms late, which it always was. A node now asks about one hand.

@@ -38,8 +38,13 @@ Each figure is one run's p99 of the storm's worst 5 s, in ms. Other changes land
 | Asking for room, and going ahead of the line | 519 | 140 | | |
 | [Hands by bytes](reducers.md#hands-by-bytes) | | | 169 | 31 |
 | The first pool | | | 219 | 19 |
+| Requests count double on one core, and bytes count | 321 | 143 | | 20 |
 
-The earlier real runs had 15 s of calm and the later one 30 s, so less of its cold start was left. Idle nodes stopped vouching between the last two rows, which saved about 4 of those 12 cores.
+The earlier real runs had 15 s of calm and the later ones 25 to 30 s, and the last had a better warm-up too. Idle nodes stopped vouching just before the first pool, which saved about 4 of those 12 cores.
+
+A request took 85 to 110 µs on real one-core nodes, and 45 on larger ones. Counting it double there took the 1,000 nodes' onset from 345 to 291 ms. The same load on 100 such nodes had 293 to 303 ms in three seeds, so that is no safe pass.
+
+Bytes count because some acks fell seconds behind on 96 real machines at 150M/s, where two hot producers fit a home by CPU and not its connections. That cause is a guess. The simulator showed no gain: 279 ms against 261, with other changes between.
 
 ## What failed
 
@@ -51,6 +56,11 @@ The earlier real runs had 15 s of calm and the later one 30 s, so less of its co
 
 This was not built. Three real nodes at 20M/s each made 2.2 partials for an epoch of 200 ms, and 3.6 for a whole second. Yet windows took 0.58 core in the storm against 0.42 in the calm, of 5.2 in all,
 so every extra partial together costs the replicas under 0.16 core. Combining a partial took about a sixth of what three replicas' merges of it do. That leaves about 1% of the CPU to gain, for one more step before each close.
+
+## What is left on 24 one-core nodes
+
+Plain input had 811 and 1,003 ms. Each run had a second whose partials came nearly a second late, and alerts were then late too. We did not find why. These runs had reducers, and two earlier ones without had 451 and 607 ms,
+so whether reducers pay where every node has one core and folds is still open. In `whale` the nodes were 83% busy, the others' p99 was 3.6 s, and windows of the whales themselves were not delivered in the run.
 
 ## The flood on one core
 
