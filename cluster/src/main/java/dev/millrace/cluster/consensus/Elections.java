@@ -26,6 +26,7 @@ final class Elections {
     private static final long LONGEST_COUNTED_AGE_S = 1 << 25;
 
     private static final long RUNNING_WITHIN_MS = 1000;
+    private static final long LATE_BALLOTS_MS = 1500;
 
     private record Ballot(
             String voter,
@@ -56,6 +57,7 @@ final class Elections {
     private boolean hasGivenWay;
 
     private boolean hasLeapt;
+    private long doubtsSinceMs = Long.MAX_VALUE;
 
     /** {@code onElected} gets the starts that the win lets through the gate. */
     Elections(
@@ -123,6 +125,7 @@ final class Elections {
 
     void onBeat(boolean mayStand) {
         hasLeapt &= host.blockedElection().isAccepted();
+        doubtsSinceMs = raft.leader() == null ? doubtsSinceMs : Long.MAX_VALUE;
         hasGivenWay &= node.isLeaderHeartbeatTimeoutElapsed();
         if (!node.isLeaderHeartbeatTimeoutElapsed() || clock.nowMs() < quietUntilMs) {
             trialVotes.clear();
@@ -185,6 +188,9 @@ final class Elections {
         boolean isAccepted = host.blockedElection().isAcceptedFor(startsOf(ballots));
         int lastTerm = raft.log().lastLogOrSnapshotTerm();
         String doubt = lastTerm == 0 || followsALoss(raft.term(), lastTerm) ? null : doubtOf(ballots);
+        if (doubt != null && !isAccepted && awaitsMoreBallots(ballots)) {
+            return true;
+        }
         boolean isDue = isAccepted ? !hasLeapt : doubt != null;
         hasLeapt = isAccepted;
         if (isDue) {
@@ -197,6 +203,13 @@ final class Elections {
             noticeTerm();
         }
         return isDue;
+    }
+
+    /** Voters that start together answer in any order, and one more ballot may end the doubt. */
+    private boolean awaitsMoreBallots(List<Ballot> ballots) {
+        long nowMs = host.environment().clock().steadyMs();
+        doubtsSinceMs = Math.min(doubtsSinceMs, nowMs);
+        return ballots.size() < roster().voters().size() && nowMs - doubtsSinceMs < LATE_BALLOTS_MS;
     }
 
     /**
