@@ -1,5 +1,6 @@
 package dev.millrace.cluster.control;
 
+import dev.millrace.engine.time.Edition;
 import dev.millrace.cluster.sequencer.Decision;
 import dev.millrace.cluster.sequencer.HoldRule;
 import dev.millrace.cluster.ticks.NodeReport;
@@ -55,6 +56,7 @@ final class SilenceWatch {
     private final Predicate<String> refusesConnections;
     private final ToLongFunction<String> frameSilenceMs;
     private final Predicate<Member> isClear;
+    private final UnheldSilences unheld;
     /** By id, when each absent member that has refused connections was last seen to. */
     private final Map<Integer, Long> refusedAt = new HashMap<>();
 
@@ -75,6 +77,7 @@ final class SilenceWatch {
             ToLongFunction<String> frameSilenceMs,
             Predicate<Member> isClear) {
         this.isClear = isClear;
+        unheld = new UnheldSilences(view);
         this.frameSilenceMs = frameSilenceMs;
         this.view = view;
         this.reports = reports;
@@ -154,9 +157,11 @@ final class SilenceWatch {
                     // Rows that waited for it all this time are about to land, unless that process has indeed ended.
                     pastBound |= !before.ended() || before.incarnation() == member.incarnation();
                 } else if (counts && !member.isReserve()) {
+                    noteIfUnheld(member, time);
                     overdueMs = Math.max(overdueMs, Math.max(overdueMs(member), hasStalled(member) ? STALL : 0));
                 }
             }
+            unheld.review(time, decide);
             if (!absences.equals(view.absences())) {
                 decide.accept(new Decision.Make(new Change.AbsencesChanged(absences)));
             }
@@ -167,6 +172,16 @@ final class SilenceWatch {
         if (overdueMs > Patience.LEAST_MS || pastBound) {
             decide.accept(new Decision.AllHeldUp(overdueMs, pastBound));
         }
+    }
+
+    private void noteIfUnheld(Member member, long time) {
+        if (overdueMs(member) > Patience.LEAST_MS && view.follows(Edition.SEVENTH)) {
+            unheld.note(member, isClear.test(member), time - unheardMs(member), time);
+        }
+    }
+
+    private long unheardMs(Member member) {
+        return lastWordsOf(member) == null ? reports.silenceMs(member.address()) : reports.ageMs(member);
     }
 
     /** The rows are taken to be waiting until the next report says otherwise, or is overdue. */
@@ -285,8 +300,7 @@ final class SilenceWatch {
      * ran since, and {@link Doubts} may know that no rows wait for it. The last leader's silence began before this one was listening.
      */
     private boolean hasStalled(Member member) {
-        long silenceMs = lastWordsOf(member) == null ? reports.silenceMs(member.address()) : reports.ageMs(member);
-        return silenceMs > Math.max(Patience.STALL_MS, reportPeriodMs + LATE_REPORT_MS)
+        return unheardMs(member) > Math.max(Patience.STALL_MS, reportPeriodMs + LATE_REPORT_MS)
                 && frameSilenceMs.applyAsLong(member.address()) > STALLED_TICKS_MS
                 && !isClear.test(member);
     }

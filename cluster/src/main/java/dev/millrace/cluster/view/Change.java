@@ -98,7 +98,8 @@ public sealed interface Change
                 Change.FootingMoved,
                 Change.BackfillBegun,
                 Change.BackfillSaved,
-                Change.BackfillEnded {
+                Change.BackfillEnded,
+                Change.EarlierDelay {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -274,6 +275,9 @@ public sealed interface Change
 
     /** In this span the cluster delays some of the stream's rows, or they land. That distorts its windows on {@code accepted_at}. */
     record RowsDelayed(int streamId, Gap span) implements Change {}
+
+    /** The stream's last stall began with this span. Its windows have closed, so it marks none, and is only told in a notice. */
+    record EarlierDelay(int streamId, Gap span) implements Change {}
 
     /** Only in a snapshot: all the delays that {@link Shortfalls} has. */
     record DelaysKept(List<RowsDelayed> all) implements Change {}

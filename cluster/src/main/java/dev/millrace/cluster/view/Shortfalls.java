@@ -44,6 +44,7 @@ public final class Shortfalls implements ViewPart {
     @Override
     public void declare(Cases<Change> changes) {
         changes.on(Change.RowsDelayed.class, delayed -> add(delayed.streamId(), delayed.span()));
+        changes.on(Change.EarlierDelay.class, this::addIfLive);
         changes.on(Change.TimeSkipped.class, skipped -> addToAll(skipped.gap()));
         changes.on(Change.TimeBent.class, bent -> addToAll(bent.span()));
         changes.on(Change.LossNamed.class, this::add);
@@ -60,6 +61,12 @@ public final class Shortfalls implements ViewPart {
         view.catalog().liveStreams().stream()
                 .filter(stream -> !stream.schema().isDerived())
                 .forEach(stream -> add(stream.id(), rounded));
+    }
+
+    private void addIfLive(Change.EarlierDelay earlier) {
+        if (delays.containsKey(earlier.streamId())) {
+            add(earlier.streamId(), earlier.span());
+        }
     }
 
     private void add(int streamId, Gap span) {

@@ -114,6 +114,8 @@ public final class History {
 
     /** The spans in which, by the ticks, they were delayed for long enough to mark windows. */
     public final List<Change.RowsDelayed> delays = new ArrayList<>();
+    /** They cause notices, and no marks. */
+    public final List<Change.EarlierDelay> earlierDelays = new ArrayList<>();
 
     /** By name, as the ticks tell them. */
     public final Map<String, Integer> streamIds = new HashMap<>();

@@ -1,5 +1,6 @@
 package dev.millrace.simulator.measured;
 
+import dev.millrace.testkit.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.delivery.Cursor;
@@ -94,6 +95,29 @@ final class SilentNodeTest {
 
             assertThat(windowsAfter(pausedAt)).as("leader: " + ofLeader).first().matches(ResultLine.Window::gap);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"600, false", "1500, false", "1500, true"})
+    void theNoticeOfAnIdleNodesStallReachesBackToItsStart(long pauseMs, boolean ofLeader) {
+        begin(3, ofLeader);
+        List<ResultLine> lines = desk.followOn(well, new Cursor("q", 0L));
+        desk.world.after(untilPauseMs() + 1, () -> send(silent, "p", 0));
+        long pausedAt = pauseInMidWindow(pauseMs);
+
+        assertThat(Desk.only(ResultLine.StreamNotice.class, lines))
+                .anyMatch(line -> line.notice().covers(pausedAt) && line.notice().covers(pausedAt + pauseMs))
+                .allMatch(line -> line.notice().from() > pausedAt - 400);
+    }
+
+    @Test
+    @KnownBug("W63")
+    void aFirstRequestThatMeetsAnIdleNodesStallHasTheFirstWindowMarked() {
+        begin(3, false);
+        desk.world.after(untilPauseMs() + 1, () -> send(silent, "p", 0));
+        long pausedAt = pauseInMidWindow(2_000);
+
+        assertThat(windowsAfter(pausedAt + 160)).first().matches(ResultLine.Window::gap);
     }
 
     @Test
