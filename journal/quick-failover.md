@@ -42,7 +42,7 @@ number missing, none has anything stuck there. That holds the windows for 0 to 2
 
 The first version let a producer that knew only the leader go unmarked, since a successor applies the last proposals late and took them for news. It also missed a producer that the leader had only just met. `SilentNodeTest` found both.
 
-The price is that a named producer's first request to a node is covered only from 0.75 s into that node's stall.
+The price is that a named producer's first request to a node is marked only from 0.8 s into that node's stall, and by a notice before that. That is [W63](bugs/w63-idle-nodes-stall-marked-late.md), and it is why a cluster with alarms keeps the old rule.
 
 ## A thousand small nodes
 

@@ -6,3 +6,5 @@
 
 **Half fixed.** The leader remembers such silences. If one turns out to be a stall, an `EarlierDelay` takes its notice back to when the node was last heard. The windows have closed by then, so they still have no `gap`.
 To mark them, every window would again have to wait for every node, which 300 machines cannot afford.
+
+The same hole raised an alarm on a low count with no mark, in three runs of three. A later notice cannot undo that, so a cluster that has any alarm waits for every node, as it did before.

@@ -143,6 +143,9 @@ final class Doubts {
 
     /** Producers with no name cannot be followed, and may have turned to any node. */
     private long producersThroughMs(Member member, Word word, long nowMs) {
+        if (view.doubtsEverySilence()) {
+            return ProducerTrails.NEVER;
+        }
         long throughMs =
                 trails.wereUnnamedDueAt(word.throughMs) && view.mayBeSentRows(member) ? ProducerTrails.NEVER : nowMs;
         for (long producer : word.producers) {

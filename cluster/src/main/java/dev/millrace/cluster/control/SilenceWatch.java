@@ -1,6 +1,5 @@
 package dev.millrace.cluster.control;
 
-import dev.millrace.engine.time.Edition;
 import dev.millrace.cluster.sequencer.Decision;
 import dev.millrace.cluster.sequencer.HoldRule;
 import dev.millrace.cluster.ticks.NodeReport;
@@ -13,6 +12,7 @@ import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Patience;
 import dev.millrace.cluster.view.Stranded;
 import dev.millrace.cluster.view.Stranded.Sender;
+import dev.millrace.engine.time.Edition;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;

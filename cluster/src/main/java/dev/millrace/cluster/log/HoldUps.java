@@ -225,7 +225,10 @@ public final class HoldUps {
 
     /** Rows that nobody has seen are taken to be for the streams that are in use, while the wait is short. */
     private void tellOfWait(Topic topic, long waitMs) {
-        if (topic.streamId != null || !topic.isStall || waitMs > Patience.UNUSED_STREAMS_MS) {
+        if (ticks.view().doubtsEverySilence()
+                || topic.streamId != null
+                || !topic.isStall
+                || waitMs > Patience.UNUSED_STREAMS_MS) {
             tell(topic, 0);
             return;
         }

@@ -55,7 +55,8 @@ public final class HoldRule {
                         .filter(stream -> all.pastBound() || all.overdueMs() > Patience.of(stream))
                         .forEach(stream -> cover(stream, time, until(time, 0), all.pastBound(), isThird));
                 if (isThird && (all.pastBound() || all.overdueMs() > Patience.MOST_MS)) {
-                    boolean sparesUnused = !all.pastBound()
+                    boolean sparesUnused = !view.doubtsEverySilence()
+                            && !all.pastBound()
                             && all.overdueMs() <= Patience.UNUSED_STREAMS_MS
                             && view.follows(Edition.SEVENTH);
                     view.catalog().liveStreams().stream()
@@ -184,7 +185,7 @@ public final class HoldRule {
                 isAnySpared |= takesRecords(stream);
             }
         }
-        return isAnySpared && !isAnyMarked;
+        return isAnySpared && (!isAnyMarked || view.doubtsEverySilence());
     }
 
     private boolean jumps(Decision.OutOfStep off, long time) {

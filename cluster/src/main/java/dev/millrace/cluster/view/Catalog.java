@@ -66,6 +66,7 @@ public final class Catalog {
     private int derivedEver;
     private int liveQueryCount;
     private long queryVersion;
+    private int liveAlarmCount;
     private long queryBytes;
     private long streamBytes;
     private long droppedBytes;
@@ -395,6 +396,7 @@ public final class Catalog {
         charge(query, 1);
         charge(before, -1);
         liveQueryCount += countIfLive(query) - countIfLive(before);
+        liveAlarmCount += countIfLiveAlarm(query) - countIfLiveAlarm(before);
         String key = query.name().key();
         understudiesByKey.remove(key, before);
         if (!query.isUnderstudy()) {
@@ -409,6 +411,14 @@ public final class Catalog {
         if (query.isDropped() && query.ending() != QueryInfo.Ending.MOVED) {
             awaitExpiry(query);
         }
+    }
+
+    boolean hasAlarms() {
+        return liveAlarmCount > 0;
+    }
+
+    private static int countIfLiveAlarm(@Nullable QueryInfo query) {
+        return query != null && query.registration().isAlarm() && !query.isDropped() ? 1 : 0;
     }
 
     void put(Change.QueryStopped stopped) {

@@ -120,9 +120,16 @@ public final class ClusterView {
         return Collections.unmodifiableSet(members.senders.getOrDefault(member.id(), Set.of()));
     }
 
+    /** An alarm is acted on at once, so a notice that came after its change would be too late. */
+    public boolean doubtsEverySilence() {
+        return catalog().hasAlarms();
+    }
+
     /** Whether it expects producers, or any member expects some with no name, which may turn to it unnoticed. */
     public boolean mayBeSentRows(Member member) {
-        return !members.withUnnamedSenders.isEmpty() || !sendersOf(member).isEmpty();
+        return doubtsEverySilence()
+                || !members.withUnnamedSenders.isEmpty()
+                || !sendersOf(member).isEmpty();
     }
 
     public MissedRows missedRows() {

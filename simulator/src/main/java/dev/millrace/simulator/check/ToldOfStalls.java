@@ -81,7 +81,12 @@ final class ToldOfStalls implements Promise {
             case DELAYED ->
                 life.spec().window() != null
                         && (history.isMarkedIn(life.spec().stream(), notice.from() - ROUNDING_MS, notice.from() + 1)
- || history.earlierDelays.stream().anyMatch(earlier -> earlier.span().from() == notice.from() && Objects.equals(earlier.streamId(), history.streamIds.get(life.spec().stream().name()))))
+                                || history.earlierDelays.stream()
+                                        .anyMatch(earlier -> earlier.span().from() == notice.from()
+                                                && Objects.equals(
+                                                        earlier.streamId(),
+                                                        history.streamIds.get(life.spec().stream()
+                                                                .name()))))
                         && history.isMarkedIn(life.spec().stream(), notice.to() - ROUNDING_MS, notice.to());
         };
     }

@@ -1,6 +1,5 @@
 package dev.millrace.simulator.measured;
 
-import dev.millrace.testkit.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.delivery.Cursor;
@@ -11,6 +10,7 @@ import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
@@ -106,8 +106,23 @@ final class SilentNodeTest {
         long pausedAt = pauseInMidWindow(pauseMs);
 
         assertThat(Desk.only(ResultLine.StreamNotice.class, lines))
-                .anyMatch(line -> line.notice().covers(pausedAt) && line.notice().covers(pausedAt + pauseMs))
+                .anyMatch(
+                        line -> line.notice().covers(pausedAt) && line.notice().covers(pausedAt + pauseMs))
                 .allMatch(line -> line.notice().from() > pausedAt - 400);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whileThereIsAnAlarmAnIdleNodesStallIsMarkedFromItsStart(boolean ofLeader) {
+        begin(3, ofLeader);
+        desk.sql("CREATE ALARM low ON TUMBLE(s, accepted_at, INTERVAL '200 ms') RAISE WHEN COUNT(*) < 15");
+        long pausedAt = pauseInMidWindow(2_000);
+
+        assertThat(windowsAfter(pausedAt)).first().matches(ResultLine.Window::gap);
+
+        desk.sql("DROP ALARM low");
+        desk.world.runFor(500);
+        assertThat(desk.view(0).doubtsEverySilence()).isFalse();
     }
 
     @Test
