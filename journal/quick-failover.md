@@ -48,7 +48,7 @@ The price is that a named producer's first request to a node is marked only from
 
 We expected that nodes without ticks flood the voters, and relays now tell their children to stay. But counting showed that this was the smaller part. In 100 ms after a leader's pause there were about 1,000 requests for ticks,
 21,000 roll calls from replicas that asked every folder, and 7,500 probes. Replicas now ask only the leader's rack, and a new leader probes four nodes. The largest part, 35,000 to 55,000 hands dealt to reducers for
-one epoch, is the ordinary load of [reducers](reducers.md). That run was not repeated.
+one epoch, is the ordinary load of [reducers](reducers.md). With these changes, and reducers chosen by bytes, the same run had one election and its results were 644 ms late for one second.
 
 ## Tried, and not kept
 
