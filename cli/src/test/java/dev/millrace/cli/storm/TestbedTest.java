@@ -35,7 +35,8 @@ class TestbedTest {
 
     @Test
     void aRealNodeAgreesWithTheReferenceAndLeavesNothingBehind(@TempDir Path dir) throws IOException {
-        Load load = new Load(50_000, 1000, 2000, 40, 200, 200);
+        // The storm is long enough that a node which starts seconds behind still closes a whole second in it.
+        Load load = new Load(50_000, 1000, 8000, 40, 200, 200);
         Settings settings =
                 new Settings(new DemoStorm(), 3, load, 4000, 5, 4, RecordFormat.BINARY, null, null, null, 0);
         Report report;
@@ -59,7 +60,7 @@ class TestbedTest {
         assertThat(report.failures())
                 .hasSize(isMarked ? 1 : 0)
                 .allMatch(failure -> failure.startsWith("a healthy run has no marks"));
-        assertThat(report.accepted()).isEqualTo(110_000);
+        assertThat(report.accepted()).isEqualTo(410_000);
         assertThat(report.checked()).isGreaterThan(1000);
         assertThat(dir).isEmptyDirectory();
         JsonNode json = new ObjectMapper().readTree(report.toJson());
@@ -75,13 +76,9 @@ class TestbedTest {
                     .as(cause)
                     .isPositive();
         }
-        // A node that is behind may close no whole second between two readings of its metrics.
         assertThat(json.at("/delay_by_stage/storm/whole_seconds").fieldNames())
                 .toIterable()
-                .containsSubsequence("accepted", "decoded", "total");
-        assertThat(json.get("delay_by_stage").findParents("total"))
-                .anySatisfy(lane ->
-                        assertThat(lane.fieldNames()).toIterable().containsExactlyElementsOf(LaneDelays.STAGES));
+                .containsExactlyElementsOf(LaneDelays.STAGES);
         assertThat(json.at("/delay_by_stage/calm/alerts/decoded/samples").asLong())
                 .isPositive();
         assertThat(ReportText.of(report))
