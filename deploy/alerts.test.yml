@@ -194,5 +194,5 @@ tests:
         exp_alerts:
           - exp_labels: {job: millrace, severity: warn}
             exp_annotations:
-              summary: Points or Kafka messages are being rejected, and count in no query
+              summary: Points or connectors' messages are being rejected, and count in no query
               description: Find the stream in 'millrace status', and read the reasons in it

@@ -38,7 +38,7 @@ groups:
         expr: sum by (job) (increase(millrace_records_rejected_total[10m])) > 0
         labels: {severity: warn}
         annotations:
-          summary: Points or Kafka messages are being rejected, and count in no query
+          summary: Points or connectors' messages are being rejected, and count in no query
           description: Find the stream in 'millrace status', and read the reasons in it
 
       - alert: MillraceCopiesShort

@@ -39,6 +39,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [expression-evaluator](expression-evaluator.md): Evaluating expressions: one vectorised interpreter
 - [failed-syncs](failed-syncs.md): What a restart may trust after a failed sync
 - [failover](failover.md): Delay through failures on 24 machines
+- [field-inputs](field-inputs.md): Avro, Protobuf and MQTT
 - [figures-0.2.0](figures-0.2.0.md): The runs behind release 0.2.0's figures
 - [file-faults](file-faults.md): Files and values that were misread
 - [flat-index](flat-index.md): A flat index, built as filters come
@@ -98,8 +99,8 @@ Each file records one design decision: the problem, what was tried and measured,
 - [promises-again](promises-again.md): Checking every promise again
 - [prompt-in-overload](prompt-in-overload.md): Keeping accepted records prompt in an overload
 - [queries-over-queries](queries-over-queries.md): Queries over queries
-- [quiet-alarms](quiet-alarms.md): Alarms that keep no key are not woken
 - [quick-failover](quick-failover.md): Failing over within 300 ms
+- [quiet-alarms](quiet-alarms.md): Alarms that keep no key are not woken
 - [raft-on-the-loop](raft-on-the-loop.md): MicroRaft on the node's loop
 - [raised-counts](raised-counts.md): Alarms on RAISED
 - [reducers](reducers.md): Reducers
@@ -112,6 +113,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [room-for-producers](room-for-producers.md): Homes that are asked for room
 - [rounds](rounds.md): Rounds: one sync and one prompt tick
 - [routing](routing.md): Where each step runs
+- [rules-as-code](rules-as-code.md): Rules as code
 - [run-and-ingest](run-and-ingest.md): One file, the same results from `run` and `ingest`
 - [running-files](running-files.md): Running queries over files
 - [shared-constants](shared-constants.md): Aggregates that differ only in a constant
@@ -132,6 +134,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [stricter-checks](stricter-checks.md): Checks that had been loosened, and data from real processes
 - [tables](tables.md): Tables: one appended copy on every node
 - [text-parsing](text-parsing.md): Text is parsed straight into columns, and never guessed at
+- [three-hundred-machines](three-hundred-machines.md): The brief's 300 machines
 - [tls](tls.md): BoringSSL, and not the JDK's TLS
 - [twins](twins.md): Telling a query's subscribers of the rows that it left out
 - [upgrades](upgrades.md): Upgrades: handing over, resting, and folders that must open

@@ -238,3 +238,40 @@ reruns were 161M of 579M rows folded, the machines were 70 to 85% busy, and all 
 
 One guess is that the new region's homes were busy, refused, and so cut the hot producers' turns. Both stalls also came just after we had asked for the status,
 and the second as a profiler was attached, so we may have caused them. The next run should leave the nodes alone, and log each node's refusals by the second.
+
+## The figures from before reducers
+
+Each row is one run of [the storm](../docs/benchmark.md#several-drivers), with 40,000 queries and no wrong or missing result. The machines were shared cloud VMs of
+four cores unless stated. Their traffic passes through tunnels on the same cores, at about 60 MB/s a connection. Delays are p99s of the worst 5 s.
+
+```sh
+./millrace bench storm --urls $URLS --rate 55e6 --shuffle --warmup 15 --seconds 60 --share 1 --of 3 --start-at $T --ledger share-1
+```
+
+| Machines | Input | Load | Result | What gave out |
+|---|---|---|---|---|
+| 6 | Plain; shuffled | 12M; 14M/s | 2,383; 2,175 ms | Not profiled. Ramps from 4M/s held no rate |
+| 24 † | Plain | 45M/s | 519 ms | The hot query's partials, on one link |
+| 24 † | Shuffled | 55M/s | 283 ms | |
+| 84 † | Plain | A ramp to 320M/s | Held 300 ms to 28M/s, and 1 s to about 130M/s | The same link |
+| 84 † | Shuffled | The same | Held 300 ms to 52M/s. At the end it took about 290M/s at 643 ms, having refused 0.4% | Not profiled |
+| 47 of two cores, cold | Plain | 2M, then 10M/s | Most seconds had 300 to 660 ms, also with a rack of ten lost. But for 14 s results were 2.5 to 5.3 s late | Not found. It began when the storm moved, 12 s before the rack was lost. A run on 90 had such a stall too |
+| 12, joined by 12 | Plain | 10M/s | 651 ms | Newcomers got shards while they warmed up. That was since changed, and not measured again |
+
+† With `MILLRACE_NODE_OPTS="-Xms4g -Xmn96m -XX:+AlwaysPreTouch"`.
+
+So the rate that is accepted grows with the machines, but the rate that holds 300 ms did not grow past 24. Larger fleets have not been run.
+
+### 1,008 nodes
+
+Twelve nodes shared each of 84 machines, which is 96 to 32 cores. Each had 1,300 MiB of heap, the serial collector and only the quick compiler.
+With `--rate 2e6 --producers 120 --send-every 100`, the median second's p99 was 238 ms and the worst 5 s had 457 ms.
+
+| Nodes | Count | Cores each | Messages sent a second | Peers |
+|---|---|---|---|---|
+| All, which store every tick and can hold batches | 1,008 | 0.04 | 51 | 18 |
+| Those that folded in the storm | 107 | 0.09 | 173 | 39 |
+| Those that keep windows | 24 | 0.21 | 700 | 181 |
+| The leader | 1 | 0.39 | 1,602 | 53 |
+
+With the default 1,000 producers, nearly every node folded, and results were 26 s late. `bench/scripts/one-box --nodes N` runs the lighter load on one box.

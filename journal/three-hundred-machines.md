@@ -84,3 +84,21 @@ The marks at registration were the collector's. It grew a heap whose pages are t
 ## The first question again
 
 Each cause that the first run showed has had a change, and so have the collector's pauses and the loss of a site. Does the brief's row now pass? Only 300 machines have the second level of the tree, and 250 idle nodes that must delay nothing.
+
+It does not. These runs are at b48dfc50, on a fleet like the first, and began 45 s after it was ready.
+
+| | New cluster, 60 + 30 s | The same nodes, 10 + 45 s, with a rack frozen |
+|---|---|---|
+| Windows checked; wrong or missing | 2,453,704; 0 | 1,604,696; 0 |
+| The calm's worst 5 s, ms | 943 | 787 |
+| The storm's worst 5 s; its median second | 787; 189 | 839; 277 |
+| Windows with `gap` | 1,267,520 | 1,029,979 |
+
+The steady state is now good. The median second fell from about 350 ms, the CPU from 49 cores to 26, and the folders from 221 to 36. The first leader stayed throughout the first run. What is left:
+
+- **The onset.** The storm's first second had 787 and 465 ms, with acks of up to 489. Its moves had 295 to 481. At the onset every driver also asks for the status of 300 nodes, and just before it one reads every node's metrics. We have not tried a run without those.
+- **The load's first second,** also on warm nodes.
+- **Marks.** The first run had about three stalls, the first of them 0.4 s into the load. Each marks every long window over it. The second run's first was during registration.
+- **The rack** cost 519 and 843 ms, where 500 is allowed. The second spell, 20 s later, was under 500.
+
+All four fleets together took 294 core-hours.
