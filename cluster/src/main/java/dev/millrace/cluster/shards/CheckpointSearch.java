@@ -86,8 +86,13 @@ final class CheckpointSearch {
 
     boolean isDue() {
         ShardRun run = host.run();
-        boolean behind = run == null || run.awaitsCheckpoint() || view.time() - run.advancedTo() > FAR_BEHIND_MS;
+        boolean behind = run == null || run.awaitsCheckpoint() || mayGainByJump(run.advancedTo());
         return behind && !closed && !searching && context.environment().clock().steadyMs() >= searchAtMs;
+    }
+
+    /** A search holds room that newborn forks wait for, and a silent replica draws it out. So none asks for a time that is yet to come. */
+    private boolean mayGainByJump(long have) {
+        return view.time() - have > FAR_BEHIND_MS && mustBeLaterThan(have, false) < view.time();
     }
 
     void begin() {
@@ -232,8 +237,7 @@ final class CheckpointSearch {
         long have = run != null ? run.advancedTo() : own != null ? own.time() : 0;
         boolean isAwaited = run != null && run.awaitsCheckpoint();
         boolean wouldGiveUp = givingUp.isPrepared();
-        long worthMs = wouldGiveUp ? 0 : worthAJumpMs(isAwaited);
-        long laterThan = have >= view.cutOf(shard) && have > 0 ? have + worthMs : Math.max(have, view.cutOf(shard) - 1);
+        long laterThan = mustBeLaterThan(have, isAwaited);
         List<Member> others = otherReplicas(shard);
         List<String> up =
                 others.stream().filter(Member::up).map(Member::address).toList();
@@ -258,6 +262,12 @@ final class CheckpointSearch {
                 startOnOwn(noneElsewhere && nobodyHasOne);
             }
         });
+    }
+
+    /** The time that another replica's checkpoint must pass to be of use. */
+    private long mustBeLaterThan(long have, boolean isAwaited) {
+        long worthMs = givingUp.isPrepared() ? 0 : worthAJumpMs(isAwaited);
+        return have >= view.cutOf(shard) && have > 0 ? have + worthMs : Math.max(have, view.cutOf(shard) - 1);
     }
 
     /** A checkpoint arrives as far behind as it took to fetch, and so would the next. */
