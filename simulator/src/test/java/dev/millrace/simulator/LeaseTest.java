@@ -20,6 +20,7 @@ class LeaseTest {
     private static final String COUNT =
             "SELECT COUNT(*) AS n FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end";
     private static final String ALERT = "SELECT id FROM s";
+    private static final long SLOW_TASK_MICROS = 60_000;
 
     @ParameterizedTest
     @ValueSource(strings = {COUNT, ALERT})
@@ -99,7 +100,7 @@ class LeaseTest {
         scene.subscribe(0);
         scene.world.runFor(2000);
         // So slow that the query is dropped while its last window is being worked out.
-        scene.fleet.hosts().forEach(host -> host.machine().setCpuTaskMicros(60_000));
+        scene.fleet.hosts().forEach(host -> host.machine().setCpuTaskMicros(SLOW_TASK_MICROS));
         Lane lane = ((Node) scene.node(0))
                 .view()
                 .catalog()
@@ -110,7 +111,7 @@ class LeaseTest {
                 .lane();
         long end = lane.epochEnd(scene.await(scene.ingest(0, 1, 1)).acceptedAt());
         scene.world.runFor(Math.max(0, end - scene.world.wallMs()));
-        scene.sql(0, "DROP QUERY q");
+        dropAtOnce(scene);
         assertThat(scene.windows()).isEmpty();
         ResultLine.Window given = awaitWindow(scene);
         assertThat(map(scene, 0).fitsThrough(given.query().shard())).isLessThan(end);
@@ -122,6 +123,16 @@ class LeaseTest {
         }
         restartAll(scene, 0);
         return given;
+    }
+
+    /** The statement is compiled at full speed, and away from the node that folds, or it would race the window. */
+    private static void dropAtOnce(Scene scene) {
+        int last = scene.fleet.hosts().size() - 1;
+        scene.machine(last).setCpuTaskMicros(0);
+        var dropped = scene.node(last).sql("DROP QUERY q", null);
+        scene.world.runFor(1);
+        scene.machine(last).setCpuTaskMicros(SLOW_TASK_MICROS);
+        scene.await(dropped);
     }
 
     private static void restartAll(Scene scene, long taskMicros) {
