@@ -192,7 +192,7 @@ final class DerivedRun {
             }
         }
         for (List<InputWindow> unread = windows; failure == null && watermark < end; unread = List.of()) {
-            DerivedRows.Piece piece = rows.cut(unread, end, PIECE_BYTES);
+            DerivedRows.Piece piece = rows.cut(unread, end, PIECE_BYTES, Integer.MAX_VALUE);
             graph.fold(
                     new LoggedRows(streamId, schema, time, offset, piece.rows().bytes(), NONE_SKIPPED, watermark),
                     tables.get(),

@@ -35,6 +35,9 @@ final class Deriver {
     private static final int PIECE_BYTES = 1 << 20;
     private static final int LEAST_PIECE_BYTES = 384 << 10;
 
+    /** A row of a few bytes may take this much in a reader's partial. A batch is folded whole, so one too large would stop that reader. */
+    private static final int PARTIAL_BYTES_PER_ROW = 256;
+
     /** A piece that takes twice as long is sent again, by this node or by one that steps in. */
     private static final long PIECE_MS = 750;
 
@@ -167,13 +170,14 @@ final class Deriver {
         cutThrough = through;
         String ending = failure;
         int mostBytes = pieceBytes;
+        int mostRows = (int) (host.environment().memory().oversizedPieceBytes() / PARTIAL_BYTES_PER_ROW);
         Map<Long, Long> closeTimes = tables.date(ready, place);
         host.queue()
                 .<Runnable>submit(
                         () -> {
                             try {
                                 rows.noteClosed(closeTimes);
-                                DerivedRows.Piece piece = rows.cut(ready, through, mostBytes);
+                                DerivedRows.Piece piece = rows.cut(ready, through, mostBytes, mostRows);
                                 return () -> send(piece, piece.to().through() == through ? ending : null);
                             } catch (MillraceException tooMuch) {
                                 return () -> end(tooMuch);

@@ -52,17 +52,17 @@ public final class DerivedRows {
     }
 
     /**
-     * Gives the next rows, up to about so many bytes.
+     * Gives the next rows, up to about so many bytes and at most so many rows.
      *
      * @param ready the next windows, as {@link Alignment} gives them
      * @param through it has now been given every window that ends by this
      * @throws MillraceException if a join makes too many rows
      */
-    public Piece cut(List<InputWindow> ready, long through, int mostBytes) {
+    public Piece cut(List<InputWindow> ready, long through, int mostBytes, int mostRows) {
         unread.addAll(ready);
         RowsWriter out = new RowsWriter(types);
         List<InputWindow> spent = new ArrayList<>();
-        for (long bytes = 0; bytes < mostBytes; ) {
+        for (long bytes = 0, count = 0; bytes < mostBytes && count < mostRows; ) {
             if (walk == null && unread.isEmpty()) {
                 place = through > place.through() ? new Place(through, 0) : place;
                 break;
@@ -71,12 +71,13 @@ public final class DerivedRows {
             int row = place.rows();
             closeTimes.headMap(place.through(), true).clear();
             Long closedAt = closeTimes.get(place.through() + 1);
-            for (; bytes < mostBytes && walk != null; row++) {
+            for (; bytes < mostBytes && count < mostRows && walk != null; row++) {
                 if (rows.next()) {
                     out.putLong(Derivation.STAMP, place.through());
                     out.putLong(Derivation.ROW_NUMBER, closedAt == null ? row : JoinTimes.numberOf(row, closedAt));
                     bytes += BYTES_BESIDE_A_ROW + rows.write(types, out);
                     out.endRow();
+                    count++;
                 } else {
                     walk = null;
                     spent.addAll(inHand);

@@ -56,6 +56,9 @@ final class DerivedRowsTest {
             for (int pieceBytes = 1; pieceBytes < 40; pieceBytes++) {
                 assertThat(write(plan, pieceBytes)).isNotEmpty().isEqualTo(write(plan, Integer.MAX_VALUE));
             }
+            for (int pieceRows = 1; pieceRows < 8; pieceRows++) {
+                assertThat(write(plan, Integer.MAX_VALUE, pieceRows)).isEqualTo(write(plan, Integer.MAX_VALUE));
+            }
         }
     }
 
@@ -65,18 +68,23 @@ final class DerivedRowsTest {
                 new Derivation(THREE_WAY.inputs(), Collections.nCopies(2, new Derivation.Join(false, List.of())));
         Long[] many = Collections.nCopies(5_000, 1L).toArray(Long[]::new);
         DerivedRows rows = new DerivedRows(plan, typesOf(plan), new Place(0, 0));
-        assertThatThrownBy(() -> rows.cut(List.of(window(0, 10, many), window(1, 10, many)), 10, 1))
+        assertThatThrownBy(() -> rows.cut(List.of(window(0, 10, many), window(1, 10, many)), 10, 1, 1))
                 .hasMessageContaining("join on more columns");
     }
 
-    /** Each piece is cut by a new writer, as after a fault. */
     private static List<String> write(Derivation plan, int pieceBytes) {
+        return write(plan, pieceBytes, Integer.MAX_VALUE);
+    }
+
+    /** Each piece is cut by a new writer, as after a fault. */
+    private static List<String> write(Derivation plan, int pieceBytes, int pieceRows) {
         List<ColumnType> types = typesOf(plan);
         List<String> rows = new ArrayList<>();
         for (Place place = new Place(0, 0); place.through() < 40; ) {
             long after = place.through();
             DerivedRows.Piece piece = new DerivedRows(plan, types, place)
-                    .cut(WINDOWS.stream().filter(window -> window.end() > after).toList(), 40, pieceBytes);
+                    .cut(WINDOWS.stream().filter(window -> window.end() > after).toList(), 40, pieceBytes, pieceRows);
+            assertThat(piece.rows().rowCount()).isLessThanOrEqualTo(pieceRows);
             RowsReader reader = new RowsReader(types);
             reader.reset(piece.rows().bytes());
             boolean[] all = new boolean[types.size()];
