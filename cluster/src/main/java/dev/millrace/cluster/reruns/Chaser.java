@@ -71,6 +71,11 @@ public final class Chaser {
         return lost;
     }
 
+    /** The time for checkpoints does not begin again, or a replica that lacks something in every epoch would only ever jump, and stay behind. */
+    public void onNewRun() {
+        awaitsCheckpoint = false;
+    }
+
     /** Whether the last chase left what the shard lacks to another replica's checkpoint. */
     public boolean awaitsCheckpoint() {
         return awaitsCheckpoint;

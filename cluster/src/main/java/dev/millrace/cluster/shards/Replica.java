@@ -2,6 +2,7 @@ package dev.millrace.cluster.shards;
 
 import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.delivery.ShardResults;
+import dev.millrace.cluster.reruns.Chaser;
 import dev.millrace.cluster.reruns.RerunRequests;
 import dev.millrace.cluster.results.Spill;
 import dev.millrace.cluster.runtime.Timings;
@@ -46,6 +47,7 @@ final class Replica {
     private final CheckpointFile file;
     private final CheckpointSaver saver;
     private final Inbox inbox;
+    private final Chaser chaser;
     private final GivingUp givingUp;
     private final Leeway leeway = new Leeway();
     private final FailedSteps failedSteps;
@@ -88,6 +90,7 @@ final class Replica {
         saver = new CheckpointSaver(
                 shard, context, results, file, () -> Optional.ofNullable(run).ifPresent(ShardRun::checkpointSoon));
         inbox = new Inbox(shard, view, context.environment().memory(), context.pulls());
+        chaser = new Chaser(shard, context.ticks(), inbox.epochs(), inbox::takes);
         search = new CheckpointSearch(shard, context, results, file, saver, givingUp, new SearchHost());
     }
 
@@ -312,7 +315,7 @@ final class Replica {
             // It opens late, and has no earlier results for anyone to wait for.
             host.results(0, opensAt, ResultBlock.EMPTY, 0, List.of());
         }
-        ShardRun started = new ShardRun(shard, start, inbox, context, leeway, host);
+        ShardRun started = new ShardRun(shard, start, inbox, chaser, context, leeway, host);
         run = started;
         context.dropped().onRun();
         copiesUnderWay = 1;

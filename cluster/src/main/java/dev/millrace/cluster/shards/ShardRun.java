@@ -94,7 +94,14 @@ final class ShardRun {
     private boolean hasTurn;
 
     /** The view must have reached the checkpoint's time, and the log must not be cut past it. */
-    ShardRun(ShardId shard, Checkpoint start, Inbox inbox, ShardContext context, Leeway leeway, Host host) {
+    ShardRun(
+            ShardId shard,
+            Checkpoint start,
+            Inbox inbox,
+            Chaser chaser,
+            ShardContext context,
+            Leeway leeway,
+            Host host) {
         this.context = context;
         this.host = host;
         this.leeway = leeway;
@@ -102,7 +109,8 @@ final class ShardRun {
         this.inbox = inbox;
         ticks = context.ticks();
         checkpoints = new CheckpointSchedule(shard.partition(), start.time());
-        chaser = new Chaser(shard, ticks, inbox.epochs(), inbox::takes);
+        this.chaser = chaser;
+        chaser.onNewRun();
         turn = new ClosingTurn(shard, ticks, context.health());
         map = ticks.view().shardMap();
         fork = map.fork(shard);
