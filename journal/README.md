@@ -130,6 +130,7 @@ Each file records one design decision: the problem, what was tried and measured,
 - [stored-results](stored-results.md): Stored results are sorted by query, and filed by retention
 - [storm-check](storm-check.md): Checking every answer of the storm
 - [storm-driver](storm-driver.md): The storm's driver at 20M to 40M records a second
+- [storm-gate-0.4.0](storm-gate-0.4.0.md): The storm beside 0.3.0, after the work on cold starts and bursts
 - [storm-on-a-cluster](storm-on-a-cluster.md): What stood between the baseline and a fast storm
 - [stricter-checks](stricter-checks.md): Checks that had been loosened, and data from real processes
 - [tables](tables.md): Tables: one appended copy on every node
