@@ -188,19 +188,22 @@ class SecureClusterTest {
     }
 
     private static void assertStoredNowhere(String secret, Path except) throws IOException {
-        try (Stream<Path> files = Files.walk(dir)) {
-            for (Path file : files.filter(Files::isRegularFile)
-                    .filter(file -> !file.equals(except))
-                    .toList()) {
-                try {
-                    assertThat(Files.readString(file, StandardCharsets.ISO_8859_1)
-                                    .contains(secret))
-                            .as(file.toString())
-                            .isFalse();
-                } catch (NoSuchFileException renamed) {
-                    // The nodes are running, and this was a draft.
+        assertStoredNowhereUnder(dir, secret, except);
+    }
+
+    private static void assertStoredNowhereUnder(Path path, String secret, Path except) throws IOException {
+        try {
+            if (Files.isDirectory(path)) {
+                try (Stream<Path> children = Files.list(path)) {
+                    for (Path child : children.toList()) {
+                        assertStoredNowhereUnder(child, secret, except);
+                    }
                 }
+            } else if (Files.isRegularFile(path) && !path.equals(except)) {
+                assertThat(Files.readString(path, StandardCharsets.ISO_8859_1).contains(secret)).as(path.toString()).isFalse();
             }
+        } catch (NoSuchFileException renamed) {
+            // The nodes are running, and this was a draft.
         }
     }
 
