@@ -171,6 +171,10 @@ public final class SqlRequests {
                     .toList();
             return () -> inquiries.answer(asked, request.reply());
         }
+        if (!viewIsFresh && defined.all().stream().anyMatch(Definition.OfRepeat.class::isInstance)) {
+            // Unless it is a repeat, the sequencer gives its error, which may be due only to this view's age.
+            return () -> ticks.afterFreshTick(() -> compile(request, true), request.reply()::completeExceptionally);
+        }
         List<Definition> definitions = defined.all();
         long bytes = meter.bytesOf(definitions);
         List<NewQuery> newQueries = newQueriesIn(statements);
