@@ -3,7 +3,7 @@
 A model that wrote none of the product checked it against [the list of promises](../promises/PROMISES.md), from 46d08ea1 to 355ba376.
 **No acknowledged record was lost or doubled, and no window differed from the serial run. A dropped query's last `late` notice was usually lost, which 7ea8227e fixed. Two small faults of notices are open.**
 
-[The last section](#repeated-after-the-redesigns) has the newest verdicts.
+[The last section](#repeated-after-the-quicker-failover) has the newest verdicts.
 
 Each node was a process. The runs shared six cores of a busy 32-core machine, often two or three at once, so they say little about delay.
 
@@ -136,3 +136,87 @@ All 44,189 requests were in the log once and in order, each sink gave its subscr
 | Not exercised | P40, P41, P47 to P50, P52, P53, P80, P93, P99, P100, P102, P104, P106 to P108, P111 |
 
 So this check says nothing of Alertmanager, S3, rolling upgrades, limits, the soak, the storm or large clusters.
+
+## Repeated after the quicker failover
+
+Another model that wrote none of the product checked the changes since 6946516c to holds and marks, elections, hedging, copying, long statements, admission and routing.
+**No acknowledged record was lost or doubled, and no window differed from the serial run. An idle node's stall left windows untold and raised unmarked alarms, which de62608a and e27ab1f0 mended but for W63. Neither checker's last run was clean.**
+
+Up to three clusters shared six cores with other work, and the machine's load was mostly 60 to 160. No judge was changed, and no seed was run twice. Slow recoveries left time for few faults.
+
+| Commit | Run | Nodes | Seed | Faults | Result |
+|---|---|---|---|---|---|
+| be7b4a44 | `promises local` | 3 | 202601 | drain, empty-disk, cut-off, old-disk | H |
+| be7b4a44 | `outside` | 3 | 202602 | pause-all, kill-all, leader-kill | I |
+| be7b4a44 | `promises local` | 5 | 202603 | empty-disk, declare-lost | Passed |
+| be7b4a44 | `outside` | 3 | 202604 | leader-kill, stutter, cut-off, old | I |
+| be7b4a44 | Partitions, in network namespaces | 5 | | 9 kinds, some one-way | J |
+| be7b4a44 | 14 scripts for earlier bugs of stalls and order | | | | 12 passed. Two crashed on lines that are not windows, and judged nothing |
+| be7b4a44 | Rows that wait at a paused node | 5, 3 | | 14 pauses | G |
+| c39f4b75 | The same, with and without an alarm | 5, 3 | | 16 pauses | Passed |
+| c39f4b75 | `promises local` | 3 | 205101 | stall, pause and kill, twice each | Passed |
+| c39f4b75 | `promises local` | 5 | 205801 | drain, kill-all | H |
+| c39f4b75 | `outside` | 3 | 205802 | kill-all, leader-kill | I, K |
+
+The outside check judged 2.4 million records.
+
+| | Promise | What clients saw | State |
+|---|---|---|---|
+| G | P23 | Short windows had no mark or notice, and a count alarm was raised with no mark in three tries of three | Mended, as the next section shows. W63 is what remains |
+| H | P36, P60 | The checker gave up after 120 s on heavy queries' results in both runs. In 205801 it also gave up on `ingest` of a 12 MB file, of which no row was accepted | Open. After a restart, the kept folders gave those windows, all right. The file takes 1.5 s on an idle cluster, and 25 s or more beside the checker's load, on 6946516c too. So starvation is likely, but not proven |
+| I | P28 | A node that had restarted under 17 s before sent a subscriber nothing for 2.1 to 4.6 s, four times in all | Open, and seen in all three runs. In the longest, the other voters also found that node down. No run was made on quiet cores |
+| J | P25 | The script takes any `lost` line for a fault, and a query on measured time got three. Its 2,373 acknowledgments and 10,794 windows were right | By their times, they followed holds that passed 20 s, as the manual allows |
+| K | P85, P26 | A dropped reader got three `late` notices after its `ends_at`, by up to 1.4 s. Two counted rows that were accepted after that end | By reading, this is [W61](bugs/w61-last-notice-after-the-end.md), whose description has only one such notice, with the right rows. It warns needlessly, and hides nothing |
+
+### Rows that wait at a paused node
+
+A one-off script paused a node for 1.5 or 3 s, while a producer of 40 rows a second sent to it alone. The table gives the ms from the pause's start until windows of 100 ms on `accepted_at` were marked or in a notice. P23 allowed 160.
+
+| The producer | 6946516c | be7b4a44 | c39f4b75, with an alarm | c39f4b75, with none |
+|---|---|---|---|---|
+| Was sending to that node | | 81 | | -46 |
+| Turns to it from another | -27 to -6 | 550 to 686 | -92, -58 | -41 |
+| Turns to an idle leader | | 798 | 64 | -62 |
+| Sends its first request | 59 | 616 | -163 | -43 |
+| Sends its stream's first request | 64 | 756 | -45 | -69 |
+| Sends its first request, with no id | | 582 | | -19 |
+| Had been quiet for 8 s | | 529 | | -89, -50 |
+
+No window on measured time was short. With no alarm, the first windows are covered only by a notice that comes after them.
+Both checkers create alarms, so since e27ab1f0 their faults meet the rule that waits for every node. On real nodes, only this script judged the notices of a cluster with no alarm.
+
+### Verdicts on these changes
+
+| Subject | Promises | Verdict |
+|---|---|---|
+| Records are saved and counted once, through elections, copies and hedging | P1 to P6, P9 to P11, P38 | Kept |
+| Rows that are sent on time count, or their windows are marked | P21, P22, P89 | Kept |
+| A stall marks windows and alarms, and marks have causes | P23, P25, P86 | P23 was violated (G), and is kept as it is now worded. The others were kept |
+| The cluster goes on, recovers, and is never silently stale | P28, P36, P37 | P37 was kept, with recoveries of up to 117 s. See H and I for the others |
+| Late rows are told exactly | P26, P85 | Violated only by K |
+| Long statements apply whole | P31 to P34 | Kept |
+| Overload is refused, and nothing is dropped | P7 | Kept |
+| Delay, routing at scale and turns in an overload | P47 to P50, P70 | Not exercised |
+
+Two older promises were weakened. P23 now excuses up to 1 s without `gap` in a cluster with no alarm (W63), which falls short of the contract's rule that the cluster's own stall makes no result wrong without a mark.
+P16 excuses an alarm that is being backfilled. P56 became stricter.
+
+### The tests that changed
+
+Every change to an existing test or check from 6946516c to c39f4b75 was read, except in `ConnectorBenchmark`. No fault test's limit was raised. The benchmark's load and verdict are the same: its one changed line draws the same values.
+Changes that are not listed only add cases, or follow a signature or an intended change of behaviour.
+
+| Test | Change | Is it as strict? |
+|---|---|---|
+| `TestbedTest` | Any lane could supply the stages | It was not. 73fad26a restored the assertion, with a storm of 8 s in place of 2 |
+| `CrowdTest` | The p99 test was turned off, and D1 was unlisted | It was not. a57ed3d9 restored both |
+| `HomeRouterTest`, `HomesTest` | Three cases went with their mechanism. Two workloads grew, and one expects 4 to 8 homes in place of 2 | No. Nothing now tests that producers gather when all nodes are slow |
+| `SimulationTest` | C43's seed 1000125 must now pass | Yes, but its author found that it passed before the fix. So that sighting's cause is unknown, and is no longer listed |
+| `StandbySimulationTest` | W97's seed gave way to `FoundingDoubtTest` | Yes, since that stages the bug |
+| `PaceTest` | A leader that must win again loses power, and is not killed | Yes. A new test has the kill, with the same 250 ms |
+| `StalledInputsTest` | Readings begin 5 ms later, after a failure | Yes. On be7b4a44 its first rule passed at 12 offsets from 0 to 99 ms, the old one included |
+| `LeaseTest` | The `DROP` is compiled at full speed | Yes, by reading. It still asserts that the drop came first |
+| `SpilledResultsTest` | It ends once its condition holds | Nearly. The bound is the same, but results that vanished again would pass |
+| `ThrowawayClusterTest` | It has 400 s in place of 120 | Yes, since it runs 650 rounds in place of 100 |
+| `RaisedIsExact` | A marked alarm that is being backfilled may be old | Yes, for all that existed before |
+| `ToldOfStalls` | It skips lives before the cursor's, and lets a notice begin at a logged `EarlierDelay` | Slightly looser. `Final` checks the skipped lives' windows and ends, but not their notices. Only `SilentNodeTest` bounds how far back a notice reaches in the simulator |
