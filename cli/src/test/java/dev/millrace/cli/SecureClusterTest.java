@@ -200,7 +200,9 @@ class SecureClusterTest {
                     }
                 }
             } else if (Files.isRegularFile(path) && !path.equals(except)) {
-                assertThat(Files.readString(path, StandardCharsets.ISO_8859_1).contains(secret)).as(path.toString()).isFalse();
+                assertThat(Files.readString(path, StandardCharsets.ISO_8859_1).contains(secret))
+                        .as(path.toString())
+                        .isFalse();
             }
         } catch (NoSuchFileException renamed) {
             // The nodes are running, and this was a draft.
