@@ -1,5 +1,8 @@
 package dev.millrace.cli.storm;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -10,7 +13,6 @@ import dev.millrace.bench.ReportText;
 import dev.millrace.bench.Settings;
 import dev.millrace.bench.measure.CoresByCause;
 import dev.millrace.bench.measure.LaneDelays;
-import dev.millrace.bench.measure.Percentiles;
 import dev.millrace.bench.measure.Phase;
 import dev.millrace.bench.scenario.DemoStorm;
 import dev.millrace.bench.workload.Load;
@@ -26,7 +28,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,6 +38,10 @@ class TestbedTest {
     /** No stall is shorter, whether it is one wait or several that add up. */
     private static final long LEAST_STALL_MS = 350;
 
+    private static final Pattern FIRST_MARKS_END = Pattern.compile("the first was .* to (\\d+)");
+
+    private record LateAnswer(long askedAt, long tookMs) {}
+
     @Test
     void aRealNodeAgreesWithTheReferenceAndLeavesNothingBehind(@TempDir Path dir) throws IOException {
         // The storm is long enough that a node which starts seconds behind, as in D2, still closes a whole second in
@@ -45,26 +50,21 @@ class TestbedTest {
         Settings settings =
                 new Settings(new DemoStorm(), 3, load, 4000, 5, 4, RecordFormat.BINARY, null, null, null, 0);
         Report report;
-        long silenceMs;
+        List<LateAnswer> lateAnswers;
 
         try (Testbed testbed =
                 new Testbed(dir, false, new LiveView(new PrintStream(OutputStream.nullOutputStream())))) {
             int port = FreePorts.inARow(2);
             testbed.startCluster(1, port, null, false, List.of());
-            CompletableFuture<Long> probing = CompletableFuture.supplyAsync(() -> silenceMs(port));
+            CompletableFuture<List<LateAnswer>> probing = CompletableFuture.supplyAsync(() -> lateAnswers(port));
             report = testbed.run(settings);
-            silenceMs = probing.join();
+            lateAnswers = probing.join();
         }
 
-        // A busy machine can stall the node, which must then mark.
-        long slowestMs = report.delayMs().values().stream()
-                .mapToLong(Percentiles::max)
-                .max()
-                .orElseThrow();
         boolean isMarked = !report.marks().isEmpty();
-        assertThat(!isMarked || Math.max(silenceMs, slowestMs) >= LEAST_STALL_MS)
-                .as("marks %s, after %d ms of silence and delays of up to %d ms", report.marks(), silenceMs, slowestMs)
-                .isTrue();
+        if (isMarked) {
+            assertThatAStallCameFirst(report, lateAnswers);
+        }
         assertThat(report.marks().keySet()).isSubsetOf("gap", "delayed_notice");
         assertThat(report.failures())
                 .hasSize(isMarked ? 1 : 0)
@@ -89,7 +89,7 @@ class TestbedTest {
                 .toIterable()
                 .containsExactlyElementsOf(LaneDelays.STAGES);
         // An alert belongs to the phase in which its record was accepted, so a long delay can leave the calm with none.
-        assertThat(json.at("/delay_by_stage/" + (slowestMs < load.warmupMs() / 2 ? "calm" : "storm")
+        assertThat(json.at("/delay_by_stage/" + (slowestAckMs(report) < load.warmupMs() / 2 ? "calm" : "storm")
                                 + "/alerts/decoded/samples")
                         .asLong())
                 .isPositive();
@@ -97,21 +97,41 @@ class TestbedTest {
                 .contains("cores, by cause", "released", isMarked ? "Marks " : "Marks     none");
     }
 
-    /** Asks until the node stops, and adds up the late answers. Each answer needs its loop, its disk and a fresh tick. */
-    private static long silenceMs(int port) {
+    /** A busy machine can stall the node, which must then mark. Slow results are no excuse, since a needless hold delays them too. */
+    private static void assertThatAStallCameFirst(Report report, List<LateAnswer> lateAnswers) {
+        Matcher first = FIRST_MARKS_END.matcher(String.join("\n", report.failures()));
+        assertThat(first.find()).as("the first mark is named").isTrue();
+        long silenceMs = lateAnswers.stream()
+                .filter(answer -> answer.askedAt() < Long.parseLong(first.group(1)) + LEAST_STALL_MS)
+                .mapToLong(LateAnswer::tookMs)
+                .sum();
+        assertThat(Math.max(silenceMs, slowestAckMs(report)))
+                .as("the stall before %s, with %s", report.failures(), lateAnswers)
+                .isGreaterThanOrEqualTo(LEAST_STALL_MS);
+    }
+
+    /** In the calm or in the storm. */
+    private static long slowestAckMs(Report report) {
+        return report.delayMs().entrySet().stream().filter(delays -> delays.getKey().endsWith("ack")).mapToLong(delays -> delays.getValue().max()).max().orElseThrow();
+    }
+
+    /** Asks until the node stops. Each answer needs its loop, its disk and a fresh tick. */
+    private static List<LateAnswer> lateAnswers(int port) {
         URI probe = URI.create("http://127.0.0.1:" + port + "/v1/upgrade");
-        long lateMs = 0;
+        List<LateAnswer> late = new ArrayList<>();
         while (true) {
-            long askedAt = System.nanoTime();
+            long askedAt = System.currentTimeMillis();
             try (InputStream reply = probe.toURL().openStream()) {
                 reply.readAllBytes();
             } catch (SocketException stopped) {
-                return lateMs;
+                return late;
             } catch (IOException refused) {
                 // A refusal for want of a tick takes its time too.
             }
-            long tookMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - askedAt);
-            lateMs += tookMs > LATE_MS ? tookMs : 0;
+            long tookMs = System.currentTimeMillis() - askedAt;
+            if (tookMs > LATE_MS) {
+                late.add(new LateAnswer(askedAt, tookMs));
+            }
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.millrace.simulator.storm;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.routing.Ingest;
@@ -57,6 +58,24 @@ class HomesTest {
         offer(3000, false, producer -> 7);
 
         assertThat(passedOn() > 0).isEqualTo(nodes > NODES);
+        cluster.settleAndCheck();
+        assertThat(errors).isEmpty();
+    }
+
+    /** Each of the two nodes has over 15% of its link taken, and neither is crowded. */
+    @Test
+    void whereNoHomeHasRoomProducersStillJoinTheirFirstUntilItIsATenthBusier() {
+        cluster = new CountingCluster(1, 2, "default", 1, 1);
+        Arrays.setAll(entries, producer -> producer % 2);
+        offer(4500, true, producer -> 7);
+        int home = entries[0];
+        assertThat(entries).containsOnly(home);
+        paddingBytes = 160_000;
+        Arrays.setAll(entries, producer -> producer < 20 ? home : 1 - home);
+
+        offer(4000, true, producer -> 7);
+
+        assertThat(IntStream.of(entries).filter(entry -> entry == home).count()).isBetween(24L, 26L);
         cluster.settleAndCheck();
         assertThat(errors).isEmpty();
     }
