@@ -88,9 +88,10 @@ def read_lines(url, path, timeout=3.0):
         return Reply(200 if lines.ending == "complete" else NO_REPLY, lines.sent, now(), body)
 
 
-def is_routine_notice(line):
-    """Late rows and stalls give these in any run on a busy machine. A `lost` notice is never routine."""
-    return line.get("short", {}).get("cause") in ("late", "delayed")
+def is_routine_notice(line, after_faults=False):
+    """Late rows give these in any run, and stalls after faults. A `lost` notice is never routine."""
+    cause = line.get("short", {}).get("cause")
+    return cause == "late" or cause == "delayed" and after_faults
 
 
 def subscribe(url, cursors, timeout=3.0, rest=None):

@@ -60,11 +60,11 @@ def late_notices(query, log, ends_at):
     return notices(((row["accepted_at"], _measured_time(row), _measured_time(row) + 1) for row in left_out), ends_at)
 
 
-def notices(misses, ends_at):
+def notices(misses, ends_at, step_ms=1000):
     """Each miss is a row's `accepted_at`, and the start and end of the time that it leaves short."""
     seconds = defaultdict(list)
     for accepted_at, *span in misses:
-        seconds[min(end_after(accepted_at, 1000), ends_at)].append(span)
+        seconds[min(end_after(accepted_at, step_ms), ends_at)].append(span)
     return {
         at: {"cause": "late", "from": min(spans)[0], "to": max(end for _, end in spans), "count": len(spans)}
         for at, spans in sorted(seconds.items())

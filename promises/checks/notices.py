@@ -16,6 +16,8 @@ from .timing import each_may_have_stalled, marked_extents
 
 # The most that a layer's results may be behind its stream's watermark when a reader joins it.
 _TRAIL_MS = 5000
+# By clock, the steps of `accepted_at` in which a query on whole seconds adds up the rows that it leaves out.
+_STEP_MS = {"live": 1000, "history": 200}
 
 
 def _is(cause, line):
@@ -122,7 +124,7 @@ def _notices_of_layer(story, name, rows, ends_at, lines):
     layer = layer_of(story, name)
     missed = [row for row in rows if layers.source_of(layer).leaves_out(row)]
     reach = layers.last_end_holding if name == "newcomer" else layers.end_of_notice
-    spans = ((row["accepted_at"], layers.source_of(layer).earliest(row["ts"]), reach(layer, row["ts"])) for row in missed)
+    spans = [(row["accepted_at"], layers.source_of(layer).earliest(row["ts"]), reach(layer, row["ts"])) for row in missed]
     onward = {"onward": True} if layers.reaches_onward(layer) else {}
     notices = {at: notice | onward for at, notice in serial.notices(spans, ends_at).items()}
     if name != "newcomer" or not notices:
@@ -130,14 +132,19 @@ def _notices_of_layer(story, name, rows, ends_at, lines):
     starts_at = story.newcomer_starts_at
     ends = (line["window_end"] - 1 for line in lines if "window_end" in line)
     latest = min([watermark_at(story, starts_at), *ends])
-    bounds = {latest, *(notice["to"] - 1 for notice in notices.values() if latest - _TRAIL_MS < notice["to"] <= latest)}
-    return [_with_earlier_rows(notices, starts_at, ends_at, bound) for bound in sorted(bounds, reverse=True)]
+    earlier = (span for span in spans if end_after(span[0], 1000) <= starts_at)
+    steps = [step | onward for step in serial.notices(earlier, math.inf, _STEP_MS[story.clock]).values()]
+    bounds = {latest, *(step["to"] - 1 for step in steps if latest - _TRAIL_MS < step["to"] <= latest)}
+    return [
+        _with_earlier_rows(notices, starts_at, ends_at, [step for step in steps if step["to"] > passed])
+        for passed in sorted(bounds, reverse=True)
+    ]
 
 
-def _with_earlier_rows(notices, starts_at, ends_at, passed):
-    """A new reader's first notice also has the earlier seconds' rows that reach the windows which its input had yet to pass."""
+def _with_earlier_rows(notices, starts_at, ends_at, steps):
+    """A new reader's first notice also has the earlier steps that reach the windows which its input had yet to pass."""
     first_at = min(end_after(starts_at, 1000), ends_at)
-    first = [n for at, n in notices.items() if at <= first_at and (at > starts_at or n["to"] > passed)]
+    first = steps + [notice for at, notice in notices.items() if starts_at < at <= first_at]
     later = [(at, notice) for at, notice in notices.items() if at > first_at]
     if not first:
         return later

@@ -18,7 +18,7 @@ def _create(name):
 
 
 def _windows(url, name, through):
-    lines = results(url, name, through)
+    lines = results(url, name, through, after_faults=True)
     return [line | {"query": ""} for line in lines if line.get("window_end", through + 1) <= through]
 
 

@@ -89,7 +89,7 @@ def alarms_in_an_outage(site):
         yield from load.verdicts()
         last = load.acks[-1].body["accepted_at"]
         for name in ("few", "mute"):
-            lines = results(cluster.urls[0], name, last + 15_000)
+            lines = results(cluster.urls[0], name, last + 15_000, after_faults=True)
             changes = [row for line in lines if "lost" not in line for row in line["rows"]]
             yield equal(f"{name}: {changes}", [(row["alarm"], row["at"] > last) for row in changes], [("raised", True)])
 

@@ -36,7 +36,7 @@ def backup(site):
         cluster.start()
         for url in cluster.urls:
             yield equal(f"the restored log on {url}", read_back(url), before)
-            lines = results(url, "seconds", api.now() + 1000)
+            lines = results(url, "seconds", api.now() + 1000, after_faults=True)
             yield equal(f"the restored results on {url}", [line for line in lines if "rows" in line], load.heard)
             yield unless(
                 any(_tells_of_loss(line, abandoned_end) for line in lines),
@@ -74,7 +74,7 @@ def standby(site):
         yield equal("the restored log", kept[: len(times)], list(enumerate(times))[: len(kept)])
         yield unless(all(lost_at - each <= 5000 for each in missing), lambda: f"at {lost_at}, {missing} were lost")
         for url in restored.urls:
-            lines = results(url, "seconds", api.now() + 1000)
+            lines = results(url, "seconds", api.now() + 1000, after_faults=True)
             yield equal(f"the windows on {url}", by_end(line for line in lines if "rows" in line), serial_run(kept_times))
             for end in {end_of(each) for each in (*missing, lost_at)}:
                 yield unless(any(_tells_of_loss(line, end) for line in lines), lambda: f"no loss at {end}: {lines}")
@@ -115,7 +115,7 @@ def two_lost_disks(site):
         require(len(kept) == len(times) and "no record was lost, so this shows nothing")
         yield equal("what is left of the log", kept, list(enumerate(times))[: len(kept)])
         through = api.now()
-        lines, *again = (results(url, "seconds", through) for url in cluster.urls)
+        lines, *again = (results(url, "seconds", through, after_faults=True) for url in cluster.urls)
         yield from (equal("another node's lines", each, lines) for each in again)
         yield equal("the windows", by_end(line for line in lines if "rows" in line), serial_run(times[: len(kept)]))
         for end in {end_of(time) for time in times[len(kept) :]}:

@@ -81,7 +81,7 @@ def eventually(what, attempt, seconds=PATIENCE_S):
     return outcome
 
 
-def results(url, name, through):
+def results(url, name, through, after_faults=False):
     """Every line of the query but progress and routine notices, from its start until its progress reaches this time."""
 
     def read():
@@ -92,7 +92,7 @@ def results(url, name, through):
                     return [found]
                 if api.now() > lines.sent + PATIENCE_S * 1000:
                     break
-                if line.keys() & {"query", "short"} and not api.is_routine_notice(line):
+                if line.keys() & {"query", "short"} and not api.is_routine_notice(line, after_faults):
                     found.append(line)
 
     return eventually(f"{name} to reach {through} on {url}", read)[0]

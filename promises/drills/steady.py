@@ -77,7 +77,7 @@ class Steady:
         yield equal("how many lines it heard", len(self.heard), len(wanted))
         for url in urls or self._urls:
             yield equal(f"the log on {url}", read_back(url), list(enumerate(times)))
-            yield equal(f"the results on {url}", results(url, "seconds", max(wanted)), self.heard)
+            yield equal(f"the results on {url}", results(url, "seconds", max(wanted), after_faults=True), self.heard)
 
     def _produce(self):
         for url in itertools.cycle(self._urls):

@@ -58,7 +58,7 @@ def follow(run, url, cursors, purpose, seconds, until=None, listen=_listen):
 
 def results(run, random, names, until):
     """Gives the queries' own lines, less routine notices, from their start until progress reaches `until`."""
-    return [line for line in read_afresh(run, random, names, Goal(until)) if not api.is_routine_notice(line)]
+    return [line for line in read_afresh(run, random, names, Goal(until)) if not api.is_routine_notice(line, after_faults=True)]
 
 
 def read_afresh(run, random, names, until):
