@@ -1,8 +1,5 @@
 package dev.millrace.cli.storm;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -25,9 +22,12 @@ import java.io.PrintStream;
 import java.net.SocketException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -112,7 +112,11 @@ class TestbedTest {
 
     /** In the calm or in the storm. */
     private static long slowestAckMs(Report report) {
-        return report.delayMs().entrySet().stream().filter(delays -> delays.getKey().endsWith("ack")).mapToLong(delays -> delays.getValue().max()).max().orElseThrow();
+        return report.delayMs().entrySet().stream()
+                .filter(delays -> delays.getKey().endsWith("ack"))
+                .mapToLong(delays -> delays.getValue().max())
+                .max()
+                .orElseThrow();
     }
 
     /** Asks until the node stops. Each answer needs its loop, its disk and a fresh tick. */

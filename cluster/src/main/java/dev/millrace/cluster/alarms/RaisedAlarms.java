@@ -155,7 +155,7 @@ public final class RaisedAlarms {
                                     fail)
                             .start();
                     if (names.isEmpty()) {
-                        new LayerWait(ticks, alarms, 0, PATIENCE_FOR_ALL_MS).await(read, fail);
+                        new LayerWait(ticks, alarms, PATIENCE_FOR_ALL_MS).await(read, fail);
                     } else {
                         new LayerWait(ticks, alarms).orFail(() -> read.accept(List.of()), fail);
                     }

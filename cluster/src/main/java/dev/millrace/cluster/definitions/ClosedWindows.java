@@ -62,11 +62,12 @@ final class ClosedWindows {
      */
     private void awaitDropped(Runnable submit) {
         List<QueryInfo> readers = drops.readers(ticks.view());
-        new LayerWait(ticks, readers, 0, DROP_PATIENCE_MS)
+        LayerWait.beforeDrop(ticks, readers, 0, DROP_PATIENCE_MS)
                 .await(
                         behind -> {
                             long aheadMs = TICKS_ON_THE_WAY * ticks.view().tickPeriodMs();
-                            new LayerWait(ticks, behind.isEmpty() ? readers : List.of(), aheadMs, aheadMs + 1_000)
+                            LayerWait.beforeDrop(
+                                            ticks, behind.isEmpty() ? readers : List.of(), aheadMs, aheadMs + 1_000)
                                     .await(unused -> submit.run(), otherwise);
                         },
                         otherwise);

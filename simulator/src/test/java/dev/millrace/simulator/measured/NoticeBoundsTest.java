@@ -56,7 +56,6 @@ final class NoticeBoundsTest {
     }
 
     @Test
-    @KnownBug(value = "W66", shows = "its end")
     void anAlarmOnRaisedKeysEndsNoEarlierThanItsDropWasSent() {
         Desk desk = new Desk("""
                 CREATE STREAM s (ts TIMESTAMP, kw BIGINT, WATERMARK FOR ts AS accepted_at - INTERVAL '1 s');
@@ -71,6 +70,25 @@ final class NoticeBoundsTest {
         assertThat(Desk.only(ResultLine.Ended.class, lines).get(0).query().endsAt())
                 .as("its end")
                 .isGreaterThanOrEqualTo(sentAt);
+    }
+
+    /** Its windows close between those of its input, which gives nothing until its own second ends. */
+    @Test
+    void aDroppedReaderWithAShorterSlideHasGivenEveryWindowThatClosedByItsEnd() {
+        Desk desk = new Desk(
+                "CREATE STREAM s (ts TIMESTAMP, kw BIGINT, WATERMARK FOR ts AS accepted_at - INTERVAL '1 s');" + SECONDS
+                        + "CREATE QUERY r AS SELECT SUM(n) AS n FROM HOP(q, window_end, INTERVAL '200 ms', INTERVAL '10 s') GROUP BY window_end");
+        List<ResultLine> lines = desk.follow(new Cursor("r", 0L));
+        desk.world.runFor(3_000);
+        desk.send(desk.now());
+        desk.world.runFor(3_650 - desk.now() % 1_000);
+        long sentAt = desk.now();
+        desk.sql("DROP QUERY r");
+        desk.world.runFor(3_000);
+
+        long endsAt = Desk.only(ResultLine.Ended.class, lines).get(0).query().endsAt();
+        assertThat(endsAt).isGreaterThanOrEqualTo(sentAt);
+        assertThat(Desk.windowsIn(lines)).map(Desk.Seen::end).last().isEqualTo(endsAt - 1_000 - endsAt % 200);
     }
 
     private static void sendEachSecond(Desk desk, int from, int to) {

@@ -1,6 +1,5 @@
 package dev.millrace.simulator.storm;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.routing.Ingest;
@@ -13,6 +12,7 @@ import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.world.Machine;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
