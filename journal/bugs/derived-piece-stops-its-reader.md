@@ -11,4 +11,24 @@ A batch is folded whole, and that reader cannot be split by key.
 
 **Test.** `SimulationTest.windowsKeepToTheirShareOfATinyMemory`, which passes at c70c61ae with this change alone, and `DerivedRowsTest`.
 
-**What is left.** The 256 bytes are an estimate. A reader that makes more of each row, or one on a node with less room, can still be stopped.
+## Readers that make more of a row
+
+**Found by** a model auditing the journal, since the 256 bytes were an estimate.
+
+**How it showed.** One input of a union was held back, and 200 small windows of the other then went in one or two pieces. A reader with 100 aggregates and `ORDER BY` was stopped for a step of 17 MB, on a heap of 32 MB.
+So was one with ten `MAX`es of a text of 2 kB. Wide rows alone did not show it, and nor did a reader that only computes columns: that holds its inputs once, and computes as its window closes.
+
+**Fix.** `RowWeight` works out from each reader's plan what its partial takes for a row: so much for each value, and so many copies of the row's own bytes. A piece is cut by both, to the limit of a step that cannot be split.
+That limit goes by the heap alone. The old one fell as state grew, so it could be lower when the piece was folded than when it was cut.
+
+**Tests.** `DerivedMemoryTest.aReaderWithManyAggregatesOutlivesABacklog` and `soDoesOneThatCopiesWideRows`. Both failed before.
+
+**Cost.** Pieces are smaller on small heaps: at most about 50,000 rows on 512 MiB, and fewer under a wide reader. From 2 GiB the limit of 1 MiB comes first for ordinary readers, as it did.
+
+**What is left.** A plan does not say how long the texts of a joined table are. A reader that groups a backlog by long ones meets the limit for a step, as it would on any stream.
+
+## The watermark's row
+
+An alarm on `RAISED` learns of the watermark by a row that its stream's writer adds. Another writer would not know of that row, so no piece may end just after it and before its window's end.
+The row was therefore left out unless the windows would surely fit in the piece, by a guess that a value grows at most tenfold. Now a piece that has the last row of a window always goes past that window's end,
+so the row is always added. `DerivedRowsTest.aPieceNeverEndsBetweenAWindowsLastRowAndItsEnd` shows it.

@@ -2,12 +2,17 @@ package dev.millrace.cluster.derived;
 
 import dev.millrace.cluster.admission.Client;
 import dev.millrace.cluster.routing.Ingest;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.DerivedStream;
 import dev.millrace.cluster.view.Marks;
+import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.derived.Alignment;
 import dev.millrace.engine.derived.DerivedRows;
 import dev.millrace.engine.derived.InputWindow;
+import dev.millrace.engine.derived.RowWeight;
 import dev.millrace.records.Ack;
 import dev.millrace.records.Condition;
 import dev.millrace.records.Condition.Derived.Mark;
@@ -34,9 +39,6 @@ import org.jspecify.annotations.Nullable;
 final class Deriver {
     private static final int PIECE_BYTES = 1 << 20;
     private static final int LEAST_PIECE_BYTES = 384 << 10;
-
-    /** A row of a few bytes may take this much in a reader's partial. A batch is folded whole, so one too large would stop that reader. */
-    private static final int PARTIAL_BYTES_PER_ROW = 256;
 
     /** A piece that takes twice as long is sent again, by this node or by one that steps in. */
     private static final long PIECE_MS = 750;
@@ -76,6 +78,15 @@ final class Deriver {
     private long cutAtMs;
     private long piecesSent;
     private int pieceBytes = PIECE_BYTES;
+    private long queryVersion = -1;
+    private long newestReaderId = -1;
+
+    /** The queue's own: the most of any reader so far. */
+    private RowWeight weight = RowWeight.LEAST;
+
+    /** For the piece that is on its way. */
+    private MemoryAccount.Share.Holding unsent;
+
     private Marks marks = Marks.NONE;
     private @Nullable String failure;
     private boolean busy;
@@ -93,6 +104,8 @@ final class Deriver {
         for (int input = 0; input < derived.lives().length; input++) {
             inputs.add(new InputReader(this, host, derived, input, alignment));
         }
+        unsent = host.room().share().newHolding();
+        host.room().addInputs(inputs.size());
         moveTo(place);
         for (int input = 0; input < inputs.size(); input++) {
             long after = Math.max(place.through(), host.view().derived().startOf(stream.id(), input));
@@ -113,6 +126,7 @@ final class Deriver {
     }
 
     void close() {
+        host.room().addInputs(closed ? 0 : -inputs.size());
         closed = true;
         inputs.forEach(InputReader::close);
     }
@@ -169,27 +183,61 @@ final class Deriver {
         cutAtMs = host.environment().clock().steadyMs();
         List<InputWindow> ready = alignment.takeReady();
         long through = alignment.through();
-        boolean hasNewEnd = place.through() == cutThrough && place.rows() == 0 && through > cutThrough;
+        Map<Long, Long> closeTimes = tables.date(ready, place);
+        if (watermarks != null && through > cutThrough) {
+            watermarks.addTo(ready, through);
+        }
         cutThrough = through;
         String ending = failure;
-        int mostBytes = pieceBytes;
-        int mostRows = (int) (host.environment().memory().oversizedPieceBytes() / PARTIAL_BYTES_PER_ROW);
-        Map<Long, Long> closeTimes = tables.date(ready, place);
-        if (watermarks != null && hasNewEnd) {
-            watermarks.addTo(ready, through, mostBytes, mostRows);
-        }
+        int promptBytes = pieceBytes;
+        long evenBytes = host.room().evenBytes();
+        List<RegisteredQuery> newReaders = takeNewReaders();
+        MemoryAccount.Share share = host.room().share();
         host.queue()
                 .<Runnable>submit(
                         () -> {
                             try {
                                 rows.noteClosed(closeTimes);
-                                DerivedRows.Piece piece = rows.cut(ready, through, mostBytes, mostRows);
-                                return () -> send(piece, piece.to().through() == through ? ending : null);
+                                newReaders.forEach(reader -> weight = weight.max(RowWeight.of(reader.plan())));
+                                DerivedRows.Piece piece = cut(
+                                        ready,
+                                        through,
+                                        share.isFull() ? Math.min(evenBytes, promptBytes) : promptBytes);
+                                // At once, since the queue may cut many more before the loop hears of this one.
+                                MemoryAccount.Share.Holding held = share.newHolding();
+                                held.resize(piece.rows().bytes().array().length);
+                                return () -> {
+                                    unsent = held;
+                                    send(piece, piece.to().through() == through ? ending : null);
+                                };
                             } catch (MillraceException tooMuch) {
                                 return () -> end(tooMuch);
                             }
                         },
                         Runnable::run);
+    }
+
+    private List<RegisteredQuery> takeNewReaders() {
+        Catalog catalog = host.view().catalog();
+        List<RegisteredQuery> readers = queryVersion == catalog.queryVersion()
+                ? List.of()
+                : catalog.queriesOn(stream.id())
+                        .filter(query -> query.id() > newestReaderId)
+                        .map(QueryInfo::registration)
+                        .toList();
+        queryVersion = catalog.queryVersion();
+        readers.forEach(reader -> newestReaderId = Math.max(newestReaderId, reader.id()));
+        return readers;
+    }
+
+    /** On the queue. */
+    private DerivedRows.Piece cut(List<InputWindow> ready, long through, long mostBytes) {
+        long partialBytes = host.environment().memory().indivisiblePieceBytes();
+        return rows.cut(
+                ready,
+                through,
+                (int) Math.min(mostBytes, weight.mostBytesFor(partialBytes)),
+                weight.mostRowsFor(partialBytes));
     }
 
     /** A piece with no rows costs as much as any, so mere progress is sent only where a window is likely to close by it, or once in a while. */
@@ -217,6 +265,7 @@ final class Deriver {
 
     private void send(DerivedRows.Piece piece, @Nullable String ending) {
         if (closed) {
+            unsent.resize(0);
             return;
         }
         tables.markDoubtful(place, piece.to(), this::mark);
@@ -244,6 +293,9 @@ final class Deriver {
     }
 
     private void onReply(DerivedRows.Piece piece, @Nullable String ending, @Nullable MillraceException error) {
+        if (error == null || !error.code().retryable()) {
+            unsent.resize(0);
+        }
         if (error == null && ending == null) {
             moveTo(piece.to());
             pieceBytes = sizeAfter(piece);

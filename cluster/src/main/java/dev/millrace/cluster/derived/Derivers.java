@@ -51,6 +51,7 @@ public final class Derivers implements Ticks.Listener {
             Entrance entrance,
             TableHost tables,
             CloseTimes closeTimes,
+            DerivedRoom room,
             WorkQueue queue) {}
 
     private static final class Duty {
@@ -90,8 +91,17 @@ public final class Derivers implements Ticks.Listener {
         this.ticks = ticks;
         view = ticks.view();
         closeTimes = new CloseTimes(view);
+        DerivedRoom room = new DerivedRoom(environment.memory());
         hosts = Stream.generate(() -> new Host(
-                        environment, view, delivery, alarms, entrance, tables, closeTimes, environment.newCpuQueue()))
+                        environment,
+                        view,
+                        delivery,
+                        alarms,
+                        entrance,
+                        tables,
+                        closeTimes,
+                        room,
+                        environment.newCpuQueue()))
                 .limit(environment.cpuCount())
                 .toList();
         review = new Pulse(environment.loop(), REVIEW_MS, this::review);

@@ -6,7 +6,6 @@ import dev.millrace.cluster.delivery.ResultsLost;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.runtime.MemoryAccount;
-import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.DerivedStream;
 import dev.millrace.cluster.view.QueryInfo;
@@ -33,9 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows one input of a derived stream. Its windows are charged as open ones are, until their rows are in the log. */
 final class InputReader implements Subscriber {
-    /** Past this, it asks for no more while it has a whole window. The rest wait among the stored results. */
-    private static final long READ_AHEAD_BYTES = 2 << 20;
-
     private final Deriver deriver;
     private final Derivers.Host host;
     private final DerivedStream derived;
@@ -56,7 +52,7 @@ final class InputReader implements Subscriber {
     private final MemoryAccount.Share.Holding memory;
     private final ArrayDeque<Runnable> unanswered = new ArrayDeque<>();
 
-    /** Delivered, and not yet taken because the first is a large window whose turn has not come. */
+    /** Delivered, and not yet taken because the first is a window whose turn has not come. */
     private final ArrayDeque<ResultLine> waiting = new ArrayDeque<>();
 
     private @Nullable Subscription subscription;
@@ -90,7 +86,7 @@ final class InputReader implements Subscriber {
         opensWithRaised = Derivation.opensWithRaised(info.name());
         startsAfter = stream.completeFrom();
         grid = WindowGrid.of(plan.cadence().asRead());
-        memory = host.environment().memory().share(MemoryUse.WINDOWS).newHolding();
+        memory = host.room().share().newHolding();
     }
 
     void follow(long after) {
@@ -185,16 +181,20 @@ final class InputReader implements Subscriber {
         return took || alignment.through() > before;
     }
 
-    /** Large windows are read ahead only into half of the room, so that those which are needed first always find the rest. */
+    /** Past its part, windows are read ahead only into half of the room, so that those which are needed first always find the rest. */
     private boolean mayTake(ResultLine line) {
         if (!(line instanceof ResultLine.Window window && isOurs(window.query()))) {
             return true;
         }
         alignment.reach(input, endOf(window) - 1);
         long bytes = bytesOf(window);
-        return bytes <= READ_AHEAD_BYTES
+        return fitsItsPart(bytes)
                 || windowsShare().usedBytes() + bytes <= windowsShare().limitBytes() / 2
                 || deriver.isNext(endOf(window));
+    }
+
+    private boolean fitsItsPart(long bytes) {
+        return memory.bytes() + bytes <= host.room().evenBytes();
     }
 
     private long endOf(ResultLine.Window window) {
@@ -209,7 +209,8 @@ final class InputReader implements Subscriber {
         while (!unanswered.isEmpty()
                 && waiting.isEmpty()
                 && (wholeBytes == 0
-                        || (wholeBytes < READ_AHEAD_BYTES && !windowsShare().isFull()))) {
+                        || (wholeBytes < DerivedRoom.READ_AHEAD_BYTES
+                                && !windowsShare().isFull()))) {
             unanswered.remove().run();
         }
     }
@@ -250,7 +251,7 @@ final class InputReader implements Subscriber {
         if (bytes > mostBytes) {
             fail("has a window of " + (bytes >> 10) + " KiB, past the limit of " + (mostBytes >> 10)
                     + " KiB that another query can read");
-        } else if (bytes > READ_AHEAD_BYTES && windowsShare().isFull()) {
+        } else if (!fitsItsPart(bytes) && windowsShare().isFull()) {
             long mostTogether = Math.max(mostBytes, windowsShare().limitBytes() / 2);
             if (deriver.heldAt(endOf(window)) + bytes > mostTogether) {
                 ended = true;
@@ -343,6 +344,6 @@ final class InputReader implements Subscriber {
     }
 
     private MemoryAccount.Share windowsShare() {
-        return host.environment().memory().share(MemoryUse.WINDOWS);
+        return host.room().share();
     }
 }

@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes the rows by which a stream {@linkplain Derivation#tellsOfWatermark tells of the watermark}. */
 final class WatermarkRows {
-    /** A value of a result takes at most so many times its bytes in a piece. */
-    private static final int GROWTH = 10;
-
     private final ClusterView view;
     private final Derivation plan;
     private final int keyCount;
@@ -62,15 +59,10 @@ final class WatermarkRows {
                 .on(streamId);
     }
 
-    /**
-     * Adds one after all the windows through this end, if the watermark has moved and they surely fit in one piece. Another node could not go on
-     * from a piece that ended with it in mid-window.
-     */
-    void addTo(List<InputWindow> windows, long end, int mostBytes, int mostRows) {
+    /** Adds one after all the windows through this end, if the watermark has moved. It is its window's last, so no other node goes on from it in mid-window. */
+    void addTo(List<InputWindow> windows, long end) {
         long watermark = clock.endAt(Math.min(end - 1, view.time()), view);
-        if (watermark > told
-                && windows.stream().mapToLong(InputWindow::rowCount).sum() + 1 < mostRows
-                && GROWTH * windows.stream().mapToLong(InputWindow::bytes).sum() < mostBytes / 2) {
+        if (watermark > told) {
             windows.add(InputWindow.ofWatermark(plan, keyCount, end, watermark));
             told = watermark;
         }

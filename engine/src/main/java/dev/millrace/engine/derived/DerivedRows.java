@@ -37,6 +37,7 @@ public final class DerivedRows {
 
     private List<InputWindow> inHand = List.of();
     private @Nullable Walk walk;
+    private boolean hasRow;
     private Place place;
 
     /** It must be given every window that ends after {@code from.through()}. */
@@ -52,7 +53,7 @@ public final class DerivedRows {
     }
 
     /**
-     * Gives the next rows, up to about so many bytes and at most so many rows.
+     * Gives the next rows, up to about so many bytes and at most so many rows. A piece that has the last row of an end goes past that end.
      *
      * @param ready the next windows, as {@link Alignment} gives them
      * @param through it has now been given every window that ends by this
@@ -72,13 +73,15 @@ public final class DerivedRows {
             closeTimes.headMap(place.through(), true).clear();
             Long closedAt = closeTimes.get(place.through() + 1);
             for (; bytes < mostBytes && count < mostRows && walk != null; row++) {
-                if (rows.next()) {
+                if (hasRow) {
                     out.putLong(Derivation.STAMP, place.through());
                     out.putLong(Derivation.ROW_NUMBER, closedAt == null ? row : JoinTimes.numberOf(row, closedAt));
                     bytes += BYTES_BESIDE_A_ROW + rows.write(types, out);
                     out.endRow();
                     count++;
-                } else {
+                    hasRow = rows.next();
+                }
+                if (!hasRow) {
                     walk = null;
                     spent.addAll(inHand);
                     inHand = List.of();
@@ -108,6 +111,7 @@ public final class DerivedRows {
         }
         place = new Place(end - 1, place.rows());
         walk = rows;
+        hasRow = rows.next();
         return rows;
     }
 }

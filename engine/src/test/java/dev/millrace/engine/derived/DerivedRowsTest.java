@@ -62,6 +62,17 @@ final class DerivedRowsTest {
         }
     }
 
+    /** A writer may add a last row of its own, which the next writer would not know of. */
+    @Test
+    void aPieceNeverEndsBetweenAWindowsLastRowAndItsEnd() {
+        Derivation plan = new Derivation(List.of(INPUT), List.of());
+        DerivedRows rows = new DerivedRows(plan, typesOf(plan), new Place(0, 0));
+
+        assertThat(rows.cut(List.of(window(0, 10, 1L, 2L)), 10, Integer.MAX_VALUE, 2)
+                        .to())
+                .isEqualTo(new Place(10, 0));
+    }
+
     @Test
     void aJoinThatMultipliesPastTheLimitFailsEvenIfItKeepsNothing() {
         Derivation plan =

@@ -1,0 +1,57 @@
+package dev.millrace.engine.derived;
+
+import dev.millrace.engine.sharing.FoldShape;
+import dev.millrace.records.ColumnType;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.QueryPlan;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * The most that a reader's partial takes for one row. A piece is folded whole, so one that weighed too much would stop that reader.
+ *
+ * @param fixedBytes for its numbers and literals
+ * @param copies how often it may hold any one text of the row
+ */
+public record RowWeight(long fixedBytes, int copies) {
+    public static final RowWeight LEAST = new RowWeight(128, 1);
+
+    /** A key, a number as text, or an aggregate's state of one value. */
+    private static final int VALUE_BYTES = 32;
+
+    public static RowWeight of(QueryPlan reader) {
+        Int2IntOpenHashMap copiesByColumn = new Int2IntOpenHashMap();
+        long fixedBytes = 0;
+        for (Expr held : FoldShape.inGraph(reader).expressions()) {
+            fixedBytes += weigh(held, copiesByColumn);
+        }
+        return new RowWeight(
+                fixedBytes, copiesByColumn.values().intStream().max().orElse(1));
+    }
+
+    public RowWeight max(RowWeight other) {
+        return new RowWeight(Math.max(fixedBytes, other.fixedBytes), Math.max(copies, other.copies));
+    }
+
+    /** A piece within both this and {@link #mostBytesFor} makes a partial of at most so many bytes, unless one row makes more. */
+    public int mostRowsFor(long partialBytes) {
+        return Math.toIntExact(Math.max(1, partialBytes / 2 / fixedBytes));
+    }
+
+    public int mostBytesFor(long partialBytes) {
+        return Math.toIntExact(Math.max(1, partialBytes / 2 / copies));
+    }
+
+    private static long weigh(Expr held, Int2IntOpenHashMap copiesByColumn) {
+        if (held instanceof Expr.TextLiteral literal) {
+            return literal.value().getBytes(StandardCharsets.UTF_8).length;
+        } else if (held.type() == ColumnType.VARCHAR && held instanceof Expr.Call call) {
+            return call.operands().stream()
+                    .mapToLong(operand -> weigh(operand, copiesByColumn))
+                    .sum();
+        } else if (held.type() == ColumnType.VARCHAR && held instanceof Expr.Input input) {
+            copiesByColumn.addTo(input.index(), 1);
+        }
+        return VALUE_BYTES;
+    }
+}
