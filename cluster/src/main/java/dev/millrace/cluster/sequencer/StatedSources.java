@@ -19,7 +19,6 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BinaryOperator;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +39,9 @@ final class StatedSources {
 
     /** In place of when a source was heard. */
     private static final long GIVEN_UP = Long.MIN_VALUE;
+
+    /** The same, once the watermark has passed it. Its {@code movedAt} then says when that was. */
+    private static final long PASSED = Long.MIN_VALUE + 1;
 
     /** Of a stream's sources that were given up. The rest are kept as one, with no name. */
     private static final int MOST_GIVEN_UP = 64;
@@ -69,7 +71,7 @@ final class StatedSources {
 
         final NavigableSet<Source> byProgress = new TreeSet<>(Source.BY_PROGRESS);
 
-        /** Those that were given up, until the watermark passes them or they speak again. */
+        /** Those that were given up, until they speak again or {@link #onMoved} forgets them. */
         final Map<Name, Source> givenUp = new LinkedHashMap<>();
 
         OfStream(long silenceClock) {
@@ -106,7 +108,7 @@ final class StatedSources {
         }
         OfStream stream = streams.computeIfAbsent(streamId, id -> new OfStream(0));
         known.forEach(source -> remove(stream, source));
-        stream.givenUp.remove(nameIn(producerId, stated));
+        meantAmong(stream.givenUp, producerId, stated).forEach(source -> stream.givenUp.remove(source.name));
         if (stated.through().isEnd()) {
             return;
         }
@@ -142,7 +144,7 @@ final class StatedSources {
     /**
      * For each tick, once its requests are noted.
      *
-     * @return by stream, the least time of the sources that were given up, and that the watermark has yet to pass
+     * @return by stream, the least time of the sources that were given up, and whose rows are still missed
      */
     Map<Integer, Long> giveUpSilent(long lastTime, long time, IntPredicate isStalled) {
         if (streams.isEmpty()) {
@@ -166,23 +168,35 @@ final class StatedSources {
         return givenUp;
     }
 
-    /** For each move of a watermark that follows the data. */
-    void onMoved(int streamId, long watermark) {
+    /**
+     * For each move of a watermark that follows the data. The upload that passes a source may hold any stamp until then, and come in any
+     * number of requests. So the source is missed until the watermark has reached the time of that first move.
+     */
+    void onMoved(int streamId, long watermark, long time) {
         OfStream stream = streams.get(streamId);
         if (stream != null) {
-            stream.givenUp.values().removeIf(source -> source.through < watermark);
+            stream.givenUp.replaceAll((name, source) -> source.heardAt == GIVEN_UP && source.through < watermark
+                    ? new Source(name, source.producerId, source.through, PASSED, time)
+                    : source);
+            stream.givenUp.values().removeIf(source -> source.heardAt == PASSED && source.movedAt <= watermark);
         }
     }
 
     /** @param hasPassed whether a stream's data has gone beyond its slowest source */
     List<String> problems(IntPredicate hasPassed) {
-        return streams.entrySet().stream()
+        Stream<String> awaited = streams.entrySet().stream()
                 .filter(each -> !each.getValue().byProgress.isEmpty())
                 .filter(each -> isBehindClock(each.getKey(), view.time())
                         || (view.time() - each.getValue().byProgress.first().movedAt > STANDS_STILL_MS
                                 && hasPassed.test(each.getKey())))
-                .map(each -> problemOf(each.getKey(), each.getValue().byProgress.first()))
-                .toList();
+                .map(each -> problemOf(each.getKey(), each.getValue().byProgress.first()));
+        Stream<String> missed = streams.entrySet().stream()
+                .filter(each -> view.spells(each.getKey()).timersMarkedBefore() > view.time() - SILENCE_MS)
+                .flatMap(each -> each.getValue().givenUp.values().stream()
+                        .filter(source -> source.heardAt == PASSED)
+                        .limit(1)
+                        .map(source -> problemOf(each.getKey(), source)));
+        return Stream.concat(awaited, missed).toList();
     }
 
     void forget(int streamId) {
@@ -209,7 +223,7 @@ final class StatedSources {
             OfStream stream = new OfStream(saved.silenceClock);
             streams.put(saved.streamId, stream);
             for (Source source : saved.sources) {
-                if (source.heardAt == GIVEN_UP) {
+                if (source.heardAt == GIVEN_UP || source.heardAt == PASSED) {
                     stream.givenUp.put(source.name, source);
                 } else {
                     add(stream, source);
@@ -222,20 +236,19 @@ final class StatedSources {
         if (view.follows(Edition.EIGHTH)
                 && Objects.requireNonNull(ruleOf(streamId)).followsData()) {
             Name name = stream.givenUp.size() < MOST_GIVEN_UP ? silent.name : new Name(false, "");
-            stream.givenUp.merge(
-                    name,
-                    new Source(name, silent.producerId, silent.through, GIVEN_UP, silent.movedAt),
-                    BinaryOperator.minBy(Source.BY_PROGRESS));
+            long through = Math.min(silent.through, stream.givenUp.getOrDefault(name, silent).through);
+            stream.givenUp.put(name, new Source(name, silent.producerId, through, GIVEN_UP, silent.movedAt));
         }
     }
 
     private String problemOf(int streamId, Source slowest) {
         String who = slowest.name.hasPosition
                 ? "the source " + slowest.name.text
-                : "the producer " + new ProducerNumber(slowest.name.text, 0).givenId();
+                : "the producer " + new ProducerNumber(slowest.producerId, 0).givenId();
+        boolean marks = slowest.heardAt == PASSED || view.spells(streamId).markedBefore() > view.time();
         return "Results on the measured time of "
                 + view.catalog().stream(streamId).name().written()
-                + (view.spells(streamId).markedBefore() > view.time() ? " are marked because of " : " wait for ")
+                + (marks ? " are marked because of " : " wait for ")
                 + who + ", which has sent its rows only through " + Instant.ofEpochMilli(slowest.through) + ".";
     }
 
@@ -244,17 +257,19 @@ final class StatedSources {
         return !rule.followsData() && leastThrough(streamId) < Math.min(rule.behind(time), time - LEAST_AGE_MS);
     }
 
-    /** A producer speaks for the sources that it last moved, and one that begins to move a source no longer speaks for itself. */
     private Collection<Source> meantBy(int streamId, String producerId, Condition.Stated stated) {
         OfStream stream = streams.get(streamId);
-        if (stream == null) {
-            return List.of();
-        }
-        Source named = stream.byName.get(nameIn(producerId, stated));
+        return stream == null ? List.of() : meantAmong(stream.byName, producerId, stated);
+    }
+
+    /** A producer speaks for the sources that it last moved, and one that begins to move a source no longer speaks for itself. */
+    private static Collection<Source> meantAmong(
+            Map<Name, Source> sources, String producerId, Condition.Stated stated) {
+        Source named = sources.get(nameIn(producerId, stated));
         if (named != null) {
             return List.of(named);
         }
-        return stream.byName.values().stream()
+        return sources.values().stream()
                 .filter(source ->
                         source.producerId.equals(producerId) && source.name.hasPosition == (stated.move() == null))
                 .toList();

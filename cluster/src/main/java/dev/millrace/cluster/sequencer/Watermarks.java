@@ -179,7 +179,7 @@ final class Watermarks {
                     sharing.computeIfPresent(streamId, (id, known) -> known.movedAt(time));
                 }
                 make.accept(new Change.WatermarkMoved(streamId, time, clock.watermark()));
-                sources.onMoved(streamId, clock.watermark());
+                sources.onMoved(streamId, clock.watermark(), time);
             }
             long unheld = clock.unheldAt(Math.min(time - 1, stated));
             if ((view.follows(Edition.EIGHTH) || (view.follows(Edition.SIXTH) && !view.follows(Edition.SEVENTH)))

@@ -19,7 +19,6 @@ import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.check.Repeatable;
 import dev.millrace.simulator.fleet.Host;
-import dev.millrace.testkit.KnownBug;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -159,11 +158,10 @@ final class StatedProgressTest {
         desk.send(HISTORY + 30_000);
         desk.send(HISTORY + 60_000);
 
-        assertThat(windows()).extracting(ResultLine.Window::gap).containsExactly(!speaksAgain, false);
+        assertThat(windows()).extracting(ResultLine.Window::gap).containsExactly(!speaksAgain, !speaksAgain);
     }
 
     @Test
-    @KnownBug(value = "G35", shows = "the windows' marks")
     void anUploadThatPassesASilentSourceIsMarkedAlikeIfItComesInParts() {
         begin(ON_DATA + countPer("1 s"));
         state("silent", SentThrough.of(HISTORY + 1));
@@ -176,6 +174,41 @@ final class StatedProgressTest {
                 .extracting(ResultLine.Window::gap)
                 .as("the windows' marks")
                 .containsExactly(true, true);
+    }
+
+    @Test
+    void aSilentSourceIsMissedUntilTheDataReachesTheTimeAtWhichItWasPassed() {
+        begin(ON_DATA + countPer("1 s"));
+        long start = desk.now();
+        state("silent", SentThrough.of(start + 1));
+        desk.send(start);
+        desk.world.runFor(70_000);
+        desk.send(start + 20_000);
+        assertThat(desk.status().problems())
+                .singleElement()
+                .asString()
+                .contains("marked because of the producer silent");
+        desk.fleet.hosts().forEach(host -> host.machine().kill());
+        desk.world.runFor(120_000);
+        for (long later : new long[] {40_000, 60_000, 90_000, 110_000, 130_000}) {
+            desk.send(start + later);
+        }
+
+        assertThat(windows()).extracting(ResultLine.Window::gap).containsExactly(true, true, true, true, false, false);
+        assertThat(desk.status().problems()).isEmpty();
+    }
+
+    @Test
+    void aProducerEndsTheMarksOfTheSourceThatItMoved() {
+        begin(ON_DATA + countPer("1 s"));
+        move("silent", "", "1", SentThrough.of(HISTORY + 1));
+        desk.send(HISTORY);
+        desk.world.runFor(70_000);
+        desk.send(HISTORY + 15_000);
+        state("silent", SentThrough.END);
+        desk.send(HISTORY + 30_000);
+
+        assertThat(windows()).extracting(ResultLine.Window::gap).containsExactly(true, false);
     }
 
     @Test
