@@ -15,6 +15,7 @@
 
 The first fix alone would have made a new silent error. `--column time=day` used to join the fields `day` and `time`, and would have read every row as midnight. That is now refused, with advice to give both. The check first knew only a few spellings, and a model testing it got `08.30.00` past it. It now refuses whenever the source shows no time of day, or the other field is one. That model also found sound titles refused, such as `Exported,2026-02-01` above `meter,ts,kw`, which are read again.
 
-`2026-01-01T04:00-05:00` is still a time in New York, as ISO 8601 says, unless `--zone` shows that the file's times are local.
+That check first let through any interval of over an hour whose end could be an offset, such as `2027-01-05 06:00-12:00` or `22:00-06:00`. Any two times of day can be an interval, so its length shows nothing.
+A time with no seconds now needs a sign of an offset: ISO 8601's `T`, as Java writes it, or a space before the offset, as .NET does. Python's `isoformat(' ', 'minutes')` has neither. It is read if `--zone` has that offset, since the interval's start is then the same instant. `DoubtfulFileTimesTest` shows both sides.
 
 **Cost.** Messages that use either of two names need both, as in `--column kw=Power --column kw=kw`. A title such as `Account,12345` above the header `serial,kw,voltage` needs `--skip-lines`.

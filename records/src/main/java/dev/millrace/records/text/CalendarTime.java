@@ -4,6 +4,7 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.Month;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
 import java.util.Arrays;
@@ -37,10 +38,10 @@ record CalendarTime(LocalDateTime local, @Nullable ZoneOffset offset) {
     private static final Pattern YEAR_LAST = Pattern.compile("\\d\\d?[-/.]\\d\\d?[-/.]\\d\\d");
     private static final int OFFSET_CHARS = "-08:45".length();
     private static final Pattern MAY_BE_INTERVAL =
-            Pattern.compile("(\\d{4}-)?.*[T ](\\d\\d?):(\\d\\d) ?-((\\d\\d):(\\d\\d))");
+            Pattern.compile(".*(?<lead>[T ])(?<start>\\d\\d?:\\d\\d|\\d{4})(?<space> )?-(?<end>\\d\\d:?\\d\\d)");
 
-    /** The offsets that some place has, west of Greenwich. */
-    private static final Pattern WESTERN_OFFSET = Pattern.compile("(0\\d|1[0-2]):00|0[239]:30");
+    /** The offsets that some inhabited place has, west of Greenwich. */
+    private static final Pattern WESTERN_OFFSET = Pattern.compile("(0\\d|1[01]):?00|0[239]:?30");
 
     private static final int FIRST_SHORT_YEAR = 1970;
 
@@ -54,25 +55,43 @@ record CalendarTime(LocalDateTime local, @Nullable ZoneOffset offset) {
         }
     }
 
-    /** Such as 08:30-08:45. In ISO 8601, among times that are not known to be local, 04:00-05:00 is rather a time in New York. */
-    static void checkIsNoInterval(String text, boolean timesAreLocal) {
-        if (text.length() < OFFSET_CHARS || text.charAt(text.length() - OFFSET_CHARS) != '-') {
+    /**
+     * A time with no seconds and a western offset is spelt like an interval, such as 06:00-12:00. It is taken for the first only with a
+     * sign of that: the T of ISO 8601, or a space before the offset.
+     *
+     * @param zone that of the times with no offset, if it was given
+     */
+    static void checkIsNoInterval(String text, @Nullable ZoneId zone, @Nullable DateOrder order) {
+        if (text.indexOf('-', text.length() - OFFSET_CHARS) < 0) {
             return;
         }
         Matcher parts = MAY_BE_INTERVAL.matcher(text);
         if (!parts.matches()) {
             return;
         }
-        int minutes = 60 * (Integer.parseInt(parts.group(5)) - Integer.parseInt(parts.group(2)))
-                + Integer.parseInt(parts.group(6))
-                - Integer.parseInt(parts.group(3));
-        boolean mayBeOffset = WESTERN_OFFSET.matcher(parts.group(4)).matches()
-                && (minutes > 60 || (parts.group(1) != null && !timesAreLocal));
-        if ((minutes > 0 && !mayBeOffset) || (timesAreLocal && parts.group(1) == null)) {
+        int minutes = minutesOf(parts.group("end")) - minutesOf(parts.group("start"));
+        boolean isOffsetOfAPlace = WESTERN_OFFSET.matcher(parts.group("end")).matches();
+        boolean hasSign = parts.group("lead").equals("T") || parts.group("space") != null;
+        boolean isWithinAnHour = minutes > 0 && minutes <= 60;
+        boolean isOffset = isOffsetOfAPlace
+                ? (hasSign && (zone == null || !isWithinAnHour))
+                        || (zone != null && isOffsetOf(zone, parse(text, order)))
+                : hasSign && minutes <= 0;
+        if (!isOffset) {
             throw TextValues.refuse(
                     text,
                     "looks like an interval. Keep only its start or its end, or if that is an offset, add the seconds");
         }
+    }
+
+    /** An interval's start is then the same instant. */
+    private static boolean isOffsetOf(ZoneId zone, @Nullable CalendarTime time) {
+        return time != null && zone.getRules().isValidOffset(time.local, time.offset);
+    }
+
+    private static int minutesOf(String clock) {
+        int digits = Integer.parseInt(clock.replace(":", ""));
+        return digits / 100 * 60 + digits % 100;
     }
 
     static boolean isTimeOfDay(String text) {

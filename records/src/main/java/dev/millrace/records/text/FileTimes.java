@@ -174,7 +174,7 @@ public final class FileTimes {
     }
 
     private long parseCalendar(int column, String text) {
-        CalendarTime.checkIsNoInterval(text, zone != null);
+        CalendarTime.checkIsNoInterval(text, zone, order);
         CalendarTime time = CalendarTime.parse(text, order);
         if (time == null) {
             time = withSeason(text);

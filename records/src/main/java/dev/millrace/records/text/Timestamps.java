@@ -39,7 +39,7 @@ public final class Timestamps {
         if (isWholeNumber(plain.toCharArray(), 0, plain.length())) {
             return parseInRecord(plain.toCharArray(), 0, plain.length());
         } else if (!WITH_FRACTION.matcher(plain).matches()) {
-            CalendarTime.checkIsNoInterval(written, false);
+            CalendarTime.checkIsNoInterval(written, null, null);
             return parseCalendar(written);
         }
         long ms = EpochMillis.checkedInText(
