@@ -265,6 +265,22 @@ class RulesAsCodeTest {
     }
 
     @Test
+    void aDistinctStarInASubqueryGetsThemToo() {
+        String rules = """
+                CREATE STREAM r (ts TIMESTAMP, kw DOUBLE%s, WATERMARK FOR ts AS accepted_at - INTERVAL '1' SECOND);
+                CREATE QUERY once AS SELECT kw FROM (SELECT DISTINCT * FROM r);
+                CREATE QUERY deep AS WITH d AS (SELECT DISTINCT * FROM r),
+                  n AS (SELECT COUNT(*) AS n FROM TUMBLE(d, window_end, INTERVAL '1' SECOND) GROUP BY window_end) SELECT n FROM n;
+                CREATE QUERY plain AS SELECT kw FROM (SELECT * FROM r);
+                CREATE QUERY named AS SELECT * FROM (SELECT DISTINCT ts, kw FROM r);""";
+        apply("", rules.replace("%s", ""));
+
+        assertThat(apply("", rules.replace("%s", ", phase INT")))
+                .endsWith("0 created, 3 changed, 0 dropped, 2 the same");
+        assertThat(apply("", rules.replace("%s", ", phase INT"))).hasSize(1);
+    }
+
+    @Test
     void theCaseOfAColumnThatIsNamedLikeAKeywordIsAChange() {
         apply("", "CREATE QUERY a AS SELECT k HOUR FROM s");
         assertThat(apply("", "CREATE QUERY a AS SELECT k hour FROM s")).startsWith("changed query a");

@@ -164,14 +164,38 @@ final class QueryDifference {
                 changed.add(faulty.name().key());
             } else if (statement instanceof Statement.CreateQuery create
                     && create.replaces()
-                    && !create.columnNames()
-                            .equals(Objects.requireNonNull(
-                                            live.get(create.name().key()))
-                                    .columnNames())) {
+                    && hasOtherColumns(create)) {
                 changed.add(create.name().key());
             }
         });
         return changed;
+    }
+
+    private boolean hasOtherColumns(Statement.CreateQuery create) {
+        String key = create.name().key();
+        QueryInfo running = Objects.requireNonNull(live.get(key));
+        return !create.columnNames().equals(running.columnNames())
+                || (Objects.requireNonNull(rules.get(key)).selectsDistinct()
+                        && !columnsOf(running).containsAll(columnsOf(create)));
+    }
+
+    /** Its own, and each of its subqueries'. */
+    private static Set<List<String>> columnsOf(Statement.CreateQuery create) {
+        Set<List<String>> columns = new HashSet<>(Set.of(create.columnNames()));
+        if (create.derived() != null) {
+            create.derived().subqueries().forEach(subquery -> columns.addAll(columnsOf(subquery)));
+        }
+        return columns;
+    }
+
+    private Set<List<String>> columnsOf(QueryInfo query) {
+        Set<List<String>> columns = new HashSet<>(Set.of(query.columnNames()));
+        Stream.ofNullable(deployed.inventory.derived().get(query.registration().streamId()))
+                .flatMap(results -> results.plan().inputs().stream())
+                .filter(input -> input.query().isInternal())
+                .flatMap(input -> Stream.ofNullable(live.get(input.query().key())))
+                .forEach(subquery -> columns.addAll(columnsOf(subquery)));
+        return columns;
     }
 
     /** A query may reach a stream through its own subqueries. */

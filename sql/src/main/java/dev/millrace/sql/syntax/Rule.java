@@ -90,6 +90,15 @@ public record Rule(Kind kind, String head, Name name, String body, Splice.Origin
                                 || tokens.get(at).getText().equals(",")));
     }
 
+    /** Whether it has a SELECT DISTINCT, whose rows depend even on columns that nothing reads. */
+    public boolean selectsDistinct() {
+        List<? extends Token> tokens = tokensOf(body);
+        return IntStream.range(2, tokens.size())
+                .anyMatch(at -> tokens.get(at - 2).getType() == SqlLexer.SELECT
+                        && tokens.get(at - 1).getType() == SqlLexer.DISTINCT
+                        && tokens.get(at).getType() != SqlLexer.ON);
+    }
+
     /** The keys, of those that are sought, of what a query reads. It is parsed only if it mentions any. */
     public List<String> reads(Predicate<String> isSought) {
         Predicate<String> isOther = isSought.and(key -> !key.equals(name.key()));
