@@ -23,8 +23,8 @@ Operators ask one `Doubts` about the input that a result rests on. Marks and not
 | Lengthen a pattern's marks by its `WITHIN`, and a stall's by a session's gap | This was done at first. A model testing the fix showed that alarms above then hold back for all that time, so one over a new pattern did not clear for a day |
 | Mark the step over a late row | The row may come after that step was given |
 
-**Cost.** There are more marks and `lost` lines. An alarm on too low a count over a union with new sessions holds back for their first gap, with `lost` lines, since any key may lack a session. A marked `INCREASE` under a `SESSION` gives about one such line a second for the session's gap. A `SELECT` over steps or sessions tells of earlier late rows too.
+**Cost.** There are more marks and `lost` lines. A `SELECT` over steps or sessions tells of earlier late rows too.
 
-**What is left.** A marked window can [hide a later match](m3-marked-window-hides-a-match.md). A session or match that began before its query did has no line, like an empty partial window.
+**What is left.** The fix left [M3](m3-marked-window-hides-a-match.md) and caused [M4](m4-alarm-holds-back-for-new-sessions.md), which have been fixed since. A session or match that began before its query did has no line, like an empty partial window.
 
 **Tests.** `DoubtPropertyTest`, which fails on 0.4.0, and three of `MetersTest`.

@@ -6,7 +6,13 @@
 
 **Cause.** The sessions that earlier rows began are missing, so those windows are marked. A mark says nothing of keys, and an alarm holds back where missing rows could explain its verdict.
 
-**Open.** At first the alarm held back in silence, and now it gives `lost` lines. Taking the mark away would bring back short counts and false raises with no mark, which is worse. A fix needs a kind of mark that holds no alarm back, as
-[M3](m3-marked-window-hides-a-match.md) does.
+**Fix.** The start is no longer a mark in the derived stream. The log records how long it is in doubt, in `StartDoubted`, and delivery marks the windows that start before then, for users only. So alarms judge as in 0.4.0, and their changes are marked.
+A real gap in that time still holds them back. The engine marks only the steps, sessions, matches and holds that carry the doubt past its end.
 
-**Test.** `WhereFeaturesMeetTest.itShouldRaiseInstead` is expected to fail.
+The same mistake was in the `lost` lines that a `SESSION` gave for one gap after a marked input. They are now [one notice](m3-marked-window-hides-a-match.md).
+
+An earlier attempt only made the alarm give `lost` lines while it held back. A third kind of mark in results would have changed stored windows, the log and every operator.
+
+**Cost.** An alarm on too few sessions may raise in their first gap, with the mark. An empty window there has no line, like an empty partial one.
+
+**Tests.** `WhereFeaturesMeetTest.anAlarmDoesNotHoldBackForNewSessionsBesideItsKeys` and the one after it.

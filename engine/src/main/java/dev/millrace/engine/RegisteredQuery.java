@@ -104,7 +104,7 @@ public record RegisteredQuery(
     public Doubt doubt() {
         return is(QueryPlan.Windowed.class) || is(QueryPlan.Alert.class)
                 ? Doubt.IN_PLACE
-                : wholePlan().doubt();
+                : isAlarm() ? Doubt.OF_STATE : wholePlan().doubt();
     }
 
     public boolean keepsLatestRows() {

@@ -71,6 +71,13 @@ public interface WindowShard {
      */
     void markMissed(long queryId, List<Gap> stamps);
 
+    /**
+     * The query reads results, and has just been added. Those with stamps before this may lack sessions or matches that began before a query
+     * under it. Whoever shows its windows marks those that start before then, so no alarm holds back for them. The shard marks only the
+     * later results that rest on them. No checkpoint keeps this.
+     */
+    void doubtStart(long queryId, long before);
+
     /** Marks the stream's windows on {@code accepted_at} that overlap the span, and holds no alarm back. It comes as a {@link #gap} does. */
     void markDelay(int streamId, Gap span);
 

@@ -12,6 +12,7 @@ import dev.millrace.engine.derived.DerivedRows;
 import dev.millrace.engine.derived.InputWindow;
 import dev.millrace.engine.table.JoinTimes;
 import dev.millrace.engine.table.Tables;
+import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.Condition.Derived.Place;
 import dev.millrace.records.MillraceException;
@@ -62,6 +63,10 @@ final class DerivedRun {
     /** The rule of the watermark that it {@linkplain Derivation#tellsOfWatermark tells of}, if it does. */
     @Nullable
     Watermark toldWatermark;
+
+    /** The stamps of the first input window that had a gap, through those of the last. */
+    @Nullable
+    Gap marked;
 
     private long time;
     private long offset;
@@ -208,6 +213,7 @@ final class DerivedRun {
         time = Math.max(time, Math.max(end, joinTime));
         rows.noteClosed(Map.of(end, Math.max(joinTime, time - JoinTimes.MOST_LAG_MS)));
         if (gapEnds.remove(end)) {
+            marked = new Gap(marked == null ? end - 1 : marked.from(), end);
             if (tellsOfEmptyWindows) {
                 lane.shard.markOpenWindowsLost(streamId, time, end);
             } else {

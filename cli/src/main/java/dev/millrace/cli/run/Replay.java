@@ -11,6 +11,7 @@ import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.Twin;
 import dev.millrace.engine.WindowNote;
 import dev.millrace.engine.table.TableChange;
+import dev.millrace.engine.time.Gap;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.Codec;
@@ -204,7 +205,10 @@ final class Replay {
                     .ifPresent(why -> run.readers.forEach(
                             reader -> stopped.putIfAbsent(reader.id(), new QueryStop(reader.id(), 0, why))));
         }
-        queries.stream().filter(query -> !query.name().isInternal()).forEach(query -> noteLeftOut(query, notes));
+        queries.stream().filter(query -> !query.name().isInternal()).forEach(query -> {
+            noteLeftOut(query, notes);
+            noteHidden(query, notes);
+        });
         faults.forEach((id, count) -> notes.accept(nameOf(id) + ": NULLs from division by zero or overflow: " + count));
         stopped.forEach((id, stop) -> stops.accept(nameOf(id) + " stopped early: " + stop.message()));
     }
@@ -224,6 +228,21 @@ final class Replay {
                         rows.count(),
                         Instant.ofEpochMilli(rows.from()),
                         Instant.ofEpochMilli(rows.to() - 1))));
+    }
+
+    /** See {@link dev.millrace.sql.plan.Doubt#hidesResults}. */
+    private void noteHidden(Statement.CreateQuery query, Consumer<String> notes) {
+        script.withInputs(List.of(query)).stream()
+                .filter(each -> each.derived() != null && each.plan().doubt().hidesResults())
+                .map(each -> Objects.requireNonNull(derived.get(each.stream().key())).marked)
+                .filter(Objects::nonNull)
+                .reduce(Gap::joinedWith)
+                .ifPresent(stamps -> notes.accept(String.format(
+                        Locale.ROOT,
+                        "%s: sessions or matches may be missing that began in windows with a gap, from %s to %s, and later results may differ",
+                        query.name().written(),
+                        Instant.ofEpochMilli(stamps.from()),
+                        Instant.ofEpochMilli(stamps.to()))));
     }
 
     private void gatherTroubles(Map<Long, QueryStop> stopped, Map<Long, Long> faults) {

@@ -185,6 +185,8 @@ final class OpenSubscription implements Subscription {
             rowCount += window.rowCount();
             length += window.length();
         }
+        gap |= isForUser
+                && start < view.derived().doubtedBefore(life.registration().streamId());
         if (rowCount == 0) {
             if (start <= 0 && life.measured() != null && first.place() > view.rulesChangedAt(Edition.SIXTH)) {
                 // The loss came before its shard knew the stream's watermark.

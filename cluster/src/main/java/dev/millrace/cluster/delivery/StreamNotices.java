@@ -143,10 +143,18 @@ final class StreamNotices {
     private void tellSourceLoss(Change.SourceLost loss, List<Audience> audience) {
         Spread spread = new Spread(
                 view,
-                query -> query.registration().streamId() == loss.streamId() && ranIn(query, loss.span())
-                        ? stampsOf(query, loss.span())
-                        : null);
+                query -> query.registration().streamId() == loss.streamId() ? lackedBy(query, loss.span()) : null);
         tell(Notice.Cause.LOST, audience, spread::in);
+    }
+
+    private @Nullable Gap lackedBy(QueryInfo query, Gap lost) {
+        if (!view.catalog().isReader(query)) {
+            return ranIn(query, lost) ? stampsOf(query, lost) : null;
+        }
+        return lost.to() > query.givesEndsAfter()
+                        && query.registration().doubt().hidesResults()
+                ? lost
+                : null;
     }
 
     private List<Audience> everyone() {

@@ -11,6 +11,7 @@ import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.Spells;
 import dev.millrace.cluster.view.WatermarkTrail;
+import dev.millrace.engine.Lane;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
@@ -144,7 +145,7 @@ final class DerivedRule {
             for (Change change : List.copyOf(changes)) {
                 if (change instanceof Change.StreamDerived made
                         && view.derived().get(made.stream().streamId()) != null) {
-                    addMarks(made.stream().streamId(), starts.of(made.stream()));
+                    starts.of(made.stream()).ifPresent(make);
                 }
             }
         }
@@ -256,12 +257,27 @@ final class DerivedRule {
                 make.accept(new Change.WindowsMarked(streamId, previousTime, mark.to()));
                 if (mark.lost()) {
                     make.accept(new Change.WindowsLost(streamId, previousTime, mark.to()));
+                    tellOfHiddenResults(streamId, mark);
                 }
             }
         }
         make.accept(new Change.WatermarkMoved(streamId, view.time(), next));
         setMarks(streamId, state.marks().endingAfter(next));
         return next < state.place().through() || state.failure() != null;
+    }
+
+    /** Marks for as long as a session or a match may last would blind the alarms above, so it is a notice. A second of stamps has at most one. */
+    private void tellOfHiddenResults(int streamId, Mark mark) {
+        long toldThrough = view.sourceLosses().lastOf(streamId).to();
+        if (view.follows(Edition.EIGHTH)
+                && mark.to() > toldThrough
+                && view.catalog()
+                        .queriesOn(streamId)
+                        .anyMatch(query -> !query.isDropped()
+                                && query.registration().doubt().hidesResults())) {
+            Gap stamps = new Gap(Math.max(toldThrough, mark.from()), Lane.WHOLE_SECONDS.epochEnd(mark.to() - 1));
+            make.accept(new Change.SourceLost(streamId, stamps));
+        }
     }
 
     private void stopReaders(int streamId, String why) {

@@ -1,15 +1,15 @@
 package dev.millrace.cluster.sequencer;
 
+import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.DerivedStream;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.engine.time.WindowGrid;
-import dev.millrace.records.Condition.Derived.Mark;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
-/** Finds the marks that new derived streams begin with. A query that began after some records lacks the sessions that those would have begun. */
+/** Finds how long the start of a new derived stream is in doubt. A query that began after some records lacks the sessions and matches that those would have begun. */
 final class StartMarks {
     private final ClusterView view;
     private final LateStarts starts;
@@ -20,11 +20,11 @@ final class StartMarks {
         starts = new LateStarts(view);
     }
 
-    /** Beside another input it is a loss, since an alarm above may hold back for that one's keys, and must say so. */
-    List<Mark> of(DerivedStream stream) {
-        long from = view.derived().state(stream.streamId()).place().through();
-        long to = doubtedBefore(stream);
-        return to > from ? List.of(new Mark(from, to, stream.lives().length > 1)) : List.of();
+    Optional<Change> of(DerivedStream stream) {
+        long before = doubtedBefore(stream);
+        return before > view.derived().state(stream.streamId()).place().through()
+                ? Optional.of(new Change.StartDoubted(stream.streamId(), before))
+                : Optional.empty();
     }
 
     private long doubtedBefore(DerivedStream stream) {
@@ -47,7 +47,7 @@ final class StartMarks {
         long read = under == null ? 0 : doubtedBefore(under);
         long reachMs = query.registration().doubt().reachMs();
         if (reachMs > 0 && starts.hasPast(streamId)) {
-            return Math.max(read, query.completeFrom()) + reachMs;
+            read = Math.max(read, query.completeFrom()) + reachMs;
         }
         return read == 0 ? 0 : WindowGrid.of(query.registration().plan()).lastEndHolding(read - 1);
     }

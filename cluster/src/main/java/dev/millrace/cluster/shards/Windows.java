@@ -178,6 +178,10 @@ final class Windows {
         });
     }
 
+    void doubtStart(long queryId, long before) {
+        step(() -> shard.doubtStart(queryId, before));
+    }
+
     void useWatermark(long queryId, Watermark watermark) {
         step(() -> shard.useWatermark(queryId, watermark));
     }

@@ -104,7 +104,8 @@ public sealed interface Change
                 Change.PointsLimited,
                 Change.SinkNoted,
                 Change.SourceLost,
-                Change.WatermarksAtLosses {
+                Change.WatermarksAtLosses,
+                Change.StartDoubted {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -314,6 +315,9 @@ public sealed interface Change
 
     /** For each input of a new derived stream, the end after which its windows are read. */
     record InputsBegun(int streamId, long[] starts) implements Change {}
+
+    /** The derived stream's rows with stamps before this may lack sessions or matches that began before a query under it. From {@link Edition#EIGHTH}. */
+    record StartDoubted(int streamId, long before) implements Change {}
 
     /**
      * It comes just before a reader of results is dropped or stopped, and outlasts its derived stream.

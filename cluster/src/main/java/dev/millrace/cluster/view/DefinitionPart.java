@@ -47,6 +47,7 @@ final class DefinitionPart implements ViewPart {
         });
         changes.on(Change.DerivedMoved.class, moved -> derived.put(moved));
         changes.on(Change.InputsBegun.class, begun -> derived.put(begun));
+        changes.on(Change.StartDoubted.class, doubted -> derived.put(doubted));
         changes.on(Change.TableChanged.class, changed -> catalog.put(changed.table()));
         changes.on(Change.LossAccepted.class, accepted -> catalog.giveUpDroppedTables());
         changes.ignore(Change.RowsWritten.class);

@@ -25,6 +25,7 @@ public final class DerivedStreams {
     private final Map<Integer, Change.InputsBegun> starts = new TreeMap<>();
     private final Map<String, Set<Integer>> idsByInput = new HashMap<>();
     private final Map<Integer, DerivedStream> dropped = new TreeMap<>();
+    private final Map<Integer, Change.StartDoubted> doubts = new TreeMap<>();
 
     /** In order of id, so each comes after those under it. */
     public Collection<DerivedStream> all() {
@@ -47,6 +48,12 @@ public final class DerivedStreams {
                                 .filter(life -> life.startsAt() == stream.lives()[input]
                                         || life.startsAt() < catalog.worksUntil(query)))
                         .toList();
+    }
+
+    /** The stream of records under the query's first input, as far as the catalog still knows. */
+    public int streamUnder(QueryInfo query, Catalog catalog) {
+        List<QueryInfo> inputs = inputsOf(query, catalog);
+        return inputs.isEmpty() ? query.registration().streamId() : streamUnder(inputs.get(0), catalog);
     }
 
     /** With those that were dropped. */
@@ -114,6 +121,16 @@ public final class DerivedStreams {
         starts.put(begun.streamId(), begun);
     }
 
+    /** Its readers' windows that start before this are shown with the mark, also once it is dropped. For most streams there are none. */
+    public long doubtedBefore(int streamId) {
+        Change.StartDoubted doubted = doubts.isEmpty() ? null : doubts.get(streamId);
+        return doubted == null ? Long.MIN_VALUE : doubted.before();
+    }
+
+    void put(Change.StartDoubted doubted) {
+        doubts.put(doubted.streamId(), doubted);
+    }
+
     public void put(Change.DerivedMoved moved) {
         states.put(moved.streamId(), moved.state());
     }
@@ -135,6 +152,7 @@ public final class DerivedStreams {
 
     void forget(int streamId) {
         dropped.remove(streamId);
+        doubts.remove(streamId);
     }
 
     /** Only a snapshot has these, after the stream's drop. */
@@ -143,7 +161,11 @@ public final class DerivedStreams {
     }
 
     List<Change> toChanges() {
-        return Stream.concat(dropped.values().stream().map(Change.StreamDerived::new), liveChanges())
+        return Stream.of(
+                        dropped.values().stream().map(Change.StreamDerived::new),
+                        liveChanges(),
+                        doubts.values().stream())
+                .<Change>flatMap(changes -> changes)
                 .toList();
     }
 

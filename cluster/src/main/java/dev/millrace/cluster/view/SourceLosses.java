@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** The rows that streams' sources have reported as lost before they were sent. Subscribers are told of them. */
+/** The rows that streams' sources have reported as lost before they were sent. Subscribers are told of them. For a derived stream, they are the stamps of marked results that may have begun a session or a match. */
 public final class SourceLosses implements ViewPart {
     /** For each stream. Past this the two oldest become one, which tells of more than it must. */
     private static final int KEPT = 256;

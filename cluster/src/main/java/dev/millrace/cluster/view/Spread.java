@@ -16,7 +16,7 @@ public final class Spread {
     /**
      * What one query lacks.
      *
-     * @param streamId of the lowest query that lacks them
+     * @param streamId of the records under the lowest query that lacks them
      * @param stamps in the rows that the query reads
      * @param isWindowed whether that query, or one between, puts rows into windows
      * @param onward see {@link dev.millrace.sql.plan.Doubt#isOnward}
@@ -47,7 +47,7 @@ public final class Spread {
         Hit hit = under(query);
         if (own != null) {
             hit = hit == null
-                    ? new Hit(query.registration().streamId(), own, false, false)
+                    ? new Hit(view.derived().streamUnder(query, view.catalog()), own, false, false)
                     : hit.joinedWith(new Hit(hit.streamId, own, false, false));
         }
         return hit == null || query.sizeMs() == 1
@@ -79,7 +79,7 @@ public final class Spread {
 
     /** The end of the stamps that an input's results have, for rows with stamps before this. A result is stamped with the last instant of its window. */
     static long reachThrough(QueryPlan input, long to) {
-        long reached = to + input.doubt().noticeMs();
+        long reached = to + input.doubt().reachMs();
         return input instanceof QueryPlan.Sequence
                 ? reached
                 : Math.max(to, WindowGrid.of(input).lastEndHolding(reached - 1));
@@ -88,11 +88,11 @@ public final class Spread {
     /** The other way: the earliest stamp of a row that an input's results from this stamp on may hold. */
     static long reachBackThrough(QueryPlan input, long from) {
         if (input instanceof QueryPlan.Sequence) {
-            return Math.max(0, from - input.doubt().noticeMs());
+            return Math.max(0, from - input.doubt().reachMs());
         }
         WindowGrid grid = WindowGrid.of(input);
         return Math.max(
-                0, grid.startOf(grid.firstEndAfter(from)) - input.doubt().noticeMs());
+                0, grid.startOf(grid.firstEndAfter(from)) - input.doubt().reachMs());
     }
 
     private @Nullable Hit inResultsOf(QueryInfo input) {

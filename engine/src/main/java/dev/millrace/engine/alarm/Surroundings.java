@@ -22,7 +22,8 @@ public record Surroundings(
     Stretches marksOf(RegisteredQuery query) {
         Stretches own = gapsOf(query.id());
         Stretches delayed = delaysOf(query);
-        return (start, end) -> own.overlap(start, end) || delayed.overlap(start, end);
+        return (start, end) ->
+                own.overlap(start, end) || delayed.overlap(start, end) || missed.outlastsStart(query.id(), start, end);
     }
 
     Stretches delaysOf(RegisteredQuery query) {

@@ -327,7 +327,7 @@ final class WindowAlarm extends ConditionAlarm {
         };
         boolean awaited = verdict.getAsBoolean();
         boolean gap = gaps.overlap(start, end);
-        boolean marked = marks.overlap(start, end);
+        boolean marked = gap || delays.overlap(start, end);
         boolean isFifth = log.rules().appliesToClose(Edition.FIFTH, end);
         boolean wouldBreak = isFifth && (onArrival || onResults) && state.onHold && !awaited;
         boolean surplus = log.outages().endOfGapAt(start) > start || (wouldBreak && delays.overlap(start, end));
@@ -340,7 +340,7 @@ final class WindowAlarm extends ConditionAlarm {
                 (gap || (marked && wouldBreak)) && (empty || (onResults && wouldBreak) || judge.uncounted(isExplained));
         boolean followsMark = state.heldBack || (onArrival && marks.overlap(start - grid.slideMs(), end));
         state.heldBack = doubtful && awaited;
-        state.holdHasGap = marked || (state.onHold && state.holdHasGap);
+        state.holdHasGap = marks.overlap(start, end) || (state.onHold && state.holdHasGap);
         if (!doubtful) {
             if (wouldBreak && (state.holdHasGap || state.beganLate)) {
                 noteMiss();

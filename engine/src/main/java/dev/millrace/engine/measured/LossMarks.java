@@ -133,12 +133,10 @@ final class LossMarks {
         }
     }
 
-    /** A loss of records has a notice, which tells how far it reaches. One of results may have none. */
     private void tell(long time, long watermark, long joinedThrough, long lastStamp) {
-        boolean reachesOn = rule.isDerived() && rules.appliesToRecord(Edition.EIGHTH, time);
         for (MeasuredQuery query : queries.values()) {
             if (query.startsAt <= time) {
-                inner.tellOfLoss(query.id, watermark, joinedThrough, lastStamp + (reachesOn ? query.reachMs : 0));
+                inner.tellOfLoss(query.id, watermark, joinedThrough, lastStamp);
             }
         }
     }

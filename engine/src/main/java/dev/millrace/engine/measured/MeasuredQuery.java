@@ -7,8 +7,6 @@ final class MeasuredQuery {
     final long id;
     final long sizeMs;
     final Cohort cohort;
-    /** See {@link dev.millrace.sql.plan.Doubt#reachMs}. */
-    long reachMs;
 
     /** In the log's time, as the next is. */
     final long startsAt;

@@ -156,7 +156,6 @@ final class MeasuredStream {
         MeasuredQuery measured = new MeasuredQuery(query.id(), query.startsAt(), windows.sizeMs(), cohort);
         measured.twinStepMs = Twin.stepMs(plan, rule);
         measured.takesOver = query.takesOver();
-        measured.reachMs = plan.doubt().reachMs();
         measured.tellsFrom = query.takesOver() ? Long.MAX_VALUE : 0;
         if (query.takesOver() && windows.sizeMs() > windows.slideMs()) {
             measured.lacksFrom = query.completeFrom();

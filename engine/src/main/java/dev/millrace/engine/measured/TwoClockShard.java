@@ -193,6 +193,11 @@ public final class TwoClockShard implements WindowShard {
     }
 
     @Override
+    public void doubtStart(long queryId, long before) {
+        streamsByQuery.get(queryId).order(shard -> shard.doubtStart(queryId, before));
+    }
+
+    @Override
     public void markLoss(int streamId, Gap accepted) {
         carryOutOrdersThrough(lane.epochStart(accepted.from()));
         onArrival.markLoss(streamId, accepted);

@@ -410,6 +410,9 @@ final class Alarms {
                 : alarm.blindness.lingersAt(time)) {
             raised = raised.withGap();
         }
+        if (time - alarm.query.grid.sizeMs() - alarm.query.grid.slideMs() < results.missed.doubtedBefore(queryId)) {
+            raised = raised.withGap();
+        }
         if (alarm.handling == null) {
             return raised;
         }

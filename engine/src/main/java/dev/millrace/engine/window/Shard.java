@@ -198,6 +198,10 @@ public final class Shard {
         results.missed.put(queryId, stamps);
     }
 
+    public void doubtStart(long queryId, long before) {
+        results.missed.doubtStart(queryId, before);
+    }
+
     public void markDelay(int streamId, Gap span) {
         results.delays.add(streamId, span, closedThrough);
         results.alarms.noteMarks(closedThrough);

@@ -46,6 +46,9 @@ final class SerialLayers {
     /** Those that hold a rise which took long. Every tree has a filter at its foot, so the key may have been left out meanwhile. */
     final NavigableSet<Long> longSteps = new TreeSet<>();
 
+    /** By the end of each window that has sessions, the first stamp of the one that began first. */
+    final Map<Long, Long> sessionStarts = new HashMap<>();
+
     SerialLayers(Reference reference, Revisions revisions, long startsAt) {
         this.revisions = revisions;
         this.reference = reference;
@@ -184,8 +187,7 @@ final class SerialLayers {
     }
 
     /** Each is given with the 200 ms in which it ends. */
-    private static void sessions(
-            long gapMs, NavigableMap<Long, List<Tally>> input, NavigableMap<Long, List<Tally>> out) {
+    private void sessions(long gapMs, NavigableMap<Long, List<Tally>> input, NavigableMap<Long, List<Tally>> out) {
         Map<Long, NavigableMap<Long, Long>> countsByKey = new TreeMap<>();
         input.forEach((end, rows) -> rows.forEach(
                 row -> countsByKey.computeIfAbsent(row.k, k -> new TreeMap<>()).merge(end - 1, row.n, Long::sum)));
@@ -198,6 +200,7 @@ final class SerialLayers {
                             .mapToLong(Long::longValue)
                             .sum();
                     add(out, roundUp(stamp + gapMs, 200), new Tally(k, n, stamp + gapMs - start));
+                    sessionStarts.merge(roundUp(stamp + gapMs, 200), start, Math::min);
                     start = Objects.requireNonNullElse(next, stamp);
                 }
             }
@@ -235,7 +238,7 @@ final class SerialLayers {
         };
     }
 
-    private static boolean drawsOnAny(Layer input, long after, long through, SpanTest test) {
+    static boolean drawsOnAny(Layer input, long after, long through, SpanTest test) {
         return LongStream.iterate(through - through % grainOf(input), end -> end > after, end -> end - grainOf(input))
                 .anyMatch(end -> drawsOn(input, end, test));
     }

@@ -2,6 +2,7 @@ package dev.millrace.simulator.check;
 
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.view.Arrears;
+import dev.millrace.records.Notice;
 import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.history.Layer;
 import dev.millrace.simulator.history.Session;
@@ -69,6 +70,7 @@ final class Stacked implements Promise {
                 checkNoneIn(owed, Math.max(passed, wholeAfter), end - 1, layer);
                 passed = end;
                 lastEnd = end;
+                long begun = serial.sessionStarts.getOrDefault(end, end);
                 List<@Nullable Object> values = Reference.valuesOf(window.rows());
                 require(
                         window.isPartial() ? end <= wholeAfter : values.equals(due.get(end)) && !isPartial(query, end),
@@ -78,12 +80,14 @@ final class Stacked implements Promise {
                 require(
                         window.isPartial()
                                 || (window.gap()
-                                        ? mayHaveMark(layer, end, history)
+                                        ? mayHaveMark(layer, begun, end, history)
+                                                || (begun < end && begun <= wholeAfter)
                                                 || wasOpenInADoubt(end, heard, history)
                                                 || holdsAny(layer, end, serial.doubtfulSteps)
                                                 || holdsAny(layer, end, serial.earlySteps)
                                                 || holdsAny(layer, end, serial.longSteps)
                                         : !SerialLayers.drawsOn(layer, end, history::isMarkedIn)
+                                                && !sessionDrawsOnAMark(layer, begun, end, history)
                                                 && !holdsAny(layer, end, serial.doubtfulSteps)),
                         () -> layer + " at " + end + (window.gap() ? " has" : " lacks") + " the mark");
             } else if (line instanceof ResultLine.Ended ended && history.droppedReaders.contains(layer.name())) {
@@ -118,12 +122,13 @@ final class Stacked implements Promise {
                 checkAgrees(lost, losses);
             } else if (line instanceof ResultLine.StreamNotice told) {
                 require(
-                        history.streams.stream()
-                                .anyMatch(stream -> stream.name().equals(told.stream())
-                                        && history.isMarkedIn(
-                                                stream,
-                                                told.notice().from() - 1000,
-                                                told.notice().to())),
+                        mayLackSessions(layer, told.notice(), heard, history)
+                                || history.streams.stream()
+                                        .anyMatch(stream -> stream.name().equals(told.stream())
+                                                && history.isMarkedIn(
+                                                        stream,
+                                                        told.notice().from() - 1000,
+                                                        told.notice().to())),
                         () -> layer.name() + " gave " + told);
             } else {
                 require(line instanceof ResultLine.Failed, () -> layer.name() + " gave " + line);
@@ -194,20 +199,32 @@ final class Stacked implements Promise {
         require(Reference.valuesOf(read.keys().rows()).equals(expected), () -> read + " is not " + expected);
     }
 
-    /** A key's previous row may be from long ago. A session may also have begun before its query. */
-    private static boolean mayHaveMark(Layer layer, long end, History history) {
+    /** A key's previous row may be from long ago. Only sessions have {@code begun} before the window's end. */
+    private static boolean mayHaveMark(Layer layer, long begun, long end, History history) {
         return switch (layer.kind()) {
-            case SESSION -> true;
             case LAG, INCREASE -> SerialLayers.holdsUnder(layer, 0, end, history::isMarkedIn);
-            default -> SerialLayers.holdsUnder(layer, end - SerialLayers.reachOf(layer), end, history::isMarkedIn);
+            default -> SerialLayers.holdsUnder(layer, begun - SerialLayers.reachOf(layer), end, history::isMarkedIn);
         };
+    }
+
+    /** A session ends somewhere in its window, so that step is left out. */
+    private static boolean sessionDrawsOnAMark(Layer layer, long begun, long end, History history) {
+        return begun < end && SerialLayers.drawsOnAny(layer.inputs().get(0), begun, end - 200, history::isMarkedIn);
+    }
+
+    /** Results that are in doubt may have begun sessions that are missing. */
+    private static boolean mayLackSessions(Layer layer, Notice notice, Session.Heard heard, History history) {
+        return layer.kind() == Layer.Kind.SESSION
+                && notice.cause() == Notice.Cause.LOST
+                && wasOpenInADoubt(notice.from() - SerialLayers.reachOf(layer), heard, history);
     }
 
     /** The first and the last window that an alarm tells of could have had the mark. */
     private static boolean mayHaveMissedAChange(Layer layer, ResultLine.Lost lost, History history) {
+        long firstEnd = lost.from() + lost.query().sizeMs();
         return layer.kind() == Layer.Kind.ALARM
-                && mayHaveMark(layer, lost.from() + lost.query().sizeMs(), history)
-                && mayHaveMark(layer, lost.to(), history);
+                && mayHaveMark(layer, firstEnd, firstEnd, history)
+                && mayHaveMark(layer, lost.to(), lost.to(), history);
     }
 
     /** A reader trails the log, and the end of a log that may be lost could have had rows for any window that was still open. */

@@ -61,11 +61,7 @@ final class DoubtPropertyTest {
     @MethodSource("cases")
     void whatDiffersFromTheIdealRunIsTold(Trouble trouble, long seed) {
         random.setSeed((trouble.name() + seed).hashCode() * 0x9E3779B97F4A7C15L);
-        // Two ways to miss a match are M3 of the known issues, which has tests of its own.
-        boolean startsLate = List.of(Trouble.LATE_START, Trouble.BACKFILL, Trouble.RECREATION)
-                .contains(trouble);
-        List<Layer> layers =
-                new RandomStack(random, trouble != Trouble.COUNTER_FALLS && !startsLate, !startsLate).layers;
+        List<Layer> layers = new RandomStack(random).layers;
         boolean followsData = random.nextBoolean();
         desk = new Desk(
                 Shape.ofNodes(trouble == Trouble.LOSS ? 3 : 1),

@@ -24,14 +24,10 @@ final class RandomStack {
 
     final List<Layer> layers = new ArrayList<>();
     private final Random random;
-    private final boolean searchesResults;
-    private final boolean readsMatches;
 
     /** The first layer is always an INCREASE. */
-    RandomStack(Random random, boolean searchesResults, boolean readsMatches) {
-        this.readsMatches = readsMatches;
+    RandomStack(Random random) {
         this.random = random;
-        this.searchesResults = searchesResults;
         for (int count = 0; count < 4; count++) {
             addOnStream(count == 0 ? 1 : random.nextInt(5));
         }
@@ -64,7 +60,7 @@ final class RandomStack {
             case 1 -> query(one.reachMs, "SELECT k, v FROM %s WHERE v > 5", one.name);
             case 2 -> query(one.reachMs, LAG, one.name, "window_end");
             case 3 -> query(one.reachMs + 1000 * REACH_S, SESSIONS, one.name, "window_end");
-            case 4 -> query(one.reachMs + 1000 * REACH_S, searchesResults ? PATTERN : SESSIONS, one.name, "window_end");
+            case 4 -> query(one.reachMs + 1000 * REACH_S, PATTERN, one.name, "window_end");
             case 5 -> query(ofBoth, "SELECT k, v FROM %s UNION ALL SELECT k, v FROM %s", one.name, other.name);
             default -> {
                 String sums =
@@ -99,9 +95,7 @@ final class RandomStack {
     }
 
     private Layer anyQuery() {
-        List<Layer> queries = layers.stream()
-                .filter(layer -> !layer.isAlarm && (readsMatches || !layer.sql.contains("MATCH_RECOGNIZE")))
-                .toList();
+        List<Layer> queries = layers.stream().filter(layer -> !layer.isAlarm).toList();
         return queries.get(random.nextInt(queries.size()));
     }
 

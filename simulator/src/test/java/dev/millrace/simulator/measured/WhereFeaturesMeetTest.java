@@ -78,7 +78,6 @@ final class WhereFeaturesMeetTest {
     }
 
     @Test
-    @KnownBug(value = "M3", shows = "the match at 7 s, or a line for it")
     void aMatchWhoseFirstRowWasInDoubtIsToldOf() {
         desk.sql("""
                 CREATE QUERY used AS SELECT k, INCREASE(v) AS v FROM TUMBLE(s, ts, INTERVAL '1' SECOND) GROUP BY window_end, k;
@@ -95,7 +94,6 @@ final class WhereFeaturesMeetTest {
     }
 
     @Test
-    @KnownBug(value = "M3", shows = "both matches, or the mark")
     void soIsOneThatBeganBeforeItsPattern() {
         desk.send(null, row(T, 1, 0));
         desk.sql("""
@@ -109,19 +107,30 @@ final class WhereFeaturesMeetTest {
     }
 
     @Test
-    void anAlarmThatHoldsBackForNewSessionsBesideItsKeysSaysSo() {
+    void anAlarmDoesNotHoldBackForNewSessionsBesideItsKeys() {
         fallSilentBesideNewSessions();
 
-        assertThat(Desk.only(ResultLine.Lost.class, desk.follow(new Cursor("q", 0L))))
-                .anyMatch(lost -> lost.to() == T + 30_000);
+        assertThat(windows()).as("the silent key's raise").singleElement().matches(ResultLine.Window::gap);
+        assertThat(desk.raised("q"))
+                .singleElement()
+                .matches(raised -> raised.keys().gap());
+        desk.restartFromCheckpoints();
+        desk.sql("DROP QUERY seen CASCADE");
+        assertThat(windows()).singleElement().matches(ResultLine.Window::gap);
     }
 
     @Test
-    @KnownBug(value = "M4", shows = "the silent key's raise")
-    void itShouldRaiseInstead() {
-        fallSilentBesideNewSessions();
+    void norForTheGapOfSessionsOverACounterThatFell() {
+        desk.sql("""
+                CREATE QUERY used AS SELECT k, INCREASE(v) AS v FROM TUMBLE(s, ts, INTERVAL '1' SECOND) GROUP BY window_end, k;
+                CREATE QUERY seen AS SELECT k FROM SESSION(used, window_end, INTERVAL '1' HOUR) GROUP BY window_end, k
+                UNION ALL SELECT k FROM used;
+                CREATE ALARM q ON TUMBLE(seen, window_end, INTERVAL '10' SECOND) PER k RAISE WHEN COUNT(*) < 1""");
 
-        assertThat(windows()).as("the silent key's raise").isNotEmpty();
+        send(60, n -> row(T + 1_000 * n, 1, n < 5 ? 8_000 + n : n) + (n < 25 ? row(T + 1_000 * n, 2, 9_000 + n) : ""));
+
+        assertThat(windows()).map(window -> window.end() - T).containsExactly(40_000L);
+        assertThat(desk.notices("q")).singleElement().matches(notice -> notice.onward() && notice.covers(T + 4_999));
     }
 
     @Test
