@@ -2,9 +2,21 @@
 
 **Found by** a model testing the fix of [G2](g2-mqtt-reads-nothing.md) (`b2-resubscribing-floods-queue.py`, `b2-upgraded-session-with-overlap.py`). It is a cost of that fix.
 
-**The problem.** Each connection subscribes, and in 3.1.1 the broker then queues every retained message. If its queue is shorter, it drops the rest, and any live message of that moment. That is told as a loss, even if only the copies were dropped.
+**How it showed.** A default Mosquitto had 5,000 retained topics, and one connection dropped. Live messages were lost, and told of.
+
+**Cause.** Each connection subscribed, and in 3.1.1 the broker then queues every retained message. If its queue is shorter, it drops the rest, and any live message until the connector has acknowledged some.
+
+**Fix.** A live message shows that its subscription exists. So in 3.1.1 a connection first reads what has waited, and subscribes only to the filters that have brought none once the broker is drained, or after 5 s.
+A shared subscription is always asked for, since Mosquitto keeps its messages through a restart that drops it. So is one that is given beside a topic that it covers, since the message may be that one's.
+
+**Still open.** A filter that has been silent since the last connection is subscribed to again. If the copies overflow the queue, a loss is told, since their ids cannot be told from a live message's. A live one is dropped only if it comes in that instant.
+To a connector of 3.1.1, such a session sends the very packets that an empty one does, and that version has no way to ask. Two ways round were rejected:
+
+- To trust the session unless a CONNECT may have gone unanswered. A broker that comes back from a save before a topic was added would then lose all of that topic's messages, untold.
+- To watch the instant from a second connection at QoS 0. That needs a second client id that the broker allows, and a broker may drop those messages too, which would hide a true loss.
+
 Messages that were queued while a session had overlapping topics cause such a report too, since Mosquitto uses up an id for each copy that it leaves out.
 
-**Still open.** One lost CONNACK no longer makes the connector fall back to 3.1.1. But that version cannot ask whether a subscription exists, and to skip the SUBSCRIBE brings G2 back, which lost every message untold.
+**Cost.** In 3.1.1, a session that has lost its subscriptions gets them 0.25 s later, or 5 s if another topic is busy.
 
-**Test.** `MqttFaultsTest.subscribingAgainInTheOldVersionOverflowsNoQueue`.
+**Tests.** `MqttFaultsTest.aSubscriptionThatBringsAMessageIsNotAskedForAgainInTheOldVersion`. `subscribingAgainInTheOldVersionOverflowsNoQueue` is the open case, and `aSessionWithNoSubscriptionGetsOneAndItsLossIsTold` is the one that looks the same.

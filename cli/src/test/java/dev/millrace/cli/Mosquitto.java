@@ -48,6 +48,20 @@ final class Mosquitto implements AutoCloseable {
         return new Mosquitto(dir, port, "", "");
     }
 
+    /** It refuses a subscription to just this filter. */
+    static Mosquitto refusing(Path dir, int port, String filter) throws IOException, InterruptedException {
+        Path rules = Files.writeString(dir.resolve("rules-" + port + ".json"), """
+                {"defaultACLAccess": {"publishClientSend": true, "publishClientReceive": true, "subscribe": true, "unsubscribe": true},
+                 "roles": [{"rolename": "r", "acls": [{"acltype": "subscribeLiteral", "topic": "%s", "allow": false}]}],
+                 "clients": [], "groups": [{"groupname": "all", "roles": [{"rolename": "r"}]}], "anonymousGroup": "all"}
+                """.formatted(filter));
+        try (Stream<Path> plugins = Files.find(
+                Path.of("/usr/lib"), 2, (file, attributes) -> file.endsWith("mosquitto_dynamic_security.so"))) {
+            return new Mosquitto(
+                    dir, port, "plugin " + plugins.findFirst().orElseThrow() + "\nplugin_opt_config_file " + rules);
+        }
+    }
+
     /** CI installs it. */
     static boolean isInstalled() {
         return Files.isExecutable(PROGRAM);

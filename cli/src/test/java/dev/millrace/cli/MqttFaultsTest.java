@@ -75,6 +75,24 @@ class MqttFaultsTest extends MqttFixture {
     }
 
     @Test
+    void itKeepsThatSessionIfItsCompanionIsDroppedLater() throws Exception {
+        ChildJvm connector = reading(create("heir"), broker.url());
+        connector.stop();
+        client.sql("DROP STREAM heir");
+        String stream = create("heir");
+        connector.start();
+        connector.awaitOutput("Reading");
+        connector.stop();
+        client.sql("DROP STREAM heir_rejected");
+        broker.publish("meters/1", false, numbered(0, 3));
+
+        connector.start();
+        connector.awaitOutput("Reading");
+
+        assertThat(allOf(stream)).containsExactly(0L, 1L, 2L);
+    }
+
+    @Test
     void aSecondBrokerIsNotTakenForTheFirst() throws Exception {
         String stream = create("sites");
         reading(stream, broker.url());
@@ -179,6 +197,32 @@ class MqttFaultsTest extends MqttFixture {
 
         assertThat(allOf(stream)).containsExactly(0L, 1L, 2L);
         assertThat(reasonsOf(stream)).isEmpty();
+
+        connectors.remove(0).stop();
+        ChildJvm earlier = connect(stream, broker.url(), "--client-id=site", version, "--topic=feeders/east/#");
+        while (earlier.output().isEmpty()) {
+            KafkaFixture.pause(10);
+        }
+        assertThat(earlier.output()).doesNotContain("Reading");
+        earlier.assertExits(1, "could count twice");
+        reading(stream, broker.url(), "--client-id=site", version, "--topic=feeders/#");
+    }
+
+    @Test
+    void oneThatTheBrokerRefusesReplacesNothing() throws Exception {
+        broker.close();
+        broker = Mosquitto.refusing(dir, FreePorts.inARow(1), "feeders/#");
+        String stream = create("refused");
+        reading(stream, broker.url(), "--client-id=site", "--topic=feeders/east/#")
+                .stop();
+
+        connect(stream, broker.url(), "--client-id=site", "--topic=feeders/east/#", "--topic=feeders/#")
+                .assertExits(1, "refused the subscription");
+
+        assertThat(broker.deliver("feeders/east/1", "{}"))
+                .as("whether the session is subscribed")
+                .isTrue();
+        assertThat(reasonsOf(stream)).singleElement().asString().contains("lacked feeders/east/#");
     }
 
     @Test
@@ -202,11 +246,20 @@ class MqttFaultsTest extends MqttFixture {
     }
 
     @Test
+    void aSubscriptionThatBringsAMessageIsNotAskedForAgainInTheOldVersion() throws Exception {
+        assertThatARestartOverflowsNoQueue("busy", 1);
+    }
+
+    @Test
     @KnownBug(value = "G34", shows = "has skipped", seconds = 240)
     void subscribingAgainInTheOldVersionOverflowsNoQueue() throws Exception {
+        assertThatARestartOverflowsNoQueue("flooded", 0);
+    }
+
+    private void assertThatARestartOverflowsNoQueue(String name, int sentMeanwhile) throws Exception {
         broker.close();
         broker = new Mosquitto(dir, FreePorts.inARow(1), "max_queued_messages 5\nmax_inflight_messages 5");
-        String stream = create("flooded");
+        String stream = create(name);
         ChildJvm connector = reading(stream, broker.url(), "--mqtt3");
         for (long meter = 1; meter <= 30; meter++) {
             long count = meter;
@@ -214,6 +267,7 @@ class MqttFaultsTest extends MqttFixture {
             await(() -> Logs.sizeOf(client, stream) == count);
         }
         connector.stop();
+        broker.publish("meters/1", false, numbered(100, 100 + sentMeanwhile));
         connector.start();
         connector.awaitOutput("Reading");
         while (!Logs.column(client, stream, "n").contains(LAST)) {

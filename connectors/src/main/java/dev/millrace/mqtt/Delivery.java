@@ -76,8 +76,11 @@ final class Delivery {
     boolean step() {
         Feed.Taken taken = feed.take(SoleWriter.SIGN_OF_LIFE_MS);
         receipts.onAnswered(taken.answeredPings());
-        if (!taken.isQuiet()) {
+        if (!taken.isQuiet() || !taken.messages().isEmpty()) {
             saveNew(taken.messages());
+        }
+        if (!taken.isQuiet()) {
+            return false;
         } else if (resumption != null && ++quietTakes < QUIET_TAKES) {
             saveNew(List.of());
             // After a restart, Mosquitto resends only a window of what it had in flight.

@@ -4,7 +4,7 @@ import java.util.List;
 
 /** One connection's messages, and the way to acknowledge them. A broker that has answered a ping has read all that came before it. */
 interface Feed {
-    /** It is quiet if there is no message, although every ping has been answered */
+    /** It is quiet if the wait has brought no message that the broker keeps, although every ping has been answered */
     record Taken(List<Message> messages, long answeredPings, boolean isQuiet) {}
 
     /** Enough for one request. There are none after the wait, or when a ping has been answered. Throws why the connection ended. */

@@ -22,6 +22,10 @@ final class Inbox {
     private long pings;
     private long answers;
     private long takenAnswers;
+
+    /** When a take last had a message that the broker keeps, or was quiet. */
+    private long pauseBeganAtNanos = System.nanoTime();
+
     private @Nullable MillraceException end;
 
     /** It says whether there is room for more, whenever that may have changed. */
@@ -97,6 +101,20 @@ final class Inbox {
             onRoom.accept(bytes <= MOST_BYTES);
         }
         takenAnswers = answers;
-        return new Feed.Taken(taken, answers, taken.isEmpty() && answers >= pings);
+        return new Feed.Taken(taken, answers, isQuiet(taken, waitMs));
+    }
+
+    private boolean isQuiet(List<Message> taken, long waitMs) {
+        long nowNanos = System.nanoTime();
+        boolean hasKept = taken.stream().anyMatch(Message::isKeptByBroker);
+        boolean isQuiet = !hasKept
+                && waiting.isEmpty()
+                && end == null
+                && answers >= pings
+                && (taken.isEmpty() || nowNanos - pauseBeganAtNanos >= TimeUnit.MILLISECONDS.toNanos(waitMs));
+        if (hasKept || isQuiet) {
+            pauseBeganAtNanos = nowNanos;
+        }
+        return isQuiet;
     }
 }

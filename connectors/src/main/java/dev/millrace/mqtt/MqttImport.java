@@ -6,7 +6,6 @@ import dev.millrace.connector.SoleWriter;
 import dev.millrace.connector.Source;
 import dev.millrace.connector.Target;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -63,8 +62,7 @@ public final class MqttImport {
         namesSession = clientId != null;
         String ownId =
                 "millrace" + Session.digestOf(target.describe().name() + " " + target.createdAt() + " " + topicsDigest);
-        this.clientId =
-                clientId != null ? clientId : firstIdOr(ownId, target.lastingSource("mqtt-session:" + topicsDigest));
+        this.clientId = clientId != null ? clientId : firstIdOr(ownId, "mqtt-session:" + topicsDigest);
         Subscriptions.checkAreApart(this.topics, this.clientId);
         isInherited = !namesSession && !this.clientId.equals(ownId);
         if (!this.clientId.matches("[!-~]{1,128}")) {
@@ -92,18 +90,28 @@ public final class MqttImport {
         }
     }
 
-    /** A stream that is created again goes on with the old one's session, in which its messages have been waiting. */
-    private String firstIdOr(String ownId, Source first) {
+    /**
+     * A stream that is created again goes on with the old one's session, in which its messages have been waiting. Both the stream and its
+     * companion keep the id, since either may be dropped.
+     */
+    private String firstIdOr(String ownId, String name) {
+        Source inCompanion = target.lastingSource(name);
+        Source inStream = new Source(target.rows(), name);
         Attempts.untilDone(
                 () -> {
                     target.createRejected();
-                    Attempts.await(first.load());
-                    if (first.position().isEmpty()) {
-                        Attempts.await(first.move(Source.NO_ROWS, ownId));
+                    Attempts.await(inCompanion.load());
+                    Attempts.await(inStream.load());
+                    if (inCompanion.position().isEmpty()) {
+                        String id = inStream.position().isEmpty() ? ownId : inStream.position();
+                        Attempts.await(inCompanion.move(Source.NO_ROWS, id));
+                    }
+                    if (inStream.position().isEmpty()) {
+                        Attempts.await(inStream.move(Source.NO_ROWS, inCompanion.position()));
                     }
                 },
                 log);
-        return first.position();
+        return inStream.position();
     }
 
     private void attempt() {
@@ -127,7 +135,15 @@ public final class MqttImport {
                     hadTopics,
                     () -> saver.tellOfLoss("The broker may have lost the shared subscription of the session " + clientId
                             + ", with any messages that were published since"));
-            read(link, subscriptions, witness, whileStarting(() -> resume(link, subscriptions, saver)));
+            try {
+                read(link, subscriptions, witness, whileStarting(() -> resume(link, subscriptions, saver)));
+            } catch (ConnectorFailure failure) {
+                subscriptions
+                        .restoreUnreplaced(link)
+                        .forEach(topic -> saver.tellOfLoss("The session " + clientId + " lacked " + topic
+                                + " while the broker refused a wider topic, so messages of that moment may be lost"));
+                throw failure;
+            }
         }
     }
 
@@ -195,16 +211,10 @@ public final class MqttImport {
     }
 
     private void read(Link link, Subscriptions subscriptions, ShareWitness witness, Delivery delivery) {
-        subscriptions.advance(link, false);
-        // The broker reads the wider subscriptions first.
-        List<CompletableFuture<Boolean>> ends =
-                covered.stream().map(link::unsubscribe).toList();
         boolean isAnnounced = false;
         for (boolean isDrained = false; !isStopping; isDrained = delivery.step()) {
             witness.advance();
-            if (subscriptions.advance(link, isDrained)
-                    && !isAnnounced
-                    && ends.stream().allMatch(CompletableFuture::isDone)) {
+            if (subscriptions.advance(link, isDrained) && !isAnnounced) {
                 isAnnounced = true;
                 log.accept("Reading " + String.join(", ", topics) + " into " + target.rows().stream()
                         + ", as the client " + clientId + " of MQTT " + (link.isOldVersion ? "3.1.1" : "5"));

@@ -9,15 +9,17 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Subscribes on one connection. A broker that has a session may still lack its subscriptions, so every connection asks for them all.
- * In MQTT 3.1.1 that brings the retained messages again, so the stream remembers which subscriptions have had theirs.
+ * In MQTT 3.1.1 that brings the retained messages again, so the stream remembers which subscriptions have had theirs. They can also fill
+ * the broker's queue, so there a subscription is not asked for again if a live message shows that it exists.
  *
  * <pre>position of each subscription that the session has = stage " " outline of its filter</pre>
  */
@@ -33,6 +35,9 @@ final class Subscriptions {
 
     private static final int OUTLINE_CHARS = 120;
 
+    /** Other topics may keep the broker from ever being drained. */
+    private static final long MOST_PROOF_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private static final class Entry {
         final Source source;
         TopicFilter filter;
@@ -46,13 +51,16 @@ final class Subscriptions {
         @Nullable
         CompletableFuture<Integer> answer;
 
-        boolean isEnding;
         boolean hasHadRetained;
         boolean hasLiveMessage;
 
         Entry(Source source, TopicFilter filter) {
             this.source = source;
             this.filter = filter;
+        }
+
+        boolean isRefused() {
+            return answer != null && answer.getNow(1) > 1;
         }
 
         void store(Stage next) {
@@ -70,6 +78,14 @@ final class Subscriptions {
 
     /** A new table needs the retained messages even of an old session. A repeat does it no harm. */
     private final boolean isTable;
+
+    /** The topics that wider ones replace, by source. */
+    private final Map<String, String> ending = new LinkedHashMap<>();
+
+    /** Null until they are asked to end. */
+    private @Nullable List<CompletableFuture<Boolean>> ends;
+
+    private long beganAtNanos;
 
     /** Reads what the stream remembers. */
     Subscriptions(Target target, String clientId, List<String> topics) {
@@ -133,13 +149,12 @@ final class Subscriptions {
     }
 
     /** Call it once, before the first message is saved, with the topics that wider ones replace. */
-    void begin(List<String> ending) {
+    void begin(List<String> covered) {
+        beganAtNanos = System.nanoTime();
         List<Entry> added = new ArrayList<>(bySource.values());
         added.removeIf(entry -> entry.stage != Stage.NONE);
-        Set<String> ended =
-                ending.stream().map(topic -> prefix + Session.digestOf(topic)).collect(Collectors.toSet());
-        bySource.forEach((name, entry) -> entry.isEnding = ended.contains(name));
-        added.forEach(this::checkIsApartFromEarlier);
+        covered.forEach(topic -> ending.put(prefix + Session.digestOf(topic), topic));
+        bySource.values().stream().filter(entry -> entry.text != null).forEach(this::checkIsApartFromEarlier);
         added.forEach(entry -> entry.store(Stage.ASKED));
         bySource.values().forEach(entry -> entry.hasHadRetained = entry.stage == Stage.READ);
     }
@@ -148,21 +163,59 @@ final class Subscriptions {
      * Call it between batches. It waits for no answer, since that may be behind a backlog.
      *
      * @param isDrained whether the broker has nothing left to send
-     * @return whether all that were asked for are granted
+     * @return whether the session is known to have just the subscriptions that it should
      */
     boolean advance(Link link, boolean isDrained) {
+        boolean awaitsProof = !isDrained && System.nanoTime() - beganAtNanos < MOST_PROOF_NANOS;
+        boolean isKnown = true;
         for (Entry entry : bySource.values()) {
             if (entry.stage == Stage.GRANTED && (isDrained || entry.hasLiveMessage)) {
                 entry.store(Stage.READ);
             }
             // A second set of retained messages could not be told from the rest of the first.
             boolean mustWait = link.isOldVersion && entry.stage == Stage.GRANTED;
-            if (entry.text != null && entry.answer == null && !mustWait) {
+            if (entry.text == null || entry.answer != null || mustWait) {
+                continue;
+            }
+            if (link.isOldVersion && canBeProven(entry, entry.text) && (entry.hasLiveMessage || awaitsProof)) {
+                isKnown &= entry.hasLiveMessage;
+            } else {
                 entry.hasHadRetained = entry.stage == Stage.READ;
                 entry.answer = link.subscribe(entry.text, isTable && entry.stage == Stage.ASKED);
             }
         }
-        return noteAnswers();
+        if (ends == null) {
+            // Right behind the wider ones, since a message that matched both would count twice.
+            ends = ending.values().stream().map(link::unsubscribe).toList();
+        }
+        if (!noteAnswers() || !ends.stream().allMatch(CompletableFuture::isDone)) {
+            return false;
+        }
+        ending.keySet()
+                .forEach(
+                        name -> Optional.ofNullable(bySource.remove(name)).ifPresent(ended -> ended.store(Stage.NONE)));
+        return isKnown;
+    }
+
+    /** Subscribes again to the session's topics that were ended for one that the broker has refused, and returns them. */
+    List<String> restoreUnreplaced(Link link) {
+        List<String> restored = new ArrayList<>();
+        ending.forEach((name, topic) -> {
+            if (bySource.containsKey(name)
+                    && bySource.values().stream()
+                            .anyMatch(wider -> wider.isRefused() && wider.filter.covers(TopicFilter.of(topic)))) {
+                var unused = link.subscribe(topic, false);
+                restored.add(topic);
+            }
+        });
+        return restored;
+    }
+
+    /** A waiting message may be of a narrower subscription, or of a shared one that the broker's restart has dropped. */
+    private boolean canBeProven(Entry entry, String topic) {
+        return entry.stage == Stage.READ
+                && !topic.startsWith("$share/")
+                && ending.values().stream().map(TopicFilter::of).noneMatch(entry.filter::covers);
     }
 
     /** Returns whether all have come. Call it before a batch is saved, so that no retained message is saved ahead of its grant. */
@@ -184,17 +237,19 @@ final class Subscriptions {
             if (message.isRetained() && entry.hasHadRetained && entry.filter.matches(message.topic())) {
                 return true;
             }
-            entry.hasLiveMessage |= entry.stage == Stage.GRANTED
-                    && !message.isRetained()
-                    && message.isKeptByBroker()
-                    && entry.filter.matches(message.topic());
+            entry.hasLiveMessage = entry.hasLiveMessage
+                    || (entry.stage.compareTo(Stage.GRANTED) >= 0
+                            && !message.isRetained()
+                            && message.isKeptByBroker()
+                            && entry.filter.matches(message.topic()));
         }
         return message.isRetained() && !retained.add(message.contentHash());
     }
 
     private void checkIsApartFromEarlier(Entry added) {
-        for (Entry earlier : bySource.values()) {
-            if (earlier.text == null && !earlier.isEnding && earlier.filter.overlaps(added.filter)) {
+        for (Map.Entry<String, Entry> each : bySource.entrySet()) {
+            Entry earlier = each.getValue();
+            if (earlier.text == null && !ending.containsKey(each.getKey()) && earlier.filter.overlaps(added.filter)) {
                 throw new ConnectorFailure(
                         "the topic " + added.text + " overlaps "
                                 + earlier.filter.outline(OUTLINE_CHARS)

@@ -37,6 +37,18 @@ class InboxTest {
         assertThatThrownBy(() -> inbox.take(0).messages()).hasMessage("gone");
     }
 
+    @Test
+    void messagesThatTheBrokerDoesNotKeepHideNoPauseInTheOthers() {
+        add("one", true);
+        assertThat(inbox.take(0).isQuiet()).isFalse();
+        add("zero", false);
+        assertThat(inbox.take(3_600_000).isQuiet()).isFalse();
+        add("zero", false);
+
+        assertThat(inbox.take(0))
+                .matches(taken -> taken.isQuiet() && taken.messages().size() == 1);
+    }
+
     private void add(String topic, boolean isKeptByBroker) {
         inbox.add(new Message(topic, MEBIBYTE, isKeptByBroker ? 1 : -1, false, false));
     }
