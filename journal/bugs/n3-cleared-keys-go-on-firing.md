@@ -11,8 +11,7 @@
 No check can stop a post that is already on its way. So the log keeps the cursor at each failed post and each change of node, for as long as an alert from then could fire. Meanwhile each refresh reads the clears since
 from the stored results, and resolves those keys again.
 
-**Considered, and not done.** Asking Alertmanager what fires would find every stray alert, but would also resolve other senders' alerts of the same name. A short lease would resolve raised keys in any outage of a minute.
-Sending all recent clears with every refresh, as Prometheus does, would slow healthy refreshes.
+**Considered, and not done.** Sending all recent clears with every refresh, as Prometheus does, would slow healthy refreshes.
 
 **What a later test found.** Another model tried to break these fixes, and found two new bugs and an old one.
 
@@ -20,14 +19,23 @@ Sending all recent clears with every refresh, as Prometheus does, would slow hea
 |---|---|---|---|
 | After a storm, a sink with a long post to retry stopped for good | The fired keys were charged to the posts' memory, for which that retry waited | They have a part of their own, and are not kept past it. A retry that waits for memory gets a turn every 10 s, since shelves could fill that too | `SinksTest.keysThatAnotherSinkKeeps...` |
 | Behind a proxy that takes 1 MiB, an overdue refresh never ended | I had let its pieces grow to just over that | They stay within a post of changes | `PagingTest.anOverdueRefresh...` |
-| A retried post paged for a key that had been shelved since, as in 0.4.0 | It was made again as it had been | It is cut again after a `SHELVE` | `PagingTest.aRetriedPost...` |
+| A retried post paged for a key that had been shelved since, as in 0.4.0 | It was made again as it had been | It is given up, and the rest is cut again | `PagingTest.aRetriedPost...` |
 
 Making `SinksTest` count the resolves exactly showed one more. A node that replayed a sink's creation at its start took the sink for new, and so doubted none of its own earlier posts.
 
-**Not covered.** A key that ceases to be raised with no clear in the results is known only to the nodes that fired it. If the sink changes nodes in that same time, the alert lapses within 5 minutes. `PagingTest.soIsOneOfADroppedAlarm...` is marked for it.
-Keeping every fired key in the log would close that, but would put a storm's million keys in the voters' state.
+**Keys with no clear.** A key whose alarm was created anew, or that cleared while there was no sink, was known only to the node that had fired it. After a restart it fired until it lapsed.
+Now each refresh ends by asking Alertmanager what fires, and resolves what is not due. Other senders may use the same name, so each alert has a hash of the cluster's id and its own labels as its `generatorURL`.
+A proxy that adds a label breaks that hash. Without that, every alert would have looked like a stray, and been resolved.
+
+| Other way | Why not |
+|---|---|
+| Let each alert end two refreshes after its post | It is exact and needs no memory. But an outage of under a minute, or a slow refresh, would resolve every raised key. A missed page is the worse fault |
+| Keep the fired keys in the log | A storm's million keys would be in the voters' state |
+| Read the dropped alarm's raises from its results | They may have expired, been purged or been lost |
+| Only ask, and let the node's own memory go | A receiver that takes only posts would be worse off than before. Behind one, a key that no node remembers still lapses |
 
 **Tests.** `PagingTest`: the case `behind`, `aKeyIsResolvedHowever...`, `aStalePost...` and `clearsAreSentAgain...`. Two cases of `SinksTest` now let the cluster settle first, and one expects a resolve from each refresh after its restart.
-`withNoFaultEachKeyIsResolvedOnce` checks that a sink with no fault repeats none. `SinksOnAClusterTest` gives a real Alertmanager refused and stale posts.
+`withNoFaultEachKeyIsResolvedOnce` checks that a sink with no fault repeats none. `soIsOneOfADroppedAlarm...` and `soIsOneThatCleared...` failed without the question, and `StraysTest` reads its answer. `PagingOnAClusterTest` compares a real Alertmanager with a model under lasting faults.
+`SinksOnAClusterTest` gives a real Alertmanager refused and stale posts.
 
-**Cost.** Alertmanager's own end of an alert is 30 s early. A node keeps about 15 bytes for each key that it has fired. After a failure, an alarm's recent results are read again every 30 s for up to 6 minutes.
+**Cost.** A firing alert is 45 bytes longer, and Alertmanager lists the alarm's alerts once a refresh. Alertmanager's own end of an alert is 30 s early. A node keeps about 15 bytes for each key that it has fired. After a failure, an alarm's recent results are read again every 30 s for up to 6 minutes.

@@ -8,8 +8,9 @@
 
 **Fix.** Both now use `ToldStretches`, which a sink keeps in the log from level 8. A node begins no attempt while its last post is open. When sinks are shared out afresh because some other member has come or gone, a sound node keeps its sink until its post is answered (`Runners`).
 
-**Not covered.** When a sink's own node fails, is slow or is drained, its post can overlap the next node's. Waiting would hold up pages for 10 s whenever a node is dead.
+At first that left out a draining node, and the pieces of a refresh. Now any sound node keeps its sink until its next move in the log, and makes one as soon as it has no post under way. It is not `drained` before that.
+A node that fails is [N20](n20-posts-overlap-at-a-failure.md).
 
-**Tests.** `SinksTest.noStretchOfAStallIsToldTwice...` and `aNewSecretWaitsForThePostThatIsUnderWay` both failed without it. `aPostThatIsUnderWayIsNotSentAgain...` covers the members.
+**Tests.** `SinksTest.noStretchOfAStallIsToldTwice...` and `aNewSecretWaitsForThePostThatIsUnderWay` both failed without it. `aPostThatIsUnderWayIsNotSentAgain...` covers the members, and `aDrainedNodeFinishes...` a drain.
 
 **Cost.** Up to 256 stretches for each sink in the view.

@@ -49,8 +49,15 @@ final class Alertmanager implements AutoCloseable {
 
     /** The JSON of the alerts that are firing, or "" until it listens. */
     String firing() {
-        try (InputStream in =
-                URI.create(alertsUrl()).toURL().openConnection(Proxy.NO_PROXY).getInputStream()) {
+        return firing("");
+    }
+
+    /** The same, for those that a query string picks. */
+    String firing(String query) {
+        try (InputStream in = URI.create(alertsUrl() + "?" + query)
+                .toURL()
+                .openConnection(Proxy.NO_PROXY)
+                .getInputStream()) {
             return new String(in.readAllBytes(), StandardCharsets.UTF_8);
         } catch (IOException notYet) {
             return "";

@@ -46,6 +46,7 @@ import dev.millrace.cluster.status.StatusService;
 import dev.millrace.cluster.tables.TableHost;
 import dev.millrace.cluster.ticks.SlownessMeter;
 import dev.millrace.cluster.ticks.TickLink;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /** Builds a node's parts and connects them. None of them knows of this class. */
@@ -141,7 +142,7 @@ final class Parts {
         alarms = new RaisedAlarms(environment, messenger, ticks, delivery);
         derivers = new Derivers(environment, ticks, delivery, alarms::readForCluster, entrance, tables);
 
-        sinks = new SinkHost(environment, ticks, delivery, alarms, receivers);
+        sinks = new SinkHost(environment, ticks, delivery, alarms, receivers, this::clusterId);
         timedProducers = log.holdUps().producers();
         slowness = new SlownessMeter(environment, messenger, ticks, log.history()::syncMs);
         sql = new SqlRequests(
@@ -157,11 +158,16 @@ final class Parts {
                 ticks,
                 replicated ->
                         new RaftConsensus(environment, messenger, options.join(), options.awaitsInit(), replicated));
-        status = new StatusService(environment.loop(), messenger, ticks, sequencer, control, consensus::problem);
+        status = new StatusService(
+                environment.loop(), messenger, ticks, sequencer, control, consensus::problem, sinks::runsAnyOn);
         overview = new OverviewService(
                 messenger, environment.clock(), ticks, sequencer, control.reports(), status, shards::takeTallies);
         standings = new StandingChanges(environment, messenger, ticks, consensus);
         backups = new BackupService(environment, messenger, ticks, consensus, sequencer, log, tables, shards);
         restores = new RestoreService(environment, consensus, log, options.join());
+    }
+
+    private OptionalLong clusterId() {
+        return consensus.clusterId();
     }
 }

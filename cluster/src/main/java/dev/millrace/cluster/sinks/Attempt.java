@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class Attempt implements Poster.Owner {
     /** With nothing to send, the position is saved so often, which keeps it within the retention. */
     private static final long SAVE_EVERY_MS = 10_000;
-    /** Alerts that are tried again within this have the same dates, and so the same key. Later they get new ones, or they would arrive resolved. */
+    /** A refresh's dates stay the same for so long, so that a piece which another node makes again has the same key. */
     private static final long SAME_DATES_MS = 60_000;
 
     private final SinkHost.Context context;
@@ -43,6 +43,7 @@ final class Attempt implements Poster.Owner {
     /** The parcel that an earlier attempt left, and that this one is only to send again. */
     private final @Nullable Parcel earlier;
 
+    private final Seal seal;
     private final Tenure tenure;
     private final Poster poster;
     private final SinkFeed feed = new SinkFeed(this::proceed);
@@ -57,8 +58,8 @@ final class Attempt implements Poster.Owner {
     private ParcelCutter.@Nullable Post unchecked;
 
     private long waitingSince = Long.MAX_VALUE;
-    /** Whether the log has a parcel whose dates are too old, or that a SHELVE has followed. Its alerts are sent with no new one, since a move would end the sink's failure. */
-    private boolean redates;
+    /** Whether another node waits to take the sink over at its next move. */
+    private boolean isLeaving;
 
     private boolean hasUnsavedPieces;
     private long movedAt;
@@ -79,17 +80,16 @@ final class Attempt implements Poster.Owner {
         position = sink.position().isOver()
                 ? SinkPosition.atStartOf(sink.nextLife(view.catalog()).orElseThrow())
                 : sink.position();
-        Parcel left = sink.progress().parcel();
-        redates = left != null
-                && sink.givesAlerts()
-                && (view.time() - left.time() >= SAME_DATES_MS
-                        || (left.windows() > 0 && sink.shelvedAt() >= left.time()));
-        earlier = redates ? null : left;
+        earlier = sink.progress().parcel();
+        seal = context.sealOf(sink);
         notes = view.sinks().notesOf(sink.name());
         notes = sink.position().isOver() ? notes.withRefresh(null) : notes;
         poster = new Poster(context, sink, tenure, this);
-        cutter = new ParcelCutter(sink, position, notes.told(), earlier, context.memory());
-        paging = sink.givesAlerts() && earlier == null ? new Paging(context, sink, tenure, this::proceed) : null;
+        cutter = new ParcelCutter(sink, seal, position, notes.told(), earlier, context.memory());
+        paging =
+                sink.givesAlerts() && (earlier == null || (earlier.windows() > 0 && sink.shelvedAt() >= earlier.time()))
+                        ? new Paging(context, sink, tenure, this::proceed)
+                        : null;
     }
 
     void start() {
@@ -122,10 +122,12 @@ final class Attempt implements Poster.Owner {
                 && !now.paused()
                 && now.turn() == sink.turn()
                 && now.target().equals(sink.target())
+                && view.rulesChangedAt(Edition.EIGHTH) == seal.since()
                 && (isMoving || now.progress().movedAt() == movedAt);
     }
 
-    void closeUnlessRunBy(String address, Runners runners) {
+    void followRunners(String address, Runners runners) {
+        isLeaving = runners.awaitsHandOver(sink);
         if (!runners.of(sink).equals(address)) {
             tenure.hasNewDoubt = true;
             close();
@@ -172,7 +174,10 @@ final class Attempt implements Poster.Owner {
 
     /** False if it leaves the step to the changes. */
     private boolean stepInPaging(Paging alerts, boolean mustSave) {
-        alerts.review(position, notes);
+        alerts.reviewShelves(position);
+        if (earlier == null) {
+            alerts.reviewRefresh(position, notes);
+        }
         MillraceException error = alerts.error();
         Refresh refresh = alerts.refresh();
         if (refresh != null && notes.refresh() == null) {
@@ -201,17 +206,20 @@ final class Attempt implements Poster.Owner {
         return earlier == null
                 && cutter.hasHeardProgress()
                 && (now.failure() == null
-                        ? position.logTime() - now.position().logTime() >= SAVE_EVERY_MS
+                        ? isLeaving || position.logTime() - now.position().logTime() >= SAVE_EVERY_MS
                         : position.logTime() > now.failure().lastAt()
                                 && (paging == null || !paging.owesRefresh(position.refreshedAt())));
     }
 
     private void cut() {
-        ParcelCutter.Sieve sieve = paging == null ? (alarm, row) -> false : paging.sieve(position);
+        ParcelCutter.Sieve sieve = paging == null
+                ? (alarm, row) -> false
+                : earlier == null ? paging.sieve(position) : paging.sieveOfRetry();
         waitingSince = Long.MAX_VALUE;
-        List<ResultLine> lines = new ArrayList<>(paging == null ? List.of() : paging.takeNotice(position));
+        List<ResultLine> lines =
+                new ArrayList<>(paging == null || earlier != null ? List.of() : paging.takeNotice(position));
         lines.addAll(feed.take());
-        long now = redates ? steadyDate() : view.time();
+        long now = view.time();
         offLoop(() -> Optional.ofNullable(cutter.cut(lines, now, sieve)), post -> {
             cutterHasLines = post.isPresent();
             refreshHasTurn = true;
@@ -241,30 +249,23 @@ final class Attempt implements Poster.Owner {
     }
 
     private void send(ParcelCutter.Post post) {
+        Runnable check = () -> {
+            unchecked = post;
+            waitingSince = view.time();
+            proceed();
+        };
         if (earlier == null) {
             notes = notes.withTelling(post.stretches());
-            Runnable then = () -> {
-                unchecked = post;
-                waitingSince = view.time();
-                proceed();
-            };
-            if (redates) {
-                then.run();
-            } else {
-                move(post.parcel(), then);
-            }
+            move(post.parcel(), check);
         } else if (earlier.checksum() == post.parcel().checksum()) {
-            post(post.body(), () -> {
-                onReceived(earlier);
-                move(null, this::close);
-            });
+            check.run();
         } else {
             // A loss has been accepted since. What is left is sent under a new key, with the lines that tell of it.
             move(null, this::close);
         }
     }
 
-    /** This node's view may have lacked an order that came before the post's results. It has them all since the move. */
+    /** This node's view may have lacked an order that came before the post's results. It has them all since the move. A post that would page for a shelved key is given up. */
     private void checkAndPost(ParcelCutter.Post post) {
         if (paging != null && !paging.knowsShelvesAt(waitingSince)) {
             return;
@@ -275,15 +276,18 @@ final class Attempt implements Poster.Owner {
             move(null, this::close);
         } else {
             post(post.body(), () -> {
-                onReceived(post.parcel());
-                proceed();
+                onReceived(earlier == null ? post.parcel() : earlier);
+                if (earlier == null) {
+                    proceed();
+                } else {
+                    move(null, this::close);
+                }
             });
         }
     }
 
     private void onReceived(Parcel parcel) {
         notes = notes.received();
-        redates = false;
         reach(parcel.to());
         owesMove = true;
     }
@@ -296,7 +300,8 @@ final class Attempt implements Poster.Owner {
         refreshHasTurn = false;
         Shelves shelves = of.shelves();
         long time = steadyDate();
-        offLoop(() -> refresh.nextPiece(shelves, time, context.memory()), piece -> {
+        long now = view.time();
+        offLoop(() -> refresh.nextPiece(shelves, time, now, context.memory()), piece -> {
             if (piece.isPresent()) {
                 charge(piece.get().body().length());
                 post(piece.get().body(), () -> {
@@ -307,6 +312,8 @@ final class Attempt implements Poster.Owner {
                     hasUnsavedPieces = true;
                     proceed();
                 });
+            } else if (of.beginsListing(refresh)) {
+                proceed();
             } else {
                 of.onRefreshed();
                 charge(0);
@@ -359,7 +366,9 @@ final class Attempt implements Poster.Owner {
 
     private void tellOfLoss(long from, long end, SinkPosition to) {
         notes = notes.withTelling(List.of());
-        move(ParcelCutter.ofLoss(sink, new Notice(Notice.Cause.LOST, from, end, 0), to, view.time()), this::close);
+        move(
+                ParcelCutter.ofLoss(sink, seal, new Notice(Notice.Cause.LOST, from, end, 0), to, view.time()),
+                this::close);
     }
 
     private Optional<QueryInfo> life() {
@@ -396,7 +405,7 @@ final class Attempt implements Poster.Owner {
     /** Has the log record the position, and what is sent next. */
     private void move(@Nullable Parcel next, Runnable then) {
         busy = isMoving = true;
-        owesMove = hasUnsavedPieces = redates = false;
+        owesMove = hasUnsavedPieces = false;
         notes = next == null ? notes.withTelling(List.of()) : notes;
         Submission.MoveSink move =
                 new Submission.MoveSink(sink.name(), movedAt, context.lastOrderFor(sink), position, next);

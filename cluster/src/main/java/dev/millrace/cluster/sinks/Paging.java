@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** What one attempt at a sink to Alertmanager does besides passing changes on: it leaves out shelved keys, and begins each {@link Refresh}. */
 final class Paging {
     private static final long READ_AGAIN_MS = 500;
+    /** While orders keep coming, refreshes follow one another with no rest. Not each of those asks Alertmanager what fires. */
+    private static final long LIST_AGAIN_MS = 10_000;
 
     private final SinkHost.Context context;
     private final Sink sink;
@@ -31,6 +33,7 @@ final class Paging {
 
     private @Nullable Refresh refresh;
     private long readAgainAt;
+    private long listAgainAt;
     private long unreadSince = Long.MAX_VALUE;
 
     Paging(SinkHost.Context context, Sink sink, Tenure tenure, Runnable onRead) {
@@ -56,6 +59,15 @@ final class Paging {
     @Nullable
     Refresh refresh() {
         return refresh;
+    }
+
+    /** Whether the refresh, which has no piece left, now asks Alertmanager what fires. */
+    boolean beginsListing(Refresh spent) {
+        long now = context.view().time();
+        boolean begins = (now >= listAgainAt || spent.hasListed())
+                && spent.beginListing(context, sink.target(), shelves(), onRead);
+        listAgainAt = begins ? now + LIST_AGAIN_MS : listAgainAt;
+        return begins;
     }
 
     void onRefreshed() {
@@ -101,15 +113,19 @@ final class Paging {
                 || !List.of("", sink.target().url()).contains(tenure.refreshedUrl);
     }
 
-    /** Begins the reads that are due. */
-    void review(SinkPosition position, SinkNotes notes) {
-        long now = context.view().time();
+    /** Begins a read of the shelves, if one is due. */
+    void reviewShelves(SinkPosition position) {
         // A dropped alarm's raised keys have gone with it, and a read of the name could be of another query.
         alarm = context.view().catalog().lives(sink.query()).stream()
                 .filter(each -> each.startsAt() == position.life() && !each.isDropped())
                 .findAny()
                 .orElse(null);
         watch.review(alarm, lastOrderAt());
+    }
+
+    /** Begins one, if it is due. */
+    void reviewRefresh(SinkPosition position, SinkNotes notes) {
+        long now = context.view().time();
         if (alarm != null
                 && refresh == null
                 && watch.hasRead()
@@ -145,6 +161,16 @@ final class Paging {
         };
     }
 
+    /** For a post that is made again as it was. It only notes the raises, for {@link #firesShelvedKey}. */
+    ParcelCutter.Sieve sieveOfRetry() {
+        return (query, row) -> {
+            if (row.raises()) {
+                raises.add(row.key());
+            }
+            return false;
+        };
+    }
+
     /** The line, if one is due, that says that raises are being left out. */
     List<ResultLine> takeNotice(SinkPosition position) {
         if (hasToldOfWithholding || !withholdsRaises(position)) {
@@ -172,6 +198,7 @@ final class Paging {
         Refresh begun = new Refresh(
                 Objects.requireNonNullElse(
                         notes.refresh(), new SinkNotes.RefreshPlace(watch.knownThrough(lastOrderAt(), now), 0)),
+                context.sealOf(sink),
                 tenure.firing,
                 clears,
                 doubt != null || lastOrderAt() > position.refreshedAt(),

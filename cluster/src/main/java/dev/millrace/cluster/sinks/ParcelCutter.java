@@ -37,6 +37,7 @@ final class ParcelCutter {
     }
 
     private final Sink sink;
+    private final Seal seal;
     private final PostRoom memory;
     /** The parcel to make again, if that is its job. */
     private final @Nullable Parcel earlier;
@@ -72,9 +73,16 @@ final class ParcelCutter {
     }
 
     /** The lines must follow the position. */
-    ParcelCutter(Sink sink, SinkPosition position, ToldStretches told, @Nullable Parcel earlier, PostRoom memory) {
+    ParcelCutter(
+            Sink sink,
+            Seal seal,
+            SinkPosition position,
+            ToldStretches told,
+            @Nullable Parcel earlier,
+            PostRoom memory) {
         this.told = told;
         this.sink = sink;
+        this.seal = seal;
         this.position = position;
         this.earlier = earlier;
         this.memory = memory;
@@ -84,8 +92,8 @@ final class ParcelCutter {
     }
 
     /** A parcel that only says that results were deleted before they could be sent. */
-    static Parcel ofLoss(Sink sink, Notice loss, SinkPosition to, long time) {
-        Body body = Body.of(sink.target().format(), time);
+    static Parcel ofLoss(Sink sink, Seal seal, Notice loss, SinkPosition to, long time) {
+        Body body = Body.of(sink.target().format(), time, seal);
         String json = body.asideOf(loss, sink.query());
         body.addAside(json);
         Bytes bytes = body.finish();
@@ -257,7 +265,7 @@ final class ParcelCutter {
             windows++;
         }
         QueryInfo query = window.head.query();
-        if (earlier == null && sink.givesAlerts()) {
+        if (sink.givesAlerts() && !leftOut.get(rowsSeen)) {
             leftOut.set(
                     rowsSeen,
                     !sink.canFollow(query) || sieve.leavesOut(query, AlarmRow.of(row, AlarmRow.keyCountOf(query))));
@@ -274,7 +282,7 @@ final class ParcelCutter {
 
     private Body body() {
         if (body == null) {
-            body = Body.of(sink.target().format(), time);
+            body = Body.of(sink.target().format(), time, seal);
         }
         return body;
     }

@@ -4,6 +4,7 @@ import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.SinkTarget;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** The way to the servers that sinks post to. It is called on the loop, and must not block. */
 public interface Receivers {
@@ -16,4 +17,12 @@ public interface Receivers {
      * took the body, and otherwise gives the cause, in words that hold no secret.
      */
     CompletableFuture<Optional<String>> post(SinkTarget target, String idempotencyKey, Bytes body);
+
+    /**
+     * Asks an Alertmanager for the alerts that fire and match the filter. The reader gets the answer's bytes in order, on any thread, and
+     * may throw to end it. The future never fails, and completes within a bounded time, however much has come by then.
+     */
+    default CompletableFuture<?> listAlerts(SinkTarget target, String filter, Consumer<byte[]> reader) {
+        return CompletableFuture.allOf();
+    }
 }

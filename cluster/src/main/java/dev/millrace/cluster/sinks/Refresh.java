@@ -2,16 +2,22 @@ package dev.millrace.cluster.sinks;
 
 import dev.millrace.cluster.delivery.AlarmRow;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.delivery.Rows;
 import dev.millrace.cluster.view.SinkNotes.RefreshPlace;
 import dev.millrace.cluster.view.SinkPosition;
+import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.sql.plan.SinkTarget;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes Alertmanager show exactly the keys that are raised and not shelved, a piece at a time between the changes. It fires all of those,
- * since Alertmanager forgets what it does not hear again, and resolves any other key that may be firing.
+ * since Alertmanager forgets what it does not hear again, and resolves any other key that may be firing. That is all that a
+ * receiver gets which takes only posts. Last it resolves the {@link Strays}.
  */
 final class Refresh {
     static final long EVERY_MS = 30_000;
@@ -29,6 +35,7 @@ final class Refresh {
     record Piece(Bytes body, RefreshPlace to) {}
 
     private final RefreshPlace from;
+    private final Seal seal;
     private final Firing firing;
     private final @Nullable PastClears clears;
     private final boolean resolvesShelved;
@@ -38,6 +45,9 @@ final class Refresh {
 
     private ResultLine.@Nullable Raised raised;
     private @Nullable Roll roll;
+    private @Nullable AlertNames names;
+    private @Nullable Strays strays;
+    private boolean isListing;
     private long readAt = Long.MAX_VALUE;
 
     /**
@@ -47,8 +57,15 @@ final class Refresh {
      * @param resolvesShelved whether a shelved key may be firing, though this node has not fired it
      * @param justSentFrom a new sink has only just sent the raises from this time on, as changes
      */
-    Refresh(RefreshPlace from, Firing firing, @Nullable PastClears clears, boolean resolvesShelved, long justSentFrom) {
+    Refresh(
+            RefreshPlace from,
+            Seal seal,
+            Firing firing,
+            @Nullable PastClears clears,
+            boolean resolvesShelved,
+            long justSentFrom) {
         this.from = from;
+        this.seal = seal;
         this.firing = firing;
         this.clears = clears;
         this.resolvesShelved = resolvesShelved;
@@ -62,6 +79,46 @@ final class Refresh {
     /** Call it on the sinks' queue. */
     void noteChange(Bytes key) {
         changed.add(key);
+        if (strays != null) {
+            strays.spare(sealOf(key));
+        }
+    }
+
+    /** Asks Alertmanager what fires, once all the pieces so far have been received. It asks again for strays that were left over, but not once the next
+     * refresh is due, or the raised keys could lapse. False if it does not ask. */
+    boolean beginListing(SinkHost.Context context, SinkTarget target, Shelves shelves, Runnable then) {
+        ResultLine.Raised read = raised;
+        long now = context.view().time();
+        boolean hasAsked = names != null || from.nextHash() == Roll.END;
+        boolean hasFoundAll = names != null && (strays == null || !strays.isFull());
+        if (read == null || hasFoundAll || (hasAsked && now - from.begunAt() >= EVERY_MS)) {
+            return false;
+        }
+        names = new AlertNames(read.query());
+        strays = null;
+        isListing = true;
+        Strays found = new Strays(
+                seal, () -> sealsDue(read, shelves, now), context.memory().fit(Integer.MAX_VALUE));
+        Runnable spareChanged = () -> {
+            found.endList();
+            if (!found.isEmpty()) {
+                changed.stream().forEach(key -> found.spare(sealOf(key)));
+                strays = found;
+            }
+        };
+        context.loop()
+                .whenDone(
+                        context.receivers().listAlerts(target, seal.filter(), found::read),
+                        (done, never) -> context.loop()
+                                .execute(() -> context.queue().run(spareChanged, () -> {
+                                    isListing = false;
+                                    then.run();
+                                })));
+        return true;
+    }
+
+    boolean hasListed() {
+        return names != null;
     }
 
     /** An alarm that has stopped, or is not yet the sink's, has nothing to send. */
@@ -76,7 +133,9 @@ final class Refresh {
 
     /** Whether it has read all, and the changes that led to that have been sent, so that it overtakes none. */
     boolean mayFollow(SinkPosition sent, long now) {
-        if (readAt > now || (clears != null && !clears.isOver() && now - readAt < PATIENCE_FOR_CLEARS_MS)) {
+        if (isListing
+                || readAt > now
+                || (clears != null && !clears.isOver() && now - readAt < PATIENCE_FOR_CLEARS_MS)) {
             return false;
         }
         close();
@@ -96,11 +155,12 @@ final class Refresh {
     long heldBytes() {
         return (raised == null ? 0 : raised.keys().rows().length())
                 + changed.heldBytes()
+                + (strays == null ? 0 : strays.heldBytes())
                 + (roll == null ? 0 : roll.heldBytes() + (clears == null ? 0 : clears.keys.heldBytes()));
     }
 
     /** Call it on the sinks' queue. Empty once all has been given. */
-    Optional<Piece> nextPiece(Shelves shelves, long time, PostRoom memory) {
+    Optional<Piece> nextPiece(Shelves shelves, long time, long now, PostRoom memory) {
         ResultLine.Raised read = raised;
         if (read == null) {
             return Optional.empty();
@@ -108,8 +168,8 @@ final class Refresh {
         Firing.Alerts alerts = firing.of(read.query());
         Roll keys = roll != null ? roll : new Roll(read, mayBeFiring(alerts, shelves), from.nextHash());
         roll = keys;
-        long mostBytes = Math.max(PIECE_BYTES, time - from.begunAt() < EVERY_MS ? 0 : memory.fit(OVERDUE_PIECE_BYTES));
-        AlertsBody body = new AlertsBody(time);
+        long mostBytes = Math.max(PIECE_BYTES, now - from.begunAt() < EVERY_MS ? 0 : memory.fit(OVERDUE_PIECE_BYTES));
+        AlertsBody body = new AlertsBody(time, seal);
         body.beginRows(read.query(), read.keys().gap());
         while (!keys.isSpent() && body.length() < mostBytes) {
             keys.next().forEach(entry -> add(entry, shelves.until(entry.key()), alerts, body));
@@ -121,9 +181,29 @@ final class Refresh {
                 left.onSending(key, false);
             });
         });
+        while (strays != null && !strays.isEmpty() && body.length() < mostBytes) {
+            body.addResolved(strays.next());
+        }
         return body.isEmpty()
                 ? Optional.empty()
                 : Optional.of(new Piece(body.finish(), new RefreshPlace(from.begunAt(), keys.nextHash())));
+    }
+
+    private LongStream sealsDue(ResultLine.Raised read, Shelves shelves, long now) {
+        Rows rows = new Rows(read.query().columnNames().size(), read.keys().rows(), 0);
+        int keyCount = AlarmRow.keyCountOf(read.query());
+        LongStream.Builder seals = LongStream.builder();
+        for (Bytes row = rows.next(); row != null; row = rows.next()) {
+            Bytes key = AlarmRow.of(row, keyCount).key();
+            if (shelves.until(key) <= now) {
+                seals.add(sealOf(key));
+            }
+        }
+        return seals.build();
+    }
+
+    private long sealOf(Bytes key) {
+        return seal.on(Objects.requireNonNull(names).readLabels(new ByteReader(key)));
     }
 
     private Stream<Bytes> mayBeFiring(Firing.Alerts alerts, Shelves shelves) {

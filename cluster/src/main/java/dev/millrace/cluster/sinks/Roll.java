@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The keys that a refresh goes through, in the order of their hashes. So one number is a place among them, whichever keys come and go. */
 final class Roll {
+    /** Past every hash. */
+    static final long END = 1L << Integer.SIZE;
+
     /** The row is that of its raise, or null if it is not raised. */
     record Entry(Bytes key, @Nullable Bytes row) {}
 
@@ -56,7 +59,7 @@ final class Roll {
 
     /** It has given all the keys whose hashes are lower. */
     long nextHash() {
-        return isSpent() ? 1L << Integer.SIZE : order[next] >>> Integer.SIZE;
+        return isSpent() ? END : order[next] >>> Integer.SIZE;
     }
 
     /** Each of the keys that have the next hash, once. */

@@ -4,24 +4,27 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Sink;
 import dev.millrace.cluster.view.Sinks;
+import dev.millrace.engine.time.Edition;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
- * Which node runs each sink. Sinks are shared out afresh whenever a member comes or goes, but a sound node first finishes the post that it
- * has under way. Two nodes that disagree on this only repeat a post.
+ * Which node runs each sink. Sinks are shared out afresh whenever a member comes or goes, but a sound node, even a draining one,
+ * keeps its sink until the next move, when it has no post under way. Two nodes that disagree on this only repeat a post.
  */
 final class Runners {
     /** Longer than any post takes. */
     private static final long LONGEST_STAY_MS = 30_000;
 
     /** The sink as it was when it was to leave the node. */
-    private record Stay(String address, Sink sink, long since) {}
+    private record Stay(Member member, boolean wasDegraded, Sink sink, long since) {}
 
     private final ClusterView view;
     private final Map<String, Stay> stays = new TreeMap<>();
     private List<Member> members = List.of();
+    private boolean areDegraded;
     private long layoutVersion = -1;
 
     Runners(ClusterView view) {
@@ -31,22 +34,63 @@ final class Runners {
     /** An address, or "" if no node can run it. */
     String of(Sink sink) {
         Stay stay = stays.get(sink.name().key());
-        return stay != null ? stay.address() : Sinks.runnerOf(sink, members);
+        return stay != null ? stay.member().address() : Sinks.runnerOf(sink, members);
     }
 
-    /** Call it whenever the view has changed. False if no sink can have gone to another node, but for its own failure. */
-    boolean update() {
+    boolean awaitsHandOver(Sink sink) {
+        return stays.containsKey(sink.name().key());
+    }
+
+    /**
+     * Call it whenever the view has changed. False if no sink can have gone to another node, but for its own failure.
+     *
+     * @param onHandedOver is told of each sink that has left its node with a move
+     */
+    boolean update(Consumer<Sink> onHandedOver) {
         boolean isNewLayout = layoutVersion != view.layoutVersion();
         if (isNewLayout) {
-            for (Sink sink : view.sinks().all()) {
-                if (sink.progress().parcel() != null) {
-                    stays.putIfAbsent(sink.name().key(), new Stay(of(sink), sink, view.time()));
-                }
+            // A node of the release before gives its sinks up at once.
+            if (view.follows(Edition.EIGHTH)) {
+                view.sinks().all().forEach(this::keep);
             }
             layoutVersion = view.layoutVersion();
             members = view.sinks().runners();
+            areDegraded = members.stream().anyMatch(view::isDegraded);
         }
-        return stays.values().removeIf(this::isOver) || isNewLayout;
+        List<Stay> ended = stays.values().stream().filter(this::isOver).toList();
+        for (Stay stay : ended) {
+            stays.remove(stay.sink().name().key());
+            Sink now = view.sinks().get(stay.sink().name());
+            if (now != null
+                    && now.progress().movedAt() != stay.sink().progress().movedAt()) {
+                onHandedOver.accept(now);
+            }
+        }
+        return !ended.isEmpty() || isNewLayout;
+    }
+
+    /** After ticks that it has not seen. */
+    void forget() {
+        stays.clear();
+        members = List.of();
+        layoutVersion = -1;
+    }
+
+    private void keep(Sink sink) {
+        String address = Sinks.runnerOf(sink, members);
+        members.stream()
+                .filter(member -> member.address().equals(address))
+                .forEach(member ->
+                        stays.putIfAbsent(sink.name().key(), new Stay(member, areDegraded, sink, view.time())));
+    }
+
+    /** Whether its node is no worse off than it was, or than the others are. */
+    private boolean isSound(Stay stay) {
+        Member now = view.member(stay.member().address());
+        return now != null
+                && now.up()
+                && now.startId() == stay.member().startId()
+                && (!view.isDegraded(now) || stay.wasDegraded() || areDegraded);
     }
 
     private boolean isOver(Stay stay) {
@@ -55,6 +99,9 @@ final class Runners {
                 || now.turn() != stay.sink().turn()
                 || now.progress().movedAt() != stay.sink().progress().movedAt()
                 || view.time() - stay.since() > LONGEST_STAY_MS
-                || members.stream().noneMatch(member -> member.address().equals(stay.address()));
+                || now.paused()
+                || now.obstacle(view.catalog()).isPresent()
+                || Sinks.runnerOf(now, members).equals(stay.member().address())
+                || !isSound(stay);
     }
 }

@@ -14,6 +14,7 @@ import dev.millrace.cluster.view.Parcel;
 import dev.millrace.cluster.view.Sink;
 import dev.millrace.cluster.view.Sinks;
 import dev.millrace.cluster.view.Tick;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.SinkTarget;
@@ -21,10 +22,12 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Runs the sinks that the view gives to this node. While there are none, it does nothing. */
@@ -45,8 +48,14 @@ public final class SinkHost implements Ticks.Listener {
             Delivery delivery,
             RaisedAlarms alarms,
             Receivers receivers,
+            Consumer<Optional<String>> tally,
             WorkQueue queue,
-            PostRoom memory) {
+            PostRoom memory,
+            Supplier<OptionalLong> clusterId) {
+        Seal sealOf(Sink sink) {
+            return new Seal(clusterId.get().orElseThrow(), sink.query().key(), view().rulesChangedAt(Edition.EIGHTH));
+        }
+
         ClusterView view() {
             return ticks.view();
         }
@@ -74,7 +83,8 @@ public final class SinkHost implements Ticks.Listener {
 
         void post(SinkTarget target, String key, Bytes body, Consumer<Optional<String>> then) {
             loop.whenDone(
-                    receivers.post(target, key, body), (refusal, never) -> loop.execute(() -> then.accept(refusal)));
+                    receivers.post(target, key, body),
+                    (refusal, never) -> loop.execute(() -> tally.andThen(then).accept(refusal)));
         }
     }
 
@@ -91,22 +101,25 @@ public final class SinkHost implements Ticks.Listener {
 
     private long pastRoomAt;
 
-    public SinkHost(Environment environment, Ticks ticks, Delivery delivery, RaisedAlarms alarms, Receivers receivers) {
+    public SinkHost(
+            Environment environment,
+            Ticks ticks,
+            Delivery delivery,
+            RaisedAlarms alarms,
+            Receivers receivers,
+            Supplier<OptionalLong> clusterId) {
         address = environment.address();
-        Receivers counted =
-                (target, key, body) -> receivers.post(target, key, body).thenApply(refusal -> {
-                    (refusal.isEmpty() ? received : failed).incrementAndGet();
-                    return refusal;
-                });
         context = new Context(
                 environment.loop(),
                 environment.clock(),
                 ticks,
                 delivery,
                 alarms,
-                counted,
+                receivers,
+                refusal -> (refusal.isEmpty() ? received : failed).incrementAndGet(),
                 environment.newCpuQueue(),
-                new PostRoom(environment.memory()));
+                new PostRoom(environment.memory()),
+                clusterId);
         runners = new Runners(ticks.view());
         review = new Pulse(environment.loop(), REVIEW_MS, this::review);
     }
@@ -128,23 +141,51 @@ public final class SinkHost implements Ticks.Listener {
                 tenures.putIfAbsent(defined.sink().name().key(), new Tenure(context.memory(), false, tick.time()));
             }
         }
-        onViewReplaced();
+        followView();
     }
 
     @Override
     public void onViewReplaced() {
-        if (!context.view().sinks().all().isEmpty()) {
+        runners.forget();
+        followView();
+    }
+
+    /** Whether that node has some sink, as far as this one knows. */
+    public boolean runsAnyOn(String node) {
+        return context.view().sinks().all().stream()
+                .anyMatch(sink -> runners.of(sink).equals(node));
+    }
+
+    /** The move that handed it over has noted any post that is in doubt. */
+    private void onHandedOver(Sink sink) {
+        if (context.ticks().self() != null && runners.of(sink).equals(address)) {
+            tenureOf(sink).hasNewDoubt = false;
+        }
+    }
+
+    private Tenure tenureOf(Sink sink) {
+        return tenures.computeIfAbsent(
+                sink.name().key(),
+                any -> new Tenure(context.memory(), true, context.view().time()));
+    }
+
+    private void followView() {
+        if (context.view().sinks().all().isEmpty()) {
+            runners.forget();
+        } else {
             review.start();
-            if (runners.update()) {
+            if (runners.update(this::onHandedOver)) {
                 // At once, so that no attempt takes another step for a sink that has gone to another node.
-                attempts.values().forEach(attempt -> attempt.closeUnlessRunBy(address, runners));
+                attempts.values().forEach(attempt -> attempt.followRunners(address, runners));
             }
         }
     }
 
     private boolean review() {
         Sinks sinks = context.view().sinks();
-        boolean isCurrent = context.ticks().self() != null && context.ticks().silenceMs() < Ticks.CUT_OFF_MS;
+        boolean isCurrent = context.ticks().self() != null
+                && context.ticks().silenceMs() < Ticks.CUT_OFF_MS
+                && context.clusterId().get().isPresent();
         long now = context.view().time();
         Map<String, Attempt> former = new TreeMap<>(attempts);
         attempts.clear();
@@ -155,7 +196,7 @@ public final class SinkHost implements Ticks.Listener {
                 Optional.ofNullable(tenures.get(key)).ifPresent(tenure -> tenure.hasNewDoubt = true);
                 continue;
             }
-            Tenure tenure = tenures.computeIfAbsent(key, any -> new Tenure(context.memory(), true, now));
+            Tenure tenure = tenureOf(sink);
             tenure.lastRanAt = now;
             if (attempt != null && attempt.isStillFor(sink)) {
                 attempts.put(key, former.remove(key));
@@ -163,6 +204,7 @@ public final class SinkHost implements Ticks.Listener {
             } else if (!tenure.isPosting && mayBegin(sink)) {
                 Attempt next = new Attempt(context, sink, tenure);
                 attempts.put(key, next);
+                next.followRunners(address, runners);
                 next.start();
             }
         }

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ public final class StatusService {
     private final Controllers control;
     private final Culprits culprits;
     private final Supplier<@Nullable String> whyNoLeader;
+    private final Predicate<String> runsASink;
 
     public StatusService(
             Loop loop,
@@ -46,7 +48,9 @@ public final class StatusService {
             TickLink ticks,
             Sequencer sequencer,
             Controllers control,
-            Supplier<@Nullable String> whyNoLeader) {
+            Supplier<@Nullable String> whyNoLeader,
+            Predicate<String> runsASink) {
+        this.runsASink = runsASink;
         this.whyNoLeader = whyNoLeader;
         this.loop = loop;
         this.messenger = messenger;
@@ -197,6 +201,7 @@ public final class StatusService {
     private boolean isDrained(Member member) {
         return !view.topology().isOwner(member)
                 && !view.voters().contains(member.address())
+                && !runsASink.test(member.address())
                 && view.topology().active().stream().allMatch(other -> {
                     NodeReport.Health health = healthOf(other);
                     return other.up()

@@ -87,8 +87,15 @@ public record Sink(
         return new Sink(name, query, target, createdAt, paused, time, progress, failure, turn);
     }
 
-    Sink movedTo(Progress further) {
-        return new Sink(name, query, target, createdAt, paused, shelvedAt, further, null, turn);
+    /** Whether a move only announces a post or gives one up, and so does not show that the receiver takes any. */
+    boolean gainsNothingBy(Progress further) {
+        return progress.parcel() == null
+                ? further.parcel() != null
+                : further.position().equals(position());
+    }
+
+    Sink movedTo(Progress further, boolean stillFails) {
+        return new Sink(name, query, target, createdAt, paused, shelvedAt, further, stillFails ? failure : null, turn);
     }
 
     Sink failedAt(long time, String cause) {

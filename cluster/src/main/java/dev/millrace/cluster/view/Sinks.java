@@ -104,7 +104,13 @@ public final class Sinks implements ViewPart {
         });
         changes.on(Change.SinkNoted.class, noted -> notesByKey.put(noted.sink().key(), noted));
         changes.on(Change.SinkPaused.class, paused -> update(paused.sink(), sink -> sink.withPaused(paused.paused())));
-        changes.on(Change.SinkMoved.class, moved -> update(moved.sink(), sink -> sink.movedTo(moved.progress())));
+        changes.on(
+                Change.SinkMoved.class,
+                moved -> update(
+                        moved.sink(),
+                        sink -> sink.movedTo(
+                                moved.progress(),
+                                view.follows(Edition.EIGHTH) && sink.gainsNothingBy(moved.progress()))));
         changes.on(
                 Change.SinkFailed.class,
                 failed -> update(failed.sink(), sink -> sink.failedAt(failed.time(), failed.cause())));

@@ -6,16 +6,19 @@ import dev.millrace.sql.plan.SinkTarget;
 import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.channels.UnresolvedAddressException;
+import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
@@ -26,6 +29,8 @@ public final class HttpReceivers implements Receivers {
     private static final long ANSWER_WITHIN_MS = 10_000;
     /** A large body has that much longer. */
     private static final long SLOWEST_BYTES_A_SECOND = 256 << 10;
+
+    private static final long LIST_WITHIN_MS = 20_000;
 
     /** Making the client takes longer than the loop can wait. Failures go to each post's future. */
     private final Executor starter = Pools.newPool("sinks", 1, failure -> {});
@@ -38,14 +43,37 @@ public final class HttpReceivers implements Receivers {
         PauseWatch watch = PauseWatch.start();
         return CompletableFuture.completedFuture(target)
                 .thenComposeAsync(
-                        to -> send(requestOf(to, idempotencyKey, unlessPaused(body, watch)), withinMs), starter)
+                        to -> send(
+                                requestTo(to, to.url())
+                                        .header("Content-Type", "application/json")
+                                        .header("Idempotency-Key", idempotencyKey)
+                                        .POST(unlessPaused(body, watch)),
+                                HttpResponse.BodyHandlers.discarding(),
+                                withinMs),
+                        starter)
                 .whenComplete((status, failure) -> watch.stop())
                 .handle((status, failure) ->
                         failure == null ? refusalOf(status) : Optional.of(causeOf(failure, withinMs)));
     }
 
+    /** Any other server might take a GET for a call to page. */
+    @Override
+    public CompletableFuture<?> listAlerts(SinkTarget target, String filter, Consumer<byte[]> reader) {
+        if (!target.hasAlertmanagersPath()) {
+            return Receivers.super.listAlerts(target, filter, reader);
+        }
+        String url = target.url() + (target.url().contains("?") ? "&" : "?") + "filter="
+                + URLEncoder.encode(filter, StandardCharsets.UTF_8);
+        HttpResponse.BodyHandler<Void> answer =
+                HttpResponse.BodyHandlers.ofByteArrayConsumer(bytes -> bytes.ifPresent(reader));
+        return CompletableFuture.completedFuture(target)
+                .thenComposeAsync(to -> send(requestTo(to, url), answer, LIST_WITHIN_MS), starter)
+                .exceptionally(failure -> 0);
+    }
+
     /** The client's own timeout ends with the reply's head, and a body may never end. */
-    private CompletableFuture<Integer> send(HttpRequest request, long withinMs) {
+    private CompletableFuture<Integer> send(
+            HttpRequest.Builder request, HttpResponse.BodyHandler<Void> answer, long withinMs) {
         if (client == null) {
             client = HttpClient.newBuilder()
                     .version(HttpClient.Version.HTTP_1_1)
@@ -53,8 +81,7 @@ public final class HttpReceivers implements Receivers {
                     .proxy(HttpClient.Builder.NO_PROXY)
                     .build();
         }
-        CompletableFuture<HttpResponse<Void>> exchange =
-                client.sendAsync(request, HttpResponse.BodyHandlers.discarding());
+        CompletableFuture<HttpResponse<Void>> exchange = client.sendAsync(request.build(), answer);
         return exchange.thenApply(HttpResponse::statusCode)
                 .exceptionallyCompose(HttpReceivers::unlessTaken)
                 .orTimeout(withinMs, TimeUnit.MILLISECONDS)
@@ -88,16 +115,12 @@ public final class HttpReceivers implements Receivers {
         private static final long serialVersionUID = 1L;
     }
 
-    private static HttpRequest requestOf(SinkTarget target, String idempotencyKey, HttpRequest.BodyPublisher body) {
-        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(target.url()))
-                .header("Content-Type", "application/json")
-                .header("User-Agent", "Millrace")
-                .header("Idempotency-Key", idempotencyKey)
-                .POST(body);
+    private static HttpRequest.Builder requestTo(SinkTarget target, String url) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url)).header("User-Agent", "Millrace");
         if (target.authorization() != null) {
             request.header("Authorization", target.authorization());
         }
-        return request.build();
+        return request;
     }
 
     private static Optional<String> refusalOf(int status) {

@@ -10,10 +10,29 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpReceiversTest {
+    @Test
+    void aListEndsWhenItsReaderThrows() throws Exception {
+        try (ServerSocket receiver = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            String url = "http://127.0.0.1:" + receiver.getLocalPort() + "/api/v2/alerts?key=k";
+            CompletableFuture<?> listed = new HttpReceivers()
+                    .listAlerts(new SinkTarget(SinkTarget.Format.ALERTMANAGER, url, null), "a=b", bytes -> {
+                        throw new IllegalStateException("enough");
+                    });
+            try (Socket call = receiver.accept()) {
+                call.getOutputStream()
+                        .write("HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n[".getBytes(StandardCharsets.UTF_8));
+                assertThat(new String(call.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+                        .startsWith("GET /api/v2/alerts?key=k&filter=a%3Db ");
+                listed.join();
+            }
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"Content-Length: 0", "Content-Length: 2", "Transfer-Encoding: chunked"})
     void a204IsTakenWhateverBodyItAnnounces(String header) throws Exception {

@@ -67,7 +67,6 @@ final class Posted implements Promise {
     private List<Map<String, @Nullable Object>> elementsOnce(History.SinkRun sink) {
         Map<String, Bytes> bodies = new HashMap<>();
         Set<String> taken = new HashSet<>();
-        Map<String, Set<List<?>>> alertsByMove = new HashMap<>();
         List<Map<String, @Nullable Object>> elements = new ArrayList<>();
         for (Webhooks.Post post : sink.posts()) {
             require(
@@ -77,22 +76,10 @@ final class Posted implements Promise {
                     bodies.computeIfAbsent(post.key(), key -> post.body()).equals(post.body()),
                     () -> sink.name() + " sent two bodies as " + post.key());
             if (post.answer() != Webhooks.Answer.REFUSES && taken.add(post.key())) {
-                // Alerts are cut again after a SHELVE, under a new key of the same move.
-                Set<List<?>> had = alertsByMove.computeIfAbsent(post.key().split("-", 2)[0], move -> new HashSet<>());
-                post.elements().stream()
-                        .filter(element -> !sink.givesAlerts() || !had.contains(undated(element)))
-                        .forEach(elements::add);
-                post.elements().forEach(element -> had.add(undated(element)));
+                elements.addAll(post.elements());
             }
         }
         return elements;
-    }
-
-    private static List<?> undated(Map<String, @Nullable Object> alert) {
-        return List.of(
-                String.valueOf(alert.get("labels")),
-                String.valueOf(alert.get("annotations")),
-                Objects.equals(alert.get("startsAt"), alert.get("endsAt")));
     }
 
     private void checkLines(
@@ -166,7 +153,9 @@ final class Posted implements Promise {
             String where = sink.name() + " sent " + posted + " for " + key;
             List<Change> shelved = fromFirstShelf(ofKey, history);
             if (shelved.isEmpty()) {
-                require(!resolvesLastRaise(posted, ofKey, history), () -> where + ", which is still raised");
+                require(
+                        !resolvesARaise(posted, ofKey, wasStopped(elements), history),
+                        () -> where + ", which was still raised");
                 List<Alert> all = withoutRepeats(ofKey.stream().map(Change::alert));
                 List<Alert> due = withoutRepeats(ofKey.stream()
                         .filter(change ->
@@ -192,17 +181,24 @@ final class Posted implements Promise {
         });
     }
 
-    /** Unless something could have ended that raise with no clear in the results. */
-    private static boolean resolvesLastRaise(List<Alert> posted, List<Change> ofKey, History history) {
-        Change last = ofKey.get(ofKey.size() - 1);
-        int from = Math.max(0, posted.size() - 2);
-        return last.alert().fires()
-                && posted.subList(from, posted.size()).equals(List.of(last.alert(), NOT_RAISED))
-                && !last.life().isDropped()
-                && history.stops.isEmpty()
-                && history.alarmOrders.of(last.life().spec().name(), last.life().startsAt()).stream()
-                        .noneMatch(applied ->
-                                applied.order().kind() == AlarmOrders.Kind.CLEAR && applied.after() >= last.end());
+    /** Whether a refresh resolved a key that had only been raised, unless something could have ended that raise with no clear. */
+    private static boolean resolvesARaise(List<Alert> posted, List<Change> ofKey, boolean wasStopped, History history) {
+        return ofKey.stream()
+                .filter(raise -> raise.alert().fires()
+                        && Collections.indexOfSubList(posted, List.of(raise.alert(), NOT_RAISED)) >= 0)
+                .anyMatch(raise -> {
+                    Life life = raise.life();
+                    boolean isLast =
+                            ofKey.stream().noneMatch(other -> other.life().equals(life) && other.end() > raise.end());
+                    boolean wasClearedByOrder = history
+                            .alarmOrders
+                            .of(life.spec().name(), life.startsAt())
+                            .stream()
+                            .anyMatch(applied -> applied.order().kind() == AlarmOrders.Kind.CLEAR
+                                    && applied.after() >= raise.end()
+                                    && applied.order().isFor(raise.row()));
+                    return !wasClearedByOrder && !(isLast && (wasStopped || life.isDropped()));
+                });
     }
 
     /** An alarm's shelves go with it. If it had any, or the sink never got to ask, a notice stands for the raises after the time that it names. */

@@ -9,6 +9,7 @@ import dev.millrace.simulator.world.World;
 import dev.millrace.sql.plan.SinkTarget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -19,6 +20,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The servers that sinks post to. They keep all that arrives, whatever they answer. */
@@ -47,6 +50,7 @@ public final class Webhooks {
     private final Map<String, List<Post>> postsByUrl = new HashMap<>();
     private BiFunction<String, String, Answer> answers = (node, url) -> Answer.TAKES;
 
+    private @Nullable Supplier<String> alerts;
     private long answerMs = 3;
 
     Webhooks(World world) {
@@ -67,20 +71,42 @@ public final class Webhooks {
         return postsByUrl.computeIfAbsent(url, unused -> new ArrayList<>());
     }
 
+    /** They then answer as Alertmanager does when it is asked what fires. */
+    public void listAlertsWith(Supplier<String> json) {
+        alerts = json;
+    }
+
     Receivers from(String node) {
-        return (target, key, body) -> {
-            CompletableFuture<Optional<String>> reply = new CompletableFuture<>();
-            Answer answer = answers.apply(node, target.url());
-            postsTo(target.url()).add(new Post(node, target, key, body, elementsOf(body), answer, world.wallMs()));
-            world.after(
-                    answer == Answer.HANGS ? TIMEOUT_MS : answerMs,
-                    () -> reply.complete(
-                            answer == Answer.TAKES
-                                    ? Optional.empty()
-                                    : Optional.of(
-                                            "its receiver " + answer.name().toLowerCase(Locale.ROOT))));
-            return reply;
+        return new Receivers() {
+            @Override
+            public CompletableFuture<Optional<String>> post(SinkTarget target, String key, Bytes body) {
+                return take(node, target, key, body);
+            }
+
+            @Override
+            public CompletableFuture<?> listAlerts(SinkTarget target, String filter, Consumer<byte[]> reader) {
+                Supplier<String> list = alerts;
+                if (list == null) {
+                    return Receivers.super.listAlerts(target, filter, reader);
+                }
+                CompletableFuture<byte[]> reply = new CompletableFuture<>();
+                world.after(answerMs, () -> reply.complete(list.get().getBytes(StandardCharsets.UTF_8)));
+                return reply.thenAccept(reader).handle((read, refusal) -> true);
+            }
         };
+    }
+
+    private CompletableFuture<Optional<String>> take(String node, SinkTarget target, String key, Bytes body) {
+        CompletableFuture<Optional<String>> reply = new CompletableFuture<>();
+        Answer answer = answers.apply(node, target.url());
+        postsTo(target.url()).add(new Post(node, target, key, body, elementsOf(body), answer, world.wallMs()));
+        world.after(
+                answer == Answer.HANGS ? TIMEOUT_MS : answerMs,
+                () -> reply.complete(
+                        answer == Answer.TAKES
+                                ? Optional.empty()
+                                : Optional.of("its receiver " + answer.name().toLowerCase(Locale.ROOT))));
+        return reply;
     }
 
     /** The objects of an array that a body has. */

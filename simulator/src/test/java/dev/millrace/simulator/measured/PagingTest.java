@@ -7,9 +7,10 @@ import dev.millrace.cluster.view.Sinks;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Webhooks;
 import dev.millrace.simulator.fleet.Webhooks.Answer;
-import dev.millrace.testkit.KnownBug;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -147,19 +148,106 @@ class PagingTest {
         assertExact();
     }
 
-    /** Only the node that fired it knew of it, and the results have no clear. */
-    @KnownBug(value = "N3", shows = "other keys that fire")
-    @Test
-    void soIsOneOfADroppedAlarmThoughTheSinksNodeRestartsJustThen() {
+    /** The results have no clear, and no node remembers the key. */
+    @ParameterizedTest
+    @ValueSource(strings = {ON_RECORDS, "CREATE ALARM OFF ON s PER m, v RAISE WHEN v = 0"})
+    void soIsOneOfADroppedAlarmThoughTheSinksNodeRestartsJustThen(String successor) {
+        listAlerts();
         desk.sql(ON_RECORDS + PAGE);
-        send(IntStream.of(1), 0);
+        send(IntStream.range(0, KEYS), 0);
         run(5000);
         desk.sql("DROP ALARM off");
         desk.fleet.hosts().forEach(host -> host.machine().kill());
         run(10_000);
-        desk.sql(ON_RECORDS);
+        begin("outages");
+        desk.sql(successor);
+        raise(IntStream.of(1, KEYS));
         run(TWO_REFRESHES_MS);
         assertExact();
+    }
+
+    @Test
+    void soIsOneThatClearedWhileThereWasNoSink() {
+        listAlerts();
+        desk.sql(ON_RECORDS + PAGE);
+        raise(IntStream.of(1, 2));
+        run(5000);
+        desk.sql("DROP SINK page");
+        clear(IntStream.of(1));
+        desk.restartFromCheckpoints();
+        desk.sql(PAGE);
+        run(TWO_REFRESHES_MS);
+        assertExact();
+    }
+
+    @Test
+    void anotherSendersAlertOfTheSameNameIsLeftAlone() {
+        manager.take(Map.of("labels", Map.of("alertname", "off", "m", "9")), desk.now());
+        due.add("9");
+
+        listAlerts();
+        desk.sql(ON_RECORDS + PAGE);
+        run(TWO_REFRESHES_MS);
+        assertExact();
+    }
+
+    @Test
+    void aKeyThatIsRaisedWhileAlertmanagerIsAskedIsNotResolved() {
+        listAlerts();
+        desk.fleet.webhooks().answerAfter(300);
+        desk.sql(ON_RECORDS + PAGE);
+        raise(IntStream.range(0, KEYS));
+        for (int step = 0; step < 200; step++) {
+            raise(IntStream.of(KEYS + step));
+            run(300);
+        }
+        run(2000);
+        assertExact();
+        assertThat(posts)
+                .flatMap(Webhooks.Post::elements)
+                .noneMatch(alert -> Objects.equals(alert.get("startsAt"), alert.get("endsAt")));
+    }
+
+    @Test
+    void aRetryIsTheSameHoweverLongItTakesAndWhateverOtherKeyIsShelved() {
+        desk.sql(ON_RECORDS + PAGE);
+        raise(IntStream.of(1));
+        run(5000);
+        int taken = posts.size();
+        refuse(post -> true);
+        raise(IntStream.of(2));
+        run(1000);
+        shelve(1);
+        run(310_000);
+        assertThat(posts.stream()
+                        .skip(taken)
+                        .map(post -> List.of(post.key(), post.body()))
+                        .distinct()
+                        .count())
+                .as("different tries")
+                .isOne();
+        refuse(post -> false);
+        run(10_000);
+        assertExact();
+    }
+
+    @Test
+    void aSinkIsFailingUntilAPostIsTaken() {
+        desk.sql(ON_RECORDS + PAGE);
+        raise(IntStream.of(1));
+        run(5000);
+        desk.fleet.webhooks().answerWith((node, url) -> Answer.HANGS);
+        while (desk.view(0).sinks().problems().isEmpty()) {
+            run(10);
+        }
+        raise(IntStream.of(2, 3));
+        for (int second = 0; second < 40; second++) {
+            if (second == 20) {
+                shelve(2);
+            }
+            run(1000);
+            assertThat(desk.view(0).sinks().problems()).anyMatch(problem -> problem.startsWith("Sink page is failing"));
+        }
     }
 
     @Test
@@ -312,6 +400,18 @@ class PagingTest {
 
     private void run(long ms) {
         desk.world.runFor(ms);
+        passPostsOn();
+    }
+
+    /** Without this, Alertmanager is behind a proxy that passes only posts. */
+    private void listAlerts() {
+        desk.fleet.webhooks().listAlertsWith(() -> {
+            passPostsOn();
+            return manager.listing(desk.now() + clockErrorMs);
+        });
+    }
+
+    private void passPostsOn() {
         for (; postsSeen < posts.size(); postsSeen++) {
             Webhooks.Post post = posts.get(postsSeen);
             if (post.answer() != Answer.REFUSES) {

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.view.Listing;
+import dev.millrace.cluster.view.Member;
 import dev.millrace.records.Limits;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.fleet.Webhooks;
 import dev.millrace.simulator.fleet.Webhooks.Answer;
+import dev.millrace.testkit.KnownBug;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
@@ -27,9 +29,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sinks on three nodes. Changes are shown as their meters, with + for one that is raised or fires, and - for one that is cleared or resolved. */
 class SinksTest {
-    /** Until then the nodes of a new cluster are still joining, so a sink may change nodes. */
-    private static final long SETTLED_MS = 5_000;
-
     private static final String URL = "http://127.0.0.1/hook";
     private static final String ALARM =
             "CREATE STREAM s (m INT, v INT, tag VARCHAR); CREATE ALARM off ON s PER m RAISE WHEN v = 0;";
@@ -82,7 +81,6 @@ class SinksTest {
     @Test
     void alertmanagerHearsAgainOfAllThatIsRaisedEvenFromBeforeTheSink() {
         Desk desk = new Desk(ALARM);
-        desk.world.runFor(SETTLED_MS);
         send(desk, 1, 0);
         desk.sql(PAGE);
         desk.world.runFor(65_000);
@@ -99,9 +97,7 @@ class SinksTest {
                 "(SELECT m, MIN(v) AS v FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end, m) PER m RAISE WHEN v = 0"
             })
     void aShelvedKeyIsResolvedAndPagesNobodyUntilItsShelfEnds(String alarm) {
-        Desk desk = new Desk("CREATE STREAM s (m INT, v INT); CREATE ALARM off ON " + alarm);
-        desk.world.runFor(SETTLED_MS);
-        desk.sql(PAGE);
+        Desk desk = new Desk("CREATE STREAM s (m INT, v INT); CREATE ALARM off ON " + alarm + ";" + PAGE);
         desk.world.runFor(3_000);
         sendSlowly(desk, 1, 0);
         desk.sql("SHELVE ALARM off FOR 100 SECONDS");
@@ -265,6 +261,46 @@ class SinksTest {
             desk.world.runFor(30_000);
             assertThat(shown(desk)).isEqualTo("+1 +2");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDrainedNodeFinishesItsPostAndThenHandsTheSinkOver(boolean isOfARefresh) {
+        Desk desk = new Desk(Shape.ofNodes(4), ALARM);
+        desk.world.runFor(5_000);
+        desk.fleet.webhooks().answerAfter(9_000);
+        send(desk, 1, 0);
+        desk.sql(isOfARefresh ? PAGE : JSON);
+        send(desk, 2, isOfARefresh ? 230 : 0);
+        desk.world.runFor(500);
+        String first = posts(desk).get(0).node();
+        var unused = desk.nextNode().setStanding(first, Member.Standing.DRAINING);
+        desk.world.runFor(5_000);
+        assertThat(desk.status().nodes()).noneMatch(node -> node.state().equals("drained"));
+        desk.world.runFor(posts(desk).get(0).at() + 8_900 - desk.now());
+        assertThat(posts(desk)).as("posts under way").hasSize(1);
+
+        desk.world.runFor(1_000);
+        send(desk, 3, 0);
+        desk.world.runFor(500);
+        assertThat(posts(desk)).hasSize(2).last().matches(post -> !post.node().equals(first));
+        desk.world.runFor(60_000);
+        assertThat(desk.status().nodes()).anyMatch(node -> node.state().equals("drained"));
+    }
+
+    @KnownBug(value = "N20", shows = "posts under way")
+    @Test
+    void thePostOfANodeThatStandsStillIsNotSentAgainWhileItIsUnderWay() {
+        Desk desk = new Desk(ALARM + JSON);
+        desk.world.runFor(5_000);
+        desk.fleet.webhooks().answerAfter(9_000);
+        send(desk, 1, 0);
+        desk.world.runFor(500);
+        desk.fleet.hosts().stream()
+                .filter(host -> host.address().equals(posts(desk).get(0).node()))
+                .forEach(host -> host.machine().pause());
+        desk.world.runFor(8_000);
+        assertThat(posts(desk)).as("posts under way").hasSize(1);
     }
 
     @ParameterizedTest

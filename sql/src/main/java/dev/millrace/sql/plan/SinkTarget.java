@@ -17,8 +17,9 @@ public record SinkTarget(
     public static final String HIDDEN = "<hidden>";
 
     private static final Pattern ORIGIN = Pattern.compile("[^/]*//[^/?]*");
+    private static final String ALERTS_PATH = "/api/v2/alerts";
     /** Every server of their kind has these, so they can be no secret. */
-    private static final List<String> PLAIN_PATHS = List.of("", "/", "/api/v2/alerts");
+    private static final List<String> PLAIN_PATHS = List.of("", "/", ALERTS_PATH);
 
     /** Stored by position, so new ones go last. */
     public enum Format {
@@ -54,6 +55,10 @@ public record SinkTarget(
                 HIDDEN.equals(authorization) && stored.authorization != null && origin().equals(stored.origin())
                         ? stored.authorization
                         : authorization);
+    }
+
+    public boolean hasAlertmanagersPath() {
+        return url.split("\\?", 2)[0].endsWith(ALERTS_PATH);
     }
 
     public boolean lacksPath() {

@@ -1,0 +1,33 @@
+package dev.millrace.cluster.sinks;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Tells the alerts that one cluster has sent for one alarm's name from all others in Alertmanager. It covers the labels, so an alert whose
+ * labels a proxy has changed counts as another's.
+ *
+ * @param since alerts that are dated earlier have none, since a node of the release before may have to make their post again
+ */
+record Seal(long clusterId, String alarmKey, long since) {
+    /** The field of an alert that has it. */
+    static final String FIELD = "generatorURL";
+
+    long on(Map<String, String> labels) {
+        HashStream64 hash = Hashing.xxh3_64().hashStream().putLong(clusterId).putString(alarmKey);
+        new TreeMap<>(labels).forEach((name, value) -> hash.putString(name).putString(value));
+        return hash.getAsLong();
+    }
+
+    static String spell(long seal) {
+        return "millrace://" + HexFormat.of().toHexDigits(seal);
+    }
+
+    /** For Alertmanager. It matches the name in any case, and needs no escapes, whose rules differ between its versions. */
+    String filter() {
+        return AlertNames.ALERT_NAME + "=~\"(?is)" + alarmKey.replaceAll("[^A-Za-z0-9_]+", ".*") + "\"";
+    }
+}

@@ -1,0 +1,136 @@
+package dev.millrace.cluster.sinks;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonStreamContext;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.async.ByteArrayFeeder;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sink's own alerts that fire in Alertmanager's list, though their keys are not raised or are shelved. This finds them whichever node
+ * fired them, and however they ceased to be due. Those that find no room are left for the next list. Any thread may use it.
+ */
+final class Strays {
+    private static final int BYTES_PER_LABEL = 160;
+    private static final int DEPTH_OF_ALERT = 2;
+
+    private final Seal seal;
+    private final Supplier<LongStream> sealsDue;
+    private final long limitBytes;
+    private final JsonParser list;
+    private final Long2ObjectLinkedOpenHashMap<Map<String, String>> labelsBySeal = new Long2ObjectLinkedOpenHashMap<>();
+    private long @Nullable [] due;
+    private long foundBytes;
+    private boolean isAtEnd;
+
+    // The alert that is being read.
+    private Map<String, String> labels = new LinkedHashMap<>();
+    private long labelBytes;
+    private String givenSeal = "";
+
+    /** @param sealsDue of the alerts that should fire. It is called once, by the thread that reads */
+    Strays(Seal seal, Supplier<LongStream> sealsDue, long limitBytes) {
+        this.seal = seal;
+        this.sealsDue = sealsDue;
+        this.limitBytes = limitBytes;
+        try {
+            list = new JsonFactoryBuilder()
+                    .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxStringLength((int) Math.min(Integer.MAX_VALUE, limitBytes))
+                            .build())
+                    .build()
+                    .createNonBlockingByteArrayParser();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Takes the list's next bytes. It throws {@link UncheckedIOException} if they are no JSON, or there is no more room. */
+    synchronized void read(byte[] bytes) {
+        if (isAtEnd) {
+            return;
+        }
+        try {
+            ((ByteArrayFeeder) list.getNonBlockingInputFeeder()).feedInput(bytes, 0, bytes.length);
+            for (JsonToken token = list.nextToken(); token != JsonToken.NOT_AVAILABLE; token = list.nextToken()) {
+                take(token, list.getParsingContext());
+                if (isFull()) {
+                    throw new IOException("there is no room for more alerts");
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Bytes may still come after a list has been given up. */
+    synchronized void endList() {
+        isAtEnd = true;
+        due = null;
+    }
+
+    synchronized boolean isFull() {
+        return foundBytes + labelBytes > limitBytes;
+    }
+
+    synchronized boolean isEmpty() {
+        return labelsBySeal.isEmpty();
+    }
+
+    /** The alert with this seal may have been fired since. */
+    synchronized void spare(long alert) {
+        labelsBySeal.remove(alert);
+    }
+
+    /** The labels of one, which it then forgets. */
+    synchronized Map<String, String> next() {
+        return labelsBySeal.removeFirst();
+    }
+
+    synchronized long heldBytes() {
+        return foundBytes;
+    }
+
+    private void take(JsonToken token, JsonStreamContext place) throws IOException {
+        int depth = place.getNestingDepth();
+        if (token == JsonToken.END_OBJECT && depth < DEPTH_OF_ALERT) {
+            endAlert();
+        } else if (token == JsonToken.VALUE_STRING
+                && depth == DEPTH_OF_ALERT
+                && Seal.FIELD.equals(place.getCurrentName())) {
+            givenSeal = list.getText();
+        } else if (token == JsonToken.VALUE_STRING
+                && depth == DEPTH_OF_ALERT + 1
+                && place.inObject()
+                && "labels".equals(place.getParent().getCurrentName())) {
+            labels.put(place.getCurrentName(), list.getText());
+            labelBytes += BYTES_PER_LABEL + 2L * (place.getCurrentName().length() + list.getTextLength());
+        }
+    }
+
+    private void endAlert() {
+        long alert = seal.on(labels);
+        if (givenSeal.equals(Seal.spell(alert))) {
+            due = due != null ? due : sealsDue.get().sorted().toArray();
+            if (Arrays.binarySearch(due, alert) < 0) {
+                labelsBySeal.put(alert, labels);
+                foundBytes += labelBytes;
+            }
+        }
+        labels = new LinkedHashMap<>();
+        labelBytes = 0;
+        givenSeal = "";
+    }
+}

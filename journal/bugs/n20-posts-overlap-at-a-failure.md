@@ -1,0 +1,12 @@
+# N20: two nodes' posts overlap if a sink's node fails (open)
+
+**Who found it.** A model testing the outputs, as part of [N6](n6-sink-repeats-notices-and-overlaps-posts.md).
+
+**How it shows.** A receiver takes 9 s over a post, and the sink's node is paused meanwhile. About 2 s later another node sends the same post, under the same key.
+
+**Cause.** Only the failed node's connection could tell when the receiver is done.
+
+**Why it stays.** No wait is exact, since a receiver may go on with a post after its connection has closed, as it may after a time-out. Waiting out the time-out would make the overlap rare.
+But a busy sink nearly always has a post under way, so each dead node would hold up its pages for 10 to 26 s. A late page is the worse fault. A drain, and a change of members, are exact.
+
+**Test.** `SinksTest.thePostOfANodeThatStandsStill...` is marked for it.
