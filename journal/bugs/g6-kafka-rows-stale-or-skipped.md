@@ -14,6 +14,6 @@
 **Rejected.** To merge by the least timestamp that follows would let one slow clock do the same harm the other way round. To drop a table's change that has an earlier timestamp would lose sound changes unseen.
 The checksum is not in the partition's own position, which release 0.4.0 must still read.
 
-**What is left.** If wrong clocks stamp most of a fetch, and a key's two rows are not fetched together, timestamps cannot show the order. A restore goes unseen if the last message that was read has been compacted or deleted, or if its partition has no leader at the start.
+**What was left** is in [G32](g32-key-moves-behind-a-fast-clock.md) and [the missed restores](kafka-in-misses-a-restore.md).
 
 **Cost.** One more small request for each partition that moves in a round, and one fetch at each start. A fetch whose timestamps are out of order has its keys hashed.

@@ -66,6 +66,11 @@ final class ChildJvm implements AutoCloseable {
         assertThat(process.isAlive()).as(this::output).isTrue();
     }
 
+    void signal(String name) throws IOException, InterruptedException {
+        Process kill = new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid()).start();
+        assertThat(kill.waitFor()).isZero();
+    }
+
     /** With SIGTERM. */
     void stop() {
         process.destroy();

@@ -63,24 +63,28 @@ class KafkaInStopTest extends KafkaFixture {
         assertThat(Logs.column(client, "gaps_rejected", "source")).containsExactly("kafka gaps/0/1");
     }
 
-    /** The position is what it would be if Kafka had since been restored, and had given that offset to another message. */
-    @Test
-    void anotherMessageInPlaceOfTheLastOneStopsTheConnector() throws Exception {
-        client.sql("CREATE STREAM restored (id BIGINT)");
-        createTopics(1, "restored");
-        send("restored", 0, null, "{\"id\": 1}");
-        connector("in", "restored", "--topic=restored");
-        await(() -> Logs.sizeOf(client, "restored") == 1);
-        stopConnectors();
-        String source = "kafka:" + idOf("restored") + ":0:last";
+    /** The position is what it would be if Kafka had since been restored, and had given that offset to another message, or to a marker. */
+    @ParameterizedTest
+    @CsvSource({"restored, 0", "restored_marker, 1"})
+    void anythingElseInPlaceOfTheLastMessageStopsTheConnector(String name, int offset) throws Exception {
+        client.sql("CREATE STREAM " + name + " (id BIGINT)");
+        createTopics(1, name);
+        try (KafkaProducer<String, String> producer = broker.producer(Map.of("transactional.id", name))) {
+            producer.initTransactions();
+            transact(producer, new TopicPartition(name, 0), true, "{\"id\": 1}");
+            connector("in", name, "--topic=" + name);
+            await(() -> Logs.sizeOf(client, name) == 1);
+            stopConnectors();
+            transact(producer, new TopicPartition(name, 0), true, "{\"id\": 2}");
+        }
+        String source = sourceOf(name) + ":last";
         Condition.Move toAnother =
-                new Condition.Move(source, client.position("restored", source).join(), "0 ff");
-        client.producer("restored").send(Source.NO_ROWS, toAnother).join();
-        send("restored", 0, null, "{\"id\": 2}");
+                new Condition.Move(source, client.position(name, source).join(), offset + " ff");
+        client.producer(name).send(Source.NO_ROWS, toAnother).join();
 
-        assertFails(run("in", "restored", "--topic=restored"), "It has other messages there now");
-        connector("in", "restored", "--topic=restored", "--skip-lost");
-        await(() -> Logs.sizeOf(client, "restored") == 2);
+        assertFails(run("in", name, "--topic=" + name), "It has other messages there now");
+        connector("in", name, "--topic=" + name, "--skip-lost");
+        await(() -> Logs.sizeOf(client, name) == 2);
     }
 
     @ParameterizedTest

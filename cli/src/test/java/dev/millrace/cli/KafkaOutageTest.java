@@ -1,5 +1,6 @@
 package dev.millrace.cli;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cli.local.LocalCluster;
@@ -105,6 +106,42 @@ class KafkaOutageTest {
                 awaitRows(client, 3, in);
             }
             assertThat(Logs.column(client, "s", "ts")).containsExactly(YEAR_2020, YEAR_2020 + 1000, YEAR_2020 + 2000);
+        } finally {
+            cluster.stop();
+        }
+    }
+
+    /** The broker comes back with another message at the same offset and epoch. The connector is paused, so it sees no outage. */
+    @Test
+    void aRunningConnectorStopsIfItsBrokerIsRestoredFromACopy() throws Exception {
+        int port = FreePorts.inARow(4);
+        LocalCluster cluster = new LocalCluster(dir.resolve("cluster"), 1, port, null, List.of());
+        cluster.start();
+        URI url = cluster.nodes().get(0).url();
+        Path segment = dir.resolve("broker/t-0/00000000000000000000.log");
+        try (KafkaBroker broker = new KafkaBroker(dir, port + 2);
+                Admin admin = broker.admin();
+                MillraceClient client = MillraceClient.connect(List.of(url));
+                KafkaProducer<String, String> producer = broker.producer(Map.of("enable.idempotence", false))) {
+            client.sql("CREATE STREAM s (ts TIMESTAMP)");
+            KafkaBroker.create(admin, new NewTopic("t", 1, (short) 1));
+            KafkaBroker.create(admin, new NewTopic("other", 1, (short) 1));
+            send(producer, 0, 0).get();
+            producer.send(new ProducerRecord<>("other", "{}")).get();
+            try (ChildJvm in = startConnector(url, broker)) {
+                awaitRows(client, 1, in);
+                in.signal("STOP");
+                Files.copy(dir.resolve("broker/other-0").resolve(segment.getFileName()), segment, REPLACE_EXISTING);
+                broker.killAndRestart();
+                send(producer, 0, 1).get();
+                in.signal("CONT");
+
+                while (!in.output().contains("It has other messages there now")) {
+                    assertThat(Logs.sizeOf(client, "s")).as(in::output).isOne();
+                    Thread.sleep(50);
+                }
+                in.assertExits(1, "--skip-lost");
+            }
         } finally {
             cluster.stop();
         }

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.IsolationLevel;
@@ -72,6 +73,7 @@ final class CursorTopic {
     private final TopicPartition partition;
     private final Uuid resultsId;
     private final Uuid id;
+    private final WrittenEnds writtenEnds = new WrittenEnds();
     private ResultEnds ends = new ResultEnds();
     private Map<TopicPartition, Long> settled = Map.of();
     private Map<TopicPartition, Long> settledLosses = Map.of();
@@ -128,12 +130,7 @@ final class CursorTopic {
      * The next commit there would then decide the old rows too.
      */
     void awaitEarlierTransactions(long mostMs) {
-        List<TopicPartition> all = new ArrayList<>(resultPartitions());
-        all.add(partition);
-        if (hasLossTopic()) {
-            all.addAll(partitionsOf(nameOfLosses()));
-        }
-        Map<TopicPartition, Long> open = new HashMap<>(Topics.endOffsets(admin, all, IsolationLevel.READ_UNCOMMITTED));
+        Map<TopicPartition, Long> open = new HashMap<>(checkEnds());
         settled = new HashMap<>(open);
         settled.keySet().removeIf(each -> !each.topic().equals(resultsTopic));
         settledLosses = new HashMap<>(open);
@@ -231,11 +228,20 @@ final class CursorTopic {
         return byKey.values();
     }
 
-    /** The cursors may have lost their end too, so only a fresh start can tell whether rows are missing. */
-    void checkEnds() {
-        cutPartition().ifPresent(cut -> {
-            throw wentBack(cut.partition());
-        });
+    /** Gives the ends of all three topics. Throws if one has gone back. */
+    Map<TopicPartition, Long> checkEnds() {
+        List<TopicPartition> all = new ArrayList<>(resultPartitions());
+        all.add(partition);
+        if (hasLossTopic()) {
+            all.addAll(partitionsOf(nameOfLosses()));
+        }
+        Map<TopicPartition, Long> listed = Topics.endOffsets(admin, all, IsolationLevel.READ_UNCOMMITTED);
+        writtenEnds.onListed(listed);
+        return listed;
+    }
+
+    Transaction begin(Producer<byte[], byte[]> producer) {
+        return new Transaction(producer, writtenEnds);
     }
 
     private Optional<TopicPartition> cutPartition() {
@@ -243,10 +249,6 @@ final class CursorTopic {
                 .filter(end -> ends.reaches(end.getKey().partition(), end.getValue()))
                 .map(Map.Entry::getKey)
                 .findFirst();
-    }
-
-    private KafkaException wentBack(int cut) {
-        return new KafkaException(new TopicPartition(resultsTopic, cut) + " has gone back to an earlier offset");
     }
 
     /** Whether no message has ever been written among the results, even in a transaction that was aborted. */
@@ -385,14 +387,9 @@ final class CursorTopic {
     /** Says where the results end, once these rows have been written. */
     ProducerRecord<byte[], byte[]> endsAfter(List<RecordMetadata> written) {
         ends.beginAt(settled);
-        List<RecordMetadata> rows =
-                written.stream().filter(row -> row.topic().equals(resultsTopic)).toList();
-        for (RecordMetadata row : rows) {
-            if (row.hasOffset() && ends.reaches(row.partition(), row.offset())) {
-                throw wentBack(row.partition());
-            }
-        }
-        rows.forEach(row -> ends.note(row.partition(), row.offset()));
+        written.stream()
+                .filter(row -> row.topic().equals(resultsTopic))
+                .forEach(row -> ends.note(row.partition(), row.offset()));
         return record(ENDS, ends.text());
     }
 

@@ -3,23 +3,27 @@ package dev.millrace.kafka;
 import dev.millrace.connector.Source;
 import dev.millrace.records.Ack;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.TopicPartition;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
- * Remembers the last message that was read of each partition. A broker that is restored from a copy can give the same offsets and epochs
- * to other messages, and only their content shows that.
+ * Stores the last message that was read of each partition, for a {@link RestoreWatch}.
  *
  * <pre>position = offset " " checksum</pre>
  */
 final class LastMessages {
+    private static final Pattern NOTE = Pattern.compile("(\\d{1,18}) (\\p{XDigit}{1,16})");
+
+    /** What tells a message from any other. */
+    record Print(long offset, long checksum) {
+        static Print of(Message message) {
+            return new Print(message.offset(), message.checksum());
+        }
+    }
+
     private final Source.Destination stream;
     private final String topic;
     private final List<Source> partitions = new ArrayList<>();
@@ -38,50 +42,18 @@ final class LastMessages {
     }
 
     CompletableFuture<Ack> note(Message message) {
-        return partitions.get(message.partition()).move(Source.NO_ROWS, textOf(message));
+        String text = message.offset() + " " + Long.toHexString(message.checksum());
+        return partitions.get(message.partition()).move(Source.NO_ROWS, text);
     }
 
     CompletableFuture<Ack> forget(int partition) {
         return partitions.get(partition).move(Source.NO_ROWS, "");
     }
 
-    /** Those of these partitions that have another message in its place. It leaves the consumer with no partitions. */
-    List<TopicPartition> replacedIn(Collection<TopicPartition> asked, KafkaConsumer<byte[], byte[]> consumer) {
-        Map<TopicPartition, Long> offsets = new HashMap<>();
-        for (TopicPartition partition : asked) {
-            if (noteOf(partition).matches("\\d{1,18} .*")) {
-                offsets.put(partition, Long.valueOf(noteOf(partition).split(" ", -1)[0]));
-            }
-        }
-        Map<TopicPartition, Long> firsts = consumer.beginningOffsets(offsets.keySet());
-        Map<TopicPartition, Long> ends = consumer.endOffsets(offsets.keySet());
-        offsets.entrySet()
-                .removeIf(at -> at.getValue() < firsts.getOrDefault(at.getKey(), 0L)
-                        || at.getValue() >= ends.getOrDefault(at.getKey(), 0L));
-        consumer.assign(List.of()); // That ends any pause.
-        consumer.assign(offsets.keySet());
-        offsets.forEach(consumer::seek);
-        List<TopicPartition> replaced = new ArrayList<>();
-        for (long startedAtNanos = System.nanoTime(); !offsets.isEmpty(); consumer.assign(offsets.keySet())) {
-            ConsumerRecords<byte[], byte[]> polled = Topics.readOn(consumer, startedAtNanos);
-            for (TopicPartition partition : polled.partitions()) {
-                ConsumerRecord<byte[], byte[]> first = polled.records(partition).get(0);
-                // A later one may follow a hole that compaction has left.
-                if (first.offset() == offsets.getOrDefault(partition, -1L)
-                        && !textOf(Message.ofJson(first)).equals(noteOf(partition))) {
-                    replaced.add(partition);
-                }
-            }
-            offsets.entrySet().removeIf(at -> consumer.position(at.getKey()) > at.getValue());
-        }
-        return replaced;
-    }
-
-    private String noteOf(TopicPartition partition) {
-        return partitions.get(partition.partition()).position();
-    }
-
-    private static String textOf(Message message) {
-        return message.offset() + " " + Long.toHexString(message.checksum());
+    Optional<Print> of(int partition) {
+        Matcher note = NOTE.matcher(partitions.get(partition).position());
+        return note.matches()
+                ? Optional.of(new Print(Long.parseLong(note.group(1)), Long.parseUnsignedLong(note.group(2), 16)))
+                : Optional.empty();
     }
 }

@@ -32,6 +32,7 @@ final class Merge {
 
     private final List<PartitionFeed> feeds;
     private final Horizon horizon;
+    private final @Nullable KeysAhead ahead;
 
     /** A busy partition is never at its present end, but it does reach an earlier one. */
     private final Map<PartitionFeed, Ends> endsToReach = new HashMap<>();
@@ -39,10 +40,11 @@ final class Merge {
     private final Map<PartitionFeed, Long> readAsOfNanos = new HashMap<>();
     private @Nullable Ends latest;
     private @Nullable PartitionFeed awaited;
-    private MovedKeys movedKeys = new MovedKeys(List.of());
+    private MovedKeys movedKeys = new MovedKeys(List.of(), null);
     private long fetches;
 
-    Merge(List<PartitionFeed> feeds, Horizon horizon) {
+    Merge(List<PartitionFeed> feeds, Horizon horizon, @Nullable KeysAhead ahead) {
+        this.ahead = ahead;
         this.feeds = feeds;
         this.horizon = horizon;
     }
@@ -58,6 +60,9 @@ final class Merge {
             endsToReach.putIfAbsent(feed, ends);
         }
         latest = ends;
+        if (ahead != null) {
+            ahead.onEnds(ends);
+        }
     }
 
     /** Offers each feed whose first message is due, and passes that message, until the taker declines one. */
@@ -65,10 +70,11 @@ final class Merge {
         noteFetches();
         PriorityQueue<PartitionFeed> queue = new PriorityQueue<>(ORDER);
         queue.addAll(feeds);
-        long mostFetchedAt = Long.MAX_VALUE;
+        long knownAsOf = ahead == null ? Long.MAX_VALUE : ahead.knownAsOfNanos();
+        long mostFetchedAt = knownAsOf;
         long mostWithKey = Long.MAX_VALUE;
         long mostWithout = Long.MAX_VALUE;
-        PartitionFeed hindmost = null;
+        PartitionFeed hindmost = ahead == null ? null : ahead.awaited();
         PartitionFeed first = queue.poll();
         while (first != null) {
             if (!first.isWaiting()
@@ -79,7 +85,13 @@ final class Merge {
                 mostWithKey = Math.min(mostWithKey, horizon.beyond(first, true));
                 mostWithout = Math.min(mostWithout, horizon.beyond(first, false));
                 first = queue.poll();
-            } else if (!passOne(movedKeys.firstFor(first), first, queue, taker)) {
+                continue;
+            }
+            PartitionFeed due = movedKeys.firstFor(first);
+            if (!due.isWaiting() || due.fetchedAtNanos() > knownAsOf) {
+                hindmost = due;
+                break;
+            } else if (!passOne(due, first, queue, taker)) {
                 break;
             } else if (!queue.isEmpty() && ORDER.compare(first, queue.element()) > 0) {
                 queue.add(first);
@@ -98,7 +110,7 @@ final class Merge {
     private void noteFetches() {
         long all = feeds.stream().mapToLong(PartitionFeed::fetches).sum();
         if (all != fetches && feeds.size() > 1) {
-            movedKeys = new MovedKeys(feeds);
+            movedKeys = new MovedKeys(feeds, ahead);
         }
         fetches = all;
     }

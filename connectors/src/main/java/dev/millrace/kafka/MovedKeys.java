@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a key's own messages in the order of their Kafka timestamps, where they wait in several partitions. The partitions' order does
@@ -16,9 +17,11 @@ final class MovedKeys {
     private final Map<ByteBuffer, Map<PartitionFeed, ArrayDeque<Message>>> waiting = new HashMap<>();
 
     private final int feedCount;
+    private final @Nullable KeysAhead ahead;
 
-    /** For the messages that they hold now. */
-    MovedKeys(List<PartitionFeed> feeds) {
+    /** For the messages that they hold now, and for the later ones if those are known. */
+    MovedKeys(List<PartitionFeed> feeds, @Nullable KeysAhead ahead) {
+        this.ahead = ahead;
         feedCount = feeds.size();
         Map<ByteBuffer, PartitionFeed> homes = new HashMap<>();
         feeds.forEach(feed -> feed.keysOutOfOrder().forEach(key -> homes.put(key, feed)));
@@ -41,8 +44,8 @@ final class MovedKeys {
     /** The feed that must go on before this one's first message may pass, or else this one. Times that contradict each other hold nothing up. */
     PartitionFeed firstFor(PartitionFeed feed) {
         PartitionFeed due = feed;
-        for (int step = 0; step < feedCount && !waiting.isEmpty(); step++) {
-            PartitionFeed earlier = withEarlierMessage(due);
+        for (int step = 0; step < feedCount && (ahead != null || !waiting.isEmpty()); step++) {
+            PartitionFeed earlier = due.isWaiting() ? withEarlierMessage(due) : due;
             if (earlier.equals(due)) {
                 return due;
             }
@@ -65,6 +68,6 @@ final class MovedKeys {
                 }
             }
         }
-        return feed;
+        return ahead == null ? feed : ahead.withEarlierMessage(head);
     }
 }

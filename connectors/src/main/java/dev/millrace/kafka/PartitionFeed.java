@@ -173,13 +173,14 @@ final class PartitionFeed {
         return messages.subList(next, messages.size()).stream().filter(Message::hasKey);
     }
 
-    /** The keys of the messages whose turn does not come at their own Kafka timestamp. */
+    /** The keys of the messages whose turn does not come at their own time. */
     List<ByteBuffer> keysOutOfOrder() {
         List<ByteBuffer> keys = new ArrayList<>();
         long turn = MessageStamps.NONE;
-        for (int at = next; at < messages.size() && goesByKafkaTime; at++) {
+        for (int at = next; at < messages.size(); at++) {
             turn = Math.max(turn, stamps[at]);
-            if (messages.get(at).timestamp() != turn && messages.get(at).hasKey()) {
+            long own = goesByKafkaTime ? messages.get(at).timestamp() : stamps[at];
+            if (own != turn && messages.get(at).hasKey()) {
                 keys.add(messages.get(at).storedKey());
             }
         }

@@ -85,10 +85,10 @@ public final class QueryExport {
         Map<String, Place> resumed = resume(now, recoverCursors(cursors, producer, fromStart), fromStart);
         if (cursors.lacksProofOfStart()) {
             // In this order, a start that is cut short never looks like one whose cursors were deleted.
-            new Transaction(producer).commitWith(Stream.of(cursors.anchor()));
-            new Transaction(producer).abortWith(Stream.of(cursors.proofOfStart()));
+            cursors.begin(producer).commitWith(Stream.of(cursors.anchor()));
+            cursors.begin(producer).abortWith(Stream.of(cursors.proofOfStart()));
         }
-        new Transaction(producer)
+        cursors.begin(producer)
                 .commitWith(Stream.concat(
                         Stream.of(cursors.anchor(), cursors.endsAfter(List.of())), cursors.entries(resumed)));
         hasStoredCursors = true;
@@ -106,7 +106,7 @@ public final class QueryExport {
 
     /** Drops the queries' cursors, so that each begins anew on the next run. */
     public void forget() {
-        asWriter((cursors, producer) -> new Transaction(producer)
+        asWriter((cursors, producer) -> cursors.begin(producer)
                 .commitWith(Stream.concat(
                         Stream.of(cursors.anchor(), cursors.endsAfter(List.of()), cursors.forgetLosses()),
                         queries.stream().flatMap(cursors::forget))));
@@ -299,7 +299,7 @@ public final class QueryExport {
                 .flatMap(query -> cursors.noteEnd(query, over.contains(query)))
                 .toList();
         if (!news.isEmpty()) {
-            new Transaction(producer).commitWith(news.stream());
+            cursors.begin(producer).commitWith(news.stream());
         }
     }
 
@@ -325,13 +325,13 @@ public final class QueryExport {
 
     private void write(List<WindowMessages> windows, CursorTopic cursors, KafkaProducer<byte[], byte[]> producer) {
         if (windows.isEmpty()) {
-            new Transaction(producer).commitWith(Stream.of(cursors.signOfLife()));
+            cursors.begin(producer).commitWith(Stream.of(cursors.signOfLife()));
             return;
         }
         String losses = windows.stream().anyMatch(WindowMessages::isLoss) ? cursors.lossTopic() : topic;
         Map<String, Place> reached = new LinkedHashMap<>();
         windows.forEach(window -> reached.put(window.query(), window.place()));
-        Transaction transaction = new Transaction(producer);
+        Transaction transaction = cursors.begin(producer);
         List<RecordMetadata> written = transaction.write(windows.stream()
                 .filter(window -> !cursors.isWritten(window))
                 .flatMap(window -> recordsOf(window, window.isLoss() ? losses : topic, cursors)));

@@ -31,8 +31,9 @@ public record TopicImport(
                     try (Admin admin = brokers.admin()) {
                         SourceTopic source = SourceTopic.find(admin, topic);
                         StreamWriter writer = new StreamWriter(source, target, skipsLost);
-                        try (KafkaConsumer<byte[], byte[]> consumer = brokers.consumer(source.partitionCount())) {
-                            new TopicReader(this, source, consumer, writer, log)
+                        try (KafkaConsumer<byte[], byte[]> consumer = brokers.consumer(source.partitionCount());
+                                KafkaConsumer<byte[], byte[]> scout = brokers.consumer(source.partitionCount())) {
+                            new TopicReader(this, source, consumer, scout, writer, log)
                                     .run(brokers.hasGroup(), () -> last.set(writer));
                         }
                     }

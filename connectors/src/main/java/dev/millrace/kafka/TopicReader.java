@@ -40,13 +40,18 @@ final class TopicReader {
     private final TopicImport job;
     private final SourceTopic topic;
     private final KafkaConsumer<byte[], byte[]> consumer;
+
+    /** Looks at other offsets than the consumer's next. */
+    private final KafkaConsumer<byte[], byte[]> scout;
+
     private final StreamWriter writer;
     private final Consumer<String> log;
+    private final RestoreWatch restores;
 
     /** By partition. */
     private final List<PartitionFeed> feeds = new ArrayList<>();
 
-    private Merge merge = new Merge(feeds, Merge.Horizon.UNLIMITED);
+    private Merge merge = new Merge(feeds, Merge.Horizon.UNLIMITED, null);
 
     /** Null unless the stream has a watermark. */
     private @Nullable Progress progress;
@@ -59,23 +64,28 @@ final class TopicReader {
     /** Null if it fills a table. */
     private @Nullable CompactionWatch compaction;
 
+    /** Null unless it fills a table from several partitions. */
+    private @Nullable KeysAhead keysAhead;
+
     private long keysMoveUntilNanos = System.nanoTime();
     private long recheckedAtNanos = System.nanoTime();
     private long unhinderedAtNanos = System.nanoTime();
     private boolean hasBegun;
-    private boolean hasCheckedLastMessages;
 
     TopicReader(
             TopicImport job,
             SourceTopic topic,
             KafkaConsumer<byte[], byte[]> consumer,
+            KafkaConsumer<byte[], byte[]> scout,
             StreamWriter writer,
             Consumer<String> log) {
         this.job = job;
         this.topic = topic;
         this.consumer = consumer;
+        this.scout = scout;
         this.writer = writer;
         this.log = log;
+        restores = new RestoreWatch(topic, consumer, scout, writer.lastMessages());
     }
 
     /**
@@ -103,7 +113,6 @@ final class TopicReader {
 
     private void standBy() {
         writer.standBy(() -> {
-            hasCheckedLastMessages = false;
             announce();
             log.accept("Standing by, while another copy writes");
         });
@@ -124,7 +133,6 @@ final class TopicReader {
         writer.takeOver(feeds.size());
         boolean isNew = writer.mark(0).equals(Mark.NONE);
         writer.succession(topic, log).settle(job.kinship(), feeds.size());
-        checkLastMessages();
         consumer.assign(feeds.stream().map(feed -> feed.partition).toList());
         if (writer.topicWasReplaced()) {
             onLoss(
@@ -142,21 +150,23 @@ final class TopicReader {
         writer.adoptTopic();
         Watermark rule = schema.watermark();
         progress = rule == null ? null : Progress.of(rule, feeds);
-        merge = new Merge(feeds, progress == null ? Merge.Horizon.UNLIMITED : progress);
+        mergeAfresh();
         nextLookNanos = System.nanoTime();
         feeds.forEach(this::seek);
     }
 
-    /** A partition that has no leader must not hold up the others. */
-    private void checkLastMessages() {
-        if (hasCheckedLastMessages) {
-            return;
-        }
-        List<TopicPartition> led = topic.partitions().stream()
-                .filter(partition -> partition.partition() < feeds.size() && hasLeader(partition))
+    private void mergeAfresh() {
+        keysAhead = tombstones != null && feeds.size() > 1 ? new KeysAhead(feeds) : null;
+        merge = new Merge(feeds, progress == null ? Merge.Horizon.UNLIMITED : progress, keysAhead);
+    }
+
+    /** Of the quiet partitions, one that has no leader must not hold up the others. */
+    private void checkForRestore(ConsumerRecords<byte[], byte[]> polled, List<TopicPartitionInfo> quiet) {
+        List<TopicPartition> led = quiet.stream()
+                .filter(TopicReader::hasLeader)
                 .map(partition -> feeds.get(partition.partition()).partition)
                 .toList();
-        for (TopicPartition partition : writer.lastMessages().replacedIn(led, consumer)) {
+        for (TopicPartition partition : restores.restored(polled, led)) {
             long read = writer.mark(partition.partition()).offset();
             onLoss(
                     "Kafka has lost " + partition + " from some offset before " + read
@@ -164,7 +174,6 @@ final class TopicReader {
                     "offset " + read);
             Brokers.await(writer.lastMessages().forget(partition.partition()));
         }
-        hasCheckedLastMessages = true;
     }
 
     /** Only the first start may begin past offset 0. After it, whatever Kafka has deleted unread shows as a loss. */
@@ -195,7 +204,7 @@ final class TopicReader {
         boolean moved = false;
         while (true) {
             // What waits for the partition that has just run dry may be able to pass it.
-            ConsumerRecords<byte[], byte[]> polled = poll(moved ? 0 : Math.min(POLL_MS, untilLookMs()));
+            ConsumerRecords<byte[], byte[]> polled = poll(moved || isScouting() ? 0 : Math.min(POLL_MS, untilLookMs()));
             boolean hasWork = !polled.nextOffsets().isEmpty() || feeds.stream().anyMatch(PartitionFeed::holdsAny);
             boolean isDue = System.nanoTime() - recheckedAtNanos > RECHECK_NANOS;
             boolean looks = untilLookMs() == 0;
@@ -204,6 +213,7 @@ final class TopicReader {
             if (partitions.size() > feeds.size()) {
                 return;
             }
+            writer.whileBusy(() -> checkForRestore(polled, partitions));
             if (looks && progress != null) {
                 look(progress, partitions);
             }
@@ -299,10 +309,26 @@ final class TopicReader {
         if (progress != null) {
             progress.onFetched(watermark, nowNanos);
         }
+        if (keysAhead != null) {
+            keysAhead.see(polled);
+        }
         if (merge.needsEnds()) {
             endsToMergeBy(partitions, schema.isTable()).ifPresent(merge::onEnds);
         }
+        if (keysAhead != null && isScouting()) {
+            keysAhead.see(scoutFrom(keysAhead.unseen()));
+        }
         return writer.write(merge, feeds, schema, progress);
+    }
+
+    private boolean isScouting() {
+        return keysAhead != null && !keysAhead.unseen().isEmpty();
+    }
+
+    private ConsumerRecords<byte[], byte[]> scoutFrom(Map<TopicPartition, Long> offsets) {
+        scout.assign(offsets.keySet());
+        offsets.forEach(scout::seek);
+        return scout.poll(Duration.ofMillis(POLL_MS));
     }
 
     private void onHole(PartitionFeed feed, long offset) {
@@ -350,6 +376,11 @@ final class TopicReader {
                 "offset " + next);
         writer.jumpTo(Map.of(feed.partition.partition(), Mark.at(next)));
         seek(feed);
+        if (keysAhead != null) {
+            // What was seen of the lost messages no longer holds.
+            feeds.forEach(this::seek);
+            mergeAfresh();
+        }
     }
 
     private void onLoss(String loss, String wayOn) {
@@ -373,6 +404,7 @@ final class TopicReader {
 
     private void seek(PartitionFeed feed) {
         feed.restartAt(markOf(feed), System.nanoTime());
+        restores.onSeek(feed.partition);
         consumer.seek(feed.partition, markOf(feed).toKafka());
     }
 
