@@ -281,6 +281,45 @@ class RulesAsCodeTest {
     }
 
     @Test
+    void filesThatAddNoColumnCostNoAlarmItsKeysForAStar() {
+        String queries = "CREATE QUERY valid AS SELECT * FROM r; CREATE ALARM a ON valid PER k RAISE WHEN k > 0;";
+        String altered = "CREATE STREAM r (k INT);" + queries + "ALTER STREAM r ADD COLUMN note VARCHAR";
+        scene.sql(0, altered);
+
+        assertThat(refusal("APPLY; CREATE STREAM r (k INT, note VARCHAR);" + queries))
+                .contains("a would start afresh", "ALTER STREAM");
+        assertThat(apply("", altered)).hasSize(1);
+        scene.sql(0, "DROP ALARM a");
+        assertThat(apply("", "CREATE STREAM r (k INT, note VARCHAR);" + queries))
+                .endsWith("1 created, 1 changed, 0 dropped, 1 the same");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "TUMBLE(r, ts, INTERVAL '1' SECOND) PER k RAISE WHEN INCREASE(v)",
+                "(SELECT k, v - LAG(v) OVER (PARTITION BY k ORDER BY ts) AS step FROM r) PER k RAISE WHEN step",
+                "(SELECT k, MAX(v) AS v FROM TUMBLE(r, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end, k) PER k RAISE WHEN v",
+                "(SELECT DISTINCT ts, k, v FROM r) PER k RAISE WHEN v",
+                "(SELECT DISTINCT * FROM r) PER k RAISE WHEN v"
+            })
+    void anAlarmOnASubqueryGetsANewThresholdUnlessANewColumnChangesItsRows(String source) {
+        String rules =
+                "CREATE STREAM r (ts TIMESTAMP, k INT, v DOUBLE%s, WATERMARK FOR ts AS accepted_at - INTERVAL '1' SECOND);"
+                        + "CREATE ALARM a ON " + source + " > ";
+        apply("", rules.replace("%s", "") + 1);
+        scene.sql(0, "ALTER STREAM r ADD COLUMN note VARCHAR");
+
+        assertThat(apply("", rules.replace("%s", "") + 2).get(0).contains("afresh"))
+                .isEqualTo(source.contains("*"));
+        assertThat(apply("", rules.replace("%s", ", note VARCHAR, more INT") + 3)
+                        .get(1)
+                        .contains("afresh"))
+                .isEqualTo(source.contains("*"));
+        assertThat(refusal("CREATE OR REPLACE ALARM a ON " + source + " > 4")).isEqualTo("accepted");
+    }
+
+    @Test
     void theCaseOfAColumnThatIsNamedLikeAKeywordIsAChange() {
         apply("", "CREATE QUERY a AS SELECT k HOUR FROM s");
         assertThat(apply("", "CREATE QUERY a AS SELECT k hour FROM s")).startsWith("changed query a");

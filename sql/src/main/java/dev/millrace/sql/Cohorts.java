@@ -1,6 +1,8 @@
 package dev.millrace.sql;
 
 import dev.millrace.records.Name;
+import dev.millrace.records.Schema;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,14 @@ public interface Cohorts {
     /** The level that the running alarm was planned at, which its replacement must keep to read the same rows. With none, it is {@link #level}. */
     default int levelOfRunning(Name alarm) {
         return level();
+    }
+
+    /** The derived stream that a running query reads, and by key, the streams under its subqueries as they were when it began. */
+    record Inputs(Name stream, Map<String, Schema> schemas) {}
+
+    /** Null unless the query is running on a derived stream. */
+    default @Nullable Inputs inputsOfRunning(Name query) {
+        return null;
     }
 
     /** Of a subquery or a derived stream. It is empty if any cohort may share that. */

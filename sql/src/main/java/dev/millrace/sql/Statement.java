@@ -70,6 +70,16 @@ public sealed interface Statement
             long backfillMs)
             implements Statement {
         public CreateQuery backfilling(long ms) {
+            return with(derived, ms);
+        }
+
+        /** For one whose subqueries are running already. */
+        public CreateQuery withoutSubqueries() {
+            Derived own = Objects.requireNonNull(derived);
+            return with(new Derived(own.derivation, List.of(), own.ownTime), backfillMs);
+        }
+
+        private CreateQuery with(@Nullable Derived newDerived, long ms) {
             return new CreateQuery(
                     name,
                     line,
@@ -81,7 +91,7 @@ public sealed interface Statement
                     columnNames,
                     retentionMs,
                     replaces,
-                    derived,
+                    newDerived,
                     flavours,
                     absentInputs,
                     ms);

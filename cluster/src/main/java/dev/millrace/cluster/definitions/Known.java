@@ -4,6 +4,7 @@ import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
@@ -28,6 +29,7 @@ final class Known implements Cohorts {
     private final Catalog catalog;
     private final long queryVersion;
     private final Map<Integer, Name> derivedNames = new HashMap<>();
+    private final Map<Integer, String> keysById = new HashMap<>();
     private final Map<Integer, Schema> schemasById = new HashMap<>();
     private final Map<Integer, Derivation> derivations = new HashMap<>();
 
@@ -61,6 +63,7 @@ final class Known implements Cohorts {
                 derivedNames.put(stream.id(), stream.name());
             } else {
                 streams.put(stream.name().key(), stream.schema());
+                keysById.put(stream.id(), stream.name().key());
             }
         }
     }
@@ -153,12 +156,42 @@ final class Known implements Cohorts {
 
     @Override
     public @Nullable String ofRunning(Name query) {
-        readCohorts = true;
+        Name stream = derivedStreamOf(newestOf(query));
+        return stream == null ? null : Cohorts.labelOf(stream);
+    }
+
+    @Override
+    public @Nullable Inputs inputsOfRunning(Name query) {
         QueryInfo newest = newestOf(query);
-        Name stream = newest == null || newest.isDropped() || stopped.contains(newest.id())
+        Name stream = derivedStreamOf(newest);
+        if (newest == null || stream == null) {
+            return null;
+        }
+        Map<String, Schema> schemas = new HashMap<>();
+        addSchemasUnder(newest.registration(), new HashSet<>(), schemas);
+        return new Inputs(stream, schemas);
+    }
+
+    private void addSchemasUnder(RegisteredQuery query, Set<Integer> searched, Map<String, Schema> schemas) {
+        int streamId = query.streamId();
+        String key = keysById.get(streamId);
+        if (key != null) {
+            Schema schema = Objects.requireNonNull(schemasById.get(streamId));
+            schemas.put(key, schema.asOf(Math.min(schema.version(), query.schemaVersion())));
+        } else if (searched.add(streamId)) {
+            Stream.ofNullable(derivations.get(streamId))
+                    .flatMap(derivation -> derivation.inputs().stream())
+                    .filter(input -> input.query().isInternal())
+                    .flatMap(input -> Stream.ofNullable(newestOf(input.query())))
+                    .forEach(subquery -> addSchemasUnder(subquery.registration(), searched, schemas));
+        }
+    }
+
+    private @Nullable Name derivedStreamOf(@Nullable QueryInfo newest) {
+        readCohorts = true;
+        return newest == null || newest.isDropped() || stopped.contains(newest.id())
                 ? null
                 : derivedNames.get(newest.registration().streamId());
-        return stream == null ? null : Cohorts.labelOf(stream);
     }
 
     /** The sequencer cannot check a cohort, so this must be shown to have been up to date. */

@@ -61,6 +61,9 @@ final class QueryDifference {
     /** The rules that must be sent, each with those that it reads. */
     private final Map<String, List<String>> pending = new LinkedHashMap<>();
 
+    /** The rules that have changed only since their {@code *} lacks a column that their stream has already. */
+    private final Set<String> narrow = new LinkedHashSet<>();
+
     /** With the reason for each. */
     private final Map<String, String> afresh = new LinkedHashMap<>();
 
@@ -115,6 +118,7 @@ final class QueryDifference {
             stuck.forEach(key -> afresh.put(key, "starts afresh, since it cannot go on from the old definition"));
             stuck.forEach(key -> restartReadersOf(key, "must start afresh"));
         }
+        narrow.stream().filter(afresh::containsKey).forEach(key -> checkKeepsNothing(key, key, new HashSet<>()));
         addDrops(edits);
         for (Rule rule : inOrder()) {
             rule.addTo(edits.statements, isReplacement(rule.name().key()));
@@ -143,7 +147,8 @@ final class QueryDifference {
     /** The rules that are not running as they are written. Those whose texts leave their columns in doubt are compiled. */
     private Set<String> changed() {
         Set<String> changed = new HashSet<>();
-        Set<String> lacking = lackingColumns();
+        Set<String> lacking = keysOf(streams.lacksColumns());
+        Set<String> gaining = keysOf(streams.gainsColumns());
         List<Rule> doubtful = new ArrayList<>();
         rules.forEach((key, rule) -> {
             QueryInfo query = live.get(key);
@@ -154,6 +159,9 @@ final class QueryDifference {
                 changed.add(key);
             } else if (likeness == Rule.Likeness.MAY_RENAME || (lacking.contains(key) && rule.selectsAll())) {
                 doubtful.add(rule);
+                if (likeness == Rule.Likeness.SAME && !gaining.contains(key)) {
+                    narrow.add(key);
+                }
             }
         });
         // Each is planned on its inputs as they are running, since the readers of one that changes start afresh anyway.
@@ -168,7 +176,26 @@ final class QueryDifference {
                 changed.add(create.name().key());
             }
         });
+        narrow.retainAll(changed);
         return changed;
+    }
+
+    /** Such files may be the very ones that an earlier release applied with no change, so nobody expects them to cost anything. */
+    private void checkKeepsNothing(String key, String narrowKey, Set<String> seen) {
+        if (pruned.contains(key) || !seen.add(key)) {
+            return;
+        }
+        RegisteredQuery query = Objects.requireNonNull(live.get(key)).registration();
+        if (query.isAlarm() || query.keepsLatestRows() || query.findsPatterns()) {
+            throw Objects.requireNonNull(rules.get(narrowKey))
+                    .refusal(
+                            ErrorCode.NAME_IN_USE,
+                            "the * of " + narrowKey + " lacks a column that its stream gained earlier, and to add it "
+                                    + key
+                                    + " would start afresh and forget its keys; to keep them, move that column to an ALTER STREAM in"
+                                    + " the rules, or else drop " + key + " first");
+        }
+        readers.of(key).forEach(reader -> checkKeepsNothing(reader.name().key(), narrowKey, seen));
     }
 
     private boolean hasOtherColumns(Statement.CreateQuery create) {
@@ -199,10 +226,9 @@ final class QueryDifference {
     }
 
     /** A query may reach a stream through its own subqueries. */
-    private Set<String> lackingColumns() {
-        Predicate<RegisteredQuery> lacks = streams.lacksColumns();
+    private Set<String> keysOf(Predicate<RegisteredQuery> onStream) {
         return live.values().stream()
-                .filter(query -> lacks.test(query.registration()))
+                .filter(query -> onStream.test(query.registration()))
                 .flatMap(query ->
                         query.name().isInternal() ? readers.of(query.name().key()).stream() : Stream.of(query))
                 .map(query -> query.name().key())

@@ -72,7 +72,7 @@ final class StreamDifference {
             StreamInfo live = deployed.stream(key);
             if (live != null) {
                 List<String> present = shapesOf(live.schema());
-                int width = present.containsAll(shapesOf(each.stream.schema()))
+                int width = !gainsColumns(live, each.stream)
                         ? 1
                                 + createdWith.getOrDefault(key, List.of()).stream()
                                         .mapToInt(present::indexOf)
@@ -84,6 +84,22 @@ final class StreamDifference {
         });
         return query ->
                 byStream.getOrDefault(query.streamId(), version -> false).test(query.schemaVersion());
+    }
+
+    /** Whether the rules add a column to a query's stream. */
+    Predicate<RegisteredQuery> gainsColumns() {
+        Set<Integer> ids = new HashSet<>();
+        wanted.forEach((key, each) -> {
+            StreamInfo live = deployed.stream(key);
+            if (live != null && gainsColumns(live, each.stream)) {
+                ids.add(live.id());
+            }
+        });
+        return query -> ids.contains(query.streamId());
+    }
+
+    private static boolean gainsColumns(StreamInfo live, StreamInfo wanted) {
+        return !shapesOf(live.schema()).containsAll(shapesOf(wanted.schema()));
     }
 
     void addTo(Edits edits) {

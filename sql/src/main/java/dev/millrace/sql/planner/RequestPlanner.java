@@ -41,6 +41,7 @@ import java.util.function.Supplier;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.tree.TerminalNode;
+import org.antlr.v4.runtime.tree.Trees;
 import org.jspecify.annotations.Nullable;
 
 /** Plans one request's statements in order, each seeing the streams as earlier ones leave them. */
@@ -240,20 +241,24 @@ public final class RequestPlanner {
         long retentionMs = options.retentionMs();
 
         budget.startStatement();
+        boolean replacesAlarm =
+                replaces && statement instanceof CreateAlarmContext && !droppedKeys.contains(name.key());
         Statement.CreateQuery query;
         try {
-            query = body.apply(new Layers(
-                            streams,
+            Function<Streams, Statement.CreateQuery> planner = given -> body.apply(new Layers(
+                            given,
                             name,
                             this::resultsOf,
                             retentionMs,
                             cohortOf(name, statement, replaces),
-                            replaces && statement instanceof CreateAlarmContext && !droppedKeys.contains(name.key())
-                                    ? cohorts.levelOfRunning(name)
-                                    : cohorts.level(),
+                            replacesAlarm ? cohorts.levelOfRunning(name) : cohorts.level(),
                             budget))
                     .as(name, statement.start.getLine(), text, retentionMs, replaces);
+            query = planner.apply(streams);
             if (query.derived() != null) {
+                if (replacesAlarm) {
+                    query = onRunningSubqueries(query, statement, planner);
+                }
                 options.refuse(
                         Settings.BACKFILL,
                         "needs a query that reads a stream in one step, and this one reads the results of another query or step");
@@ -275,6 +280,41 @@ public final class RequestPlanner {
         }
         resultsByKey.put(name.key(), query::results);
         return query.backfilling(backfillMs);
+    }
+
+    /**
+     * An alarm keeps its keys only on the same subqueries, and those are named by their streams' columns too. So its replacement takes the
+     * running ones, if it would have had just those before the streams gained columns.
+     */
+    private Statement.CreateQuery onRunningSubqueries(
+            Statement.CreateQuery alarm,
+            ParserRuleContext statement,
+            Function<Streams, Statement.CreateQuery> planner) {
+        Cohorts.Inputs running = cohorts.inputsOfRunning(alarm.name());
+        if (running == null || running.stream().equals(alarm.stream()) || hasDistinctStar(statement)) {
+            return alarm;
+        }
+        try {
+            budget.startStatement();
+            Statement.CreateQuery asBefore = planner.apply(streams.with(running.schemas()));
+            return asBefore.stream().equals(running.stream())
+                            && asBefore.columnNames().equals(alarm.columnNames())
+                    ? asBefore.withoutSubqueries()
+                    : alarm;
+        } catch (MillraceException needsANewColumn) {
+            return alarm;
+        }
+    }
+
+    /** Its rows may then depend on columns that it does not name. */
+    private static boolean hasDistinctStar(ParserRuleContext statement) {
+        List<SqlParser.SelectContext> selects = Trees.findAllRuleNodes(statement, SqlParser.RULE_select).stream()
+                .map(SqlParser.SelectContext.class::cast)
+                .toList();
+        return selects.stream().anyMatch(select -> select.DISTINCT() != null)
+                && selects.stream()
+                        .flatMap(select -> select.item().stream())
+                        .anyMatch(item -> item.stop.getText().equals("*"));
     }
 
     /** A repeat or a replacement goes on with the running query's subqueries. A cascade may have taken that query. */

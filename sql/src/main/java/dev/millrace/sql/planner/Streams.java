@@ -25,6 +25,14 @@ final class Streams {
         this.existing = existing;
     }
 
+    /** The same, but for these streams, which are given by their keys. */
+    Streams with(Map<String, Schema> others) {
+        return new Streams(name -> {
+            StreamColumns present = find(name);
+            return present == null ? null : others.getOrDefault(name.key(), present.schema());
+        });
+    }
+
     void put(Name name, Schema schema) {
         byKey.put(name.key(), new StreamColumns(schema));
     }
