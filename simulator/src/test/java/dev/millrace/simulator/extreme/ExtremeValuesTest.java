@@ -78,6 +78,7 @@ final class ExtremeValuesTest {
         for (int step = 0; step < STEPS; step++) {
             sendStatement();
             Stream.of("plain", "clocked", "stamped").forEach(this::sendRows);
+            askAsASource();
             read();
             world.runFor(random.nextInt(random.nextInt(30) == 0 ? 3_000 : 60));
         }
@@ -102,13 +103,29 @@ final class ExtremeValuesTest {
         String rows = Stream.generate(() -> "{\"ts\": " + anyTime() + ", " + sql.draw("fields") + "}\n")
                 .limit(1 + random.nextInt(4))
                 .collect(Collectors.joining());
-        Condition stated = random.nextInt(10) > 0
-                ? null
-                : new Condition.Stated(new SentThrough(Math.max(0, anyTime())), null, true);
+        Condition stated = switch (random.nextInt(20)) {
+            case 0, 1 -> new Condition.Stated(new SentThrough(Math.max(0, anyTime())), null, true);
+            case 2 -> new Condition.After(Math.max(0, requests - 1 - random.nextInt(100)), null, null);
+            case 3 -> new Condition.Move(sql.draw("name"), random.nextBoolean() ? "" : "end", "end");
+            default -> null;
+        };
         ProducerNumber number = random.nextInt(20) > 0
                 ? new ProducerNumber(stream, requests++, stated)
                 : new ProducerNumber("far", Long.MAX_VALUE - random.nextInt(100), stated);
         answerTo(anyNode().ingest(stream, RecordFormat.NDJSON, Bytes.of(rows.getBytes(UTF_8)), number));
+    }
+
+    private void askAsASource() {
+        Condition request = switch (random.nextInt(10)) {
+            case 0 -> new Condition.Lost(Math.max(0, anyTime()));
+            case 1 -> new Condition.Ask(sql.draw("name"));
+            case 2 -> new Condition.AskNext(sql.draw("any"));
+            default -> null;
+        };
+        if (request != null) {
+            String stream = random.nextInt(4) == 0 ? "t" : sql.draw(random.nextBoolean() ? "stream" : "source");
+            answerTo(anyNode().ingest(stream, RecordFormat.BINARY, Bytes.EMPTY, new ProducerNumber("position", 0, request)));
+        }
     }
 
     private void read() {
@@ -132,6 +149,13 @@ final class ExtremeValuesTest {
             case 3 ->
                 answerTo(anyNode().stream(sql.draw("stream")))
                         .ifPresent(stream -> answerTo(anyNode().read(stream, anyTime())));
+            case 4 -> answerTo(anyNode().stream(sql.draw("stream"))).ifPresent(stream -> {
+                answerTo(anyNode().holds(stream));
+                answerTo(anyNode().onTime(stream));
+            });
+            case 5 -> answerTo(anyNode().raised(List.of(sql.draw("any"))));
+            case 6 -> answerTo(anyNode().table("t"));
+            case 7 -> answerTo(anyNode().overview());
             default -> {}
         }
     }
