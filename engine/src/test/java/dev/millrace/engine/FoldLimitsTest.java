@@ -62,7 +62,7 @@ class FoldLimitsTest {
     void aBatchThatTakesLongIsGivenUpThoughItsCountIsLowAndOnlyDenseFoldsAreBlamed() {
         long[] nanos = {0};
         graph.limitTo(new FoldLimits(LIMIT, true, 600_000, () -> nanos[0] += 100_000_000, () -> false));
-        long dense = add("SELECT SUM(x)" + SECOND + "GROUP BY window_end");
+        long dense = add("SELECT SUM(x), MIN(x)" + SECOND + "GROUP BY window_end");
         add("SELECT SUM(x)" + SECOND + "WHERE k = 0 GROUP BY window_end");
         assertThat(fold(Lane.WHOLE_SECONDS, meters(5000)).overflow())
                 .as("so little work is slow only in cold code")
@@ -71,10 +71,25 @@ class FoldLimitsTest {
         assertThat(overflow.cause()).isEqualTo(Overflow.Cause.TIME);
         assertThat(blamed(overflow)).containsExactly(dense);
 
-        long second = add("SELECT MAX(x)" + SECOND + "GROUP BY window_end");
+        long second = add("SELECT MAX(x), MAX(k)" + SECOND + "GROUP BY window_end");
         assertThat(blamed(overflowOf(Lane.WHOLE_SECONDS, meters(600_000))))
                 .as("a cheap one stays though most go")
                 .containsExactlyInAnyOrder(dense, second);
+    }
+
+    /** Each of a few folds does a large part of their work, however little that is. */
+    @Test
+    void plainTotalsStayBesideHeavyFoldsAndAfterThoseHaveLeft() {
+        graph.limitTo(new FoldLimits(LIMIT, true, 600_000, () -> 25 * graph.work(), () -> false));
+        add("SELECT COUNT(*)" + SECOND + "GROUP BY window_end");
+        add("SELECT SUM(x)" + SECOND + "GROUP BY window_end");
+        List<Long> heavy = IntStream.range(50, 53)
+                .mapToObj(i -> add("SELECT SUM(x * " + i + "), MAX(x)" + SECOND + "GROUP BY window_end, k % " + i))
+                .toList();
+        assertThat(blamed(overflowOf(Lane.WHOLE_SECONDS, meters(600_000)))).containsExactlyInAnyOrderElementsOf(heavy);
+
+        heavy.forEach(id -> graph.end(id, NOW));
+        assertThat(fold(Lane.WHOLE_SECONDS, meters(600_000)).overflow()).isNull();
     }
 
     @Test
@@ -117,7 +132,7 @@ class FoldLimitsTest {
     @Test
     void theTimeThatANewIndexTakesIsNotTheFaultOfTheLargestFold() {
         graph.limitTo(new FoldLimits(LIMIT, true, 600_000, () -> graph.work() == 0 ? 0 : 240_000_000, () -> false));
-        add("SELECT SUM(x)" + SECOND + "GROUP BY window_end");
+        add("SELECT SUM(x), MIN(x)" + SECOND + "GROUP BY window_end");
         IntStream.range(0, 10_000)
                 .forEach(i -> add("SELECT SUM(x)" + SECOND + "WHERE k = " + ~i + " GROUP BY window_end"));
         assertThat(fold(Lane.WHOLE_SECONDS, meters(600_000)).overflow()).isNull();

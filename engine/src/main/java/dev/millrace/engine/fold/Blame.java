@@ -11,6 +11,9 @@ final class Blame {
 
     private static final double DOMINANT_SHARE = 1.0 / 16;
 
+    /** A plain total of every row costs less. It is a large share only where there is little else, and a fork would have to read its rows again. */
+    private static final double CHEAP_FOR_A_ROW = 20;
+
     private final Object2LongLinkedOpenHashMap<SharedFold> amounts = new Object2LongLinkedOpenHashMap<>(0);
 
     /** The slot's fold may have been forgotten since its rows were taken. */
@@ -46,7 +49,8 @@ final class Blame {
 
     /** The least amount of a fold that stands out: by its share of all the work, or by what it costs for each row that is read. */
     long leastCostly(double workForARow) {
-        return (long) (total() * Math.min(DOMINANT_SHARE, WorkAllowance.COSTLY_FOR_A_ROW / workForARow));
+        double leastForARow = Math.max(CHEAP_FOR_A_ROW, Math.min(DOMINANT_SHARE * workForARow, (double) WorkAllowance.COSTLY_FOR_A_ROW));
+        return (long) (total() * leastForARow / workForARow);
     }
 
     long totalBelow(long least) {
