@@ -1,5 +1,6 @@
 package dev.millrace.simulator;
 
+import dev.millrace.cluster.delivery.Subscription;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,12 +19,14 @@ import org.junit.jupiter.api.Test;
 
 /** Each record has one id, and the query gives the feeder that it finds, or -1. */
 class TablesTest {
+    private static final String TABLE = "CREATE TABLE t (id BIGINT PRIMARY KEY, feeder INT) WITH (retention = '1 second');";
+    private static final String SILENT = "CREATE ALARM silent ON s PER id RAISE WHEN SILENT FOR 150 SECONDS EXPECTING t";
     private static final String JOINED = "CREATE QUERY j AS SELECT COALESCE(feeder, -1) FROM s LEFT JOIN t USING (id)";
 
     private final Scene scene = new Scene(3, "SELECT id FROM s");
 
     TablesTest() {
-        scene.sql(0, "CREATE TABLE t (id BIGINT PRIMARY KEY, feeder INT) WITH (retention = '1 second');" + JOINED);
+        scene.sql(0, TABLE + JOINED);
     }
 
     @Test
@@ -86,13 +89,7 @@ class TablesTest {
 
     @Test
     void resultsStopIfEveryCopyOfATableIsGoneUntilItIsGivenUp() {
-        scene.await(load(0, "id,feeder\n1,17\n"));
-        scene.world.runFor(90_000);
-        for (Host host : scene.fleet.hosts()) {
-            host.machine().kill();
-            host.machine().disk().deleteAll("tables/");
-        }
-        scene.world.runFor(3000);
+        loseEveryCopy();
         scene.await(scene.ingest(0, 1, 1));
         scene.world.runFor(12_000);
 
@@ -113,6 +110,76 @@ class TablesTest {
         scene.world.runFor(1000);
         assertThat(scene.lines).anyMatch(line -> line instanceof ResultLine.Window window && window.gap());
         assertThat(scene.await(scene.node(0).status()).problems()).isEmpty();
+    }
+
+    @Test
+    void aLostTableHoldsUpOnlyTheQueriesThatReadIt() {
+        scene.sql(
+                0,
+                "CREATE STREAM other (id BIGINT); CREATE QUERY apart AS SELECT id FROM other;" + SILENT);
+        loseEveryCopy();
+        scene.await(scene.ingest(0, 1, 1));
+        scene.world.runFor(20_000);
+
+        scene.await(scene.ingest(1, 2, 1));
+        scene.await(scene.node(2).ingest("other", RecordFormat.CSV, Bytes.of("id\n3\n".getBytes(StandardCharsets.UTF_8)), null));
+        scene.world.runFor(30_000);
+
+        assertThat(firstValuesOf("apart")).containsExactly(3L);
+        assertThat(firstValuesOf("q")).containsExactly(1L, 2L);
+        assertThat(scene.windows()).noneMatch(ResultLine.Window::gap);
+        assertThat(firstValuesOf("j")).isEmpty();
+
+        scene.sql(0, "DROP TABLE t CASCADE");
+        scene.await(scene.node(0).acceptLoss());
+        scene.world.runFor(30_000);
+        assertThat(scene.await(scene.node(0).status()).problems()).isEmpty();
+    }
+
+    @Test
+    void andThoseGoOnIfACopyTurnsUp() {
+        Scene five = new Scene(5, "SELECT id FROM s");
+        five.sql(0, TABLE + JOINED + ";" + SILENT);
+        Bytes rows = Bytes.of("id,feeder\n1,17\n2,18\n".getBytes(StandardCharsets.UTF_8));
+        five.await(five.node(0).ingest("t", RecordFormat.CSV, rows, null));
+        five.world.runFor(90_000);
+        Host keeper = five.fleet.hosts().get(4);
+        keeper.hold();
+        five.fleet.hosts().forEach(host -> host.machine().kill());
+        List.of(0, 1, 2, 3).forEach(node -> five.machine(node).disk().deleteAll("tables/"));
+        five.world.runFor(40_000);
+        five.await(five.ingest(0, 1, 1));
+        five.world.runFor(20_000);
+        five.subscribe(0, "q");
+        five.subscribe(0, "j");
+        five.world.runFor(1000);
+        assertThat(five.results()).containsExactly(1L);
+
+        keeper.release();
+        five.world.runFor(30_000);
+        five.subscribe(0, "silent");
+        five.world.runFor(1000);
+
+        assertThat(five.results()).containsExactly(1L, 17L, 2L);
+        assertThat(five.await(five.node(0).status()).shards()).allMatch(shard -> shard.lagMs() < 2000);
+    }
+
+    private void loseEveryCopy() {
+        scene.await(load(0, "id,feeder\n1,17\n"));
+        scene.world.runFor(90_000);
+        for (Host host : scene.fleet.hosts()) {
+            host.machine().kill();
+            host.machine().disk().deleteAll("tables/");
+        }
+        scene.world.runFor(3000);
+    }
+
+    private List<Long> firstValuesOf(String query) {
+        scene.lines.clear();
+        Subscription subscription = scene.subscribe(0, query, 0);
+        scene.world.runFor(1000);
+        subscription.cancel();
+        return scene.results();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.fold;
 
+import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.view.Backfill;
 import dev.millrace.engine.table.Tables;
@@ -7,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Where the fold step gets the tables that queries join. */
 public interface TableSource {
-    /** Null while any table that the batch may be joined to lacks a change that the batch sees. */
+    /** Null while any table that the shard may join the batch to lacks a change that the batch sees. A founding shard stands for them all. */
     @Nullable
-    Tables joinedTo(BatchRef batch);
+    Tables joinedTo(BatchRef batch, ShardId shard);
 
     /** The same for a backfill, which needs only its own tables. One that is younger than the batch reads as empty. */
     @Nullable

@@ -1,5 +1,7 @@
 package dev.millrace.cluster.shards;
 
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.Fork;
 import dev.millrace.cluster.tables.TableHost;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.TableInfo;
@@ -34,11 +36,13 @@ final class ExpectedTables {
         }
     }
 
+    private final ShardId shard;
     private final ClusterView view;
     private final TableHost tables;
     private final Map<Integer, Followed> byTableId = new TreeMap<>();
 
-    ExpectedTables(ClusterView view, TableHost tables) {
+    ExpectedTables(ShardId shard, ClusterView view, TableHost tables) {
+        this.shard = shard;
         this.view = view;
         this.tables = tables;
     }
@@ -56,20 +60,27 @@ final class ExpectedTables {
         byTableId.values().removeIf(followed -> followed.alarmIds.remove(queryId) && followed.alarmIds.isEmpty());
     }
 
-    /** Whether every table has its changes from this time through this tick. */
+    /** Whether every table has its changes from this time through this tick, but for those whose alarms had all left by that time. */
     boolean areReady(long time, long tickIndex) {
         return byTableId.isEmpty()
-                || byTableId.keySet().stream().allMatch(id -> tables.asOf(id, tickIndex, time) != null);
+                || byTableId.entrySet().stream()
+                        .allMatch(each -> tables.asOf(each.getKey(), tickIndex, time) != null
+                                || each.getValue().alarmIds.stream().allMatch(id -> hasLeftBy(id, time)));
+    }
+
+    private boolean hasLeftBy(long alarmId, long time) {
+        Fork next = view.shardMap().departure(shard, alarmId);
+        return next != null && next.edge() <= time;
     }
 
     /** Gives the tables that have changed, once they are ready. */
     @SuppressWarnings("ReferenceEquality") // A table is a value, and each change makes another.
-    void supply(long time, long tickIndex, Consumer<FollowedTable> shard) {
+    void supply(long time, long tickIndex, Consumer<FollowedTable> windows) {
         byTableId.forEach((id, followed) -> {
-            Table table = Objects.requireNonNull(tables.asOf(id, tickIndex, time));
-            if (table != followed.given) {
+            Table table = tables.asOf(id, tickIndex, time);
+            if (table != null && table != followed.given) {
                 followed.given = table;
-                shard.accept(new FollowedTable(followed.name, table, List.copyOf(followed.alarmIds)));
+                windows.accept(new FollowedTable(followed.name, table, List.copyOf(followed.alarmIds)));
             }
         });
     }

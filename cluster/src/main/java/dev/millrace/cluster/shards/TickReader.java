@@ -81,7 +81,7 @@ final class TickReader {
         this.onHistoryRead = onHistoryRead;
         ticks = context.ticks();
         history = context.history();
-        tables = new ExpectedTables(ticks.view(), context.tables());
+        tables = new ExpectedTables(shard, ticks.view(), context.tables());
         map = ticks.view().shardMap();
         fork = map.fork(shard);
         awaitsSeal = shard.lane().hasWindows();

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.tables;
 
+import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.fold.TableSource;
 import dev.millrace.cluster.log.Log;
@@ -47,6 +48,7 @@ public final class TableHost implements Ticks.Listener, TableSource {
     private final MemoryAccount.Share.Holding held;
     private final Map<Integer, TableReplica> replicas = new TreeMap<>();
     private final List<Runnable> listeners = new ArrayList<>();
+    private final TableReaders readers;
     private final OwedCut owedCut = new OwedCut();
     private boolean caughtUp;
 
@@ -55,6 +57,7 @@ public final class TableHost implements Ticks.Listener, TableSource {
         view = ticks.view();
         memory = environment.memory().share(MemoryUse.TABLES);
         held = memory.newHolding();
+        readers = new TableReaders(ticks);
         context = new TableReplica.Context(environment, ticks, log.history(), log.batches(), messenger, () -> {
             measure();
             List.copyOf(listeners).forEach(Runnable::run);
@@ -78,6 +81,9 @@ public final class TableHost implements Ticks.Listener, TableSource {
         }
         replicas.values().forEach(TableReplica::run);
         measure();
+        if (view.isOverloaded()) {
+            readers.splitOff(replicas.keySet().stream().filter(this::isStuck).toList());
+        }
     }
 
     @Override
@@ -128,11 +134,12 @@ public final class TableHost implements Ticks.Listener, TableSource {
     }
 
     @Override
-    public @Nullable Tables joinedTo(BatchRef batch) {
+    public @Nullable Tables joinedTo(BatchRef batch, ShardId shard) {
         return joinedTo(
                 batch,
                 info -> info.createdByTick() < batch.tickIndex()
-                        && info.joinedBy().contains(batch.batch().streamId()));
+                        && info.joinedBy().contains(batch.batch().streamId())
+                        && (!isStuck(info.id()) || readers.anyJoins(info, batch, shard)));
     }
 
     @Override
@@ -157,6 +164,11 @@ public final class TableHost implements Ticks.Listener, TableSource {
             }
         }
         return new Tables(byName, lacksRows);
+    }
+
+    private boolean isStuck(int tableId) {
+        TableReplica replica = replicas.get(tableId);
+        return replica != null && replica.isStuck();
     }
 
     @Override

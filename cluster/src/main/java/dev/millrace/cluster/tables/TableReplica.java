@@ -37,6 +37,7 @@ final class TableReplica {
     private static final long NO_MEMORY_RETRY_MS = 2000;
 
     private static final long REPORT_AFTER_MS = 10_000;
+    private static final long NEVER = Long.MAX_VALUE;
     private static final int PEERS_TO_ASK = 5;
 
     /** So many rows are fetched and applied in a step, unless one tick has more. */
@@ -75,6 +76,11 @@ final class TableReplica {
     private boolean peersLackIt;
 
     private long movedAtMs;
+
+    /** When a step first failed, and when one last did, since it last moved. */
+    private long firstFailedAtMs = NEVER;
+
+    private long lastFailedAtMs = NEVER;
 
     /** What it took when it was last rebuilt. */
     private long leanBytes;
@@ -132,6 +138,11 @@ final class TableReplica {
         TableStep rest = new TableStep(stream.id());
         recentTicks().forEach(rest::add);
         return table.retainedBytes() + rest.rowCount() * rowBytes;
+    }
+
+    /** Whether it has long tried in vain to get further. One that is only slow to load has not. */
+    boolean isStuck() {
+        return lastFailedAtMs - firstFailedAtMs >= REPORT_AFTER_MS;
     }
 
     boolean isDropped() {
@@ -321,7 +332,7 @@ final class TableReplica {
         writer.<@Nullable Table>submit(() -> LargeArrays.tryToMake("a table's change", change), changed -> {
             isBrokenOff = changed == null;
             if (changed == null) {
-                node.environment().loop().schedule(NO_MEMORY_RETRY_MS, this::resume);
+                restFor(NO_MEMORY_RETRY_MS);
                 return;
             }
             leanBytes = frees ? changed.retainedBytes() : leanBytes;
@@ -346,6 +357,7 @@ final class TableReplica {
 
     private void moveTo(Position position) {
         through = position;
+        firstFailedAtMs = lastFailedAtMs = NEVER;
         movedAtMs = nowMs();
     }
 
@@ -355,7 +367,13 @@ final class TableReplica {
     }
 
     private void rest() {
-        node.environment().loop().schedule(RETRY_MS, this::resume);
+        restFor(RETRY_MS);
+    }
+
+    private void restFor(long restMs) {
+        lastFailedAtMs = nowMs();
+        firstFailedAtMs = Math.min(firstFailedAtMs, lastFailedAtMs);
+        node.environment().loop().schedule(restMs, this::resume);
     }
 
     private void resume() {

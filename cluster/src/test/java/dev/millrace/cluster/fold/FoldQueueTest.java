@@ -1,5 +1,6 @@
 package dev.millrace.cluster.fold;
 
+import dev.millrace.cluster.view.ShardId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.coverage.BatchRef;
@@ -35,12 +36,12 @@ class FoldQueueTest {
             new ClusterView(),
             new TableSource() {
                 @Override
-                public @Nullable Tables joinedTo(BatchRef batch, Backfill backfill) {
-                    return joinedTo(batch);
+                public Tables joinedTo(BatchRef batch, Backfill backfill) {
+                    return Tables.NONE;
                 }
 
                 @Override
-                public Tables joinedTo(BatchRef batch) {
+                public Tables joinedTo(BatchRef batch, ShardId shard) {
                     return Tables.NONE;
                 }
 

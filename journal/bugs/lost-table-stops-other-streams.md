@@ -1,0 +1,15 @@
+# A lost table stopped every stream
+
+**Found by** a model reading the code for failures that spread.
+
+**How it showed.** With every copy of one table gone, one record for a stream that was joined to it stopped all results of its lanes. A moment later every stream's records got 429, until the table was dropped and the loss accepted.
+The manual said that only the joined streams' results stop. A table that no heap has room for would do the same.
+
+**Cause.** A founding shard closes an epoch once all its batches are folded, and a batch waited for every table that any query had ever joined to its stream. A shard with an alarm that expects the table's keys read no tick at all.
+
+**Fix.** A table is stuck once a node has tried in vain for 10 s to get further with it. If the founding shards are then far behind, `TableReaders` asks for the queries that read it to be split off.
+A stuck table is waited for only by the shards that still have such a query. The forks go on if a copy turns up. No message or stored value is new, so this holds at level 7 too.
+
+**Tests.** `TablesTest.aLostTableHoldsUpOnlyTheQueriesThatReadIt` and `andThoseGoOnIfACopyTurnsUp`. Both failed before.
+
+**Cost.** All streams still wait for those 10 s. An alarm that was split off stays in its fork for good. The table still holds the log's cut, since its later changes may yet be needed.
