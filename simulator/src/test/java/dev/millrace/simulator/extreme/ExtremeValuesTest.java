@@ -149,7 +149,7 @@ final class ExtremeValuesTest {
             case 3 ->
                 answerTo(anyNode().stream(sql.draw("stream")))
                         .ifPresent(stream -> answerTo(anyNode().read(stream, anyTime())));
-            case 4 -> answerTo(anyNode().stream(sql.draw("stream"))).ifPresent(stream -> {
+            case 4 -> answerTo(anyNode().stream(random.nextBoolean() ? "clocked" : "stamped")).ifPresent(stream -> {
                 answerTo(anyNode().holds(stream));
                 answerTo(anyNode().onTime(stream));
             });
