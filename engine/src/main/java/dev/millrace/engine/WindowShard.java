@@ -188,6 +188,9 @@ public interface WindowShard {
      */
     void limitScratch(long bytes);
 
+    /** After a call that threw: whether it was working on the panes of this query's fold. */
+    boolean isInHand(long queryId);
+
     /**
      * One move of a watermark may close any number of windows. From now on, whenever so many bytes of them wait and more are due, they are
      * offered to the sink. Those that it takes no longer count as output, and go before the block of the next advance. They may be of a

@@ -2,9 +2,13 @@ package dev.millrace.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.Node;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.runtime.Work;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.tables.TableVersion;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.ShardId;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
@@ -15,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A query's work that finds no memory is done again, or in the end stops that query. It ends no node. */
@@ -141,6 +146,52 @@ class FullHeapTest {
     }
 
     @Test
+    @OwnHeap(mib = 2048)
+    void aLargerNeighbourIsNotBlamedForThoseCopies() {
+        Scene scene = sceneWith(1024, LONGEST);
+        scene.sql(0, "CREATE STREAM memos (t VARCHAR)");
+        String neighbour = "CREATE QUERY neighbour AS SELECT COUNT(*) AS n"
+                + " FROM TUMBLE(memos, accepted_at, INTERVAL '3600100 ms') WHERE t <> '%d' GROUP BY window_end, t";
+        int tries = 0;
+        do {
+            scene.sql(0, "DROP QUERY IF EXISTS neighbour;" + neighbour.formatted(tries));
+        } while (!shardOf(scene, "neighbour").equals(shardOf(scene, "p")) && ++tries < 100);
+        assertThat(shardOf(scene, "neighbour")).isEqualTo(shardOf(scene, "p"));
+        for (int key = 0; key < 56; key++) {
+            send(scene, "memos", key + "z".repeat(MIB / 8));
+            scene.world.runFor(200);
+        }
+
+        sendTwoLongTexts(scene, 2 * MIB);
+        scene.world.runFor(8000);
+
+        assertThat(status(scene).heavyQueries())
+                .singleElement()
+                .matches(heavy -> heavy.query().equals("p"));
+        assertOnlyItIsStopped(scene);
+    }
+
+    @Test
+    void oneNodesFullHeapStopsNoQueryThatTheOthersCarry() {
+        Scene scene = new Scene(
+                Shape.ofNodes(3).withShardBudget(1),
+                "SELECT COUNT(*) AS n FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end, id");
+        scene.world.every(100, () -> {
+            var unused = scene.ingest(0, LongStream.range(0, 200));
+        });
+        scene.world.runFor(20_000);
+        assertThat(status(scene).heavyQueries()).isNotEmpty();
+
+        scene.machine(2).denyHeapTo(Work.MERGED_BYTE);
+        scene.world.runFor(90_000);
+        scene.machine(2).denyHeapTo(null);
+        scene.world.runFor(30_000);
+
+        assertThat(status(scene).stoppedQueries()).isEmpty();
+        assertThat(status(scene).shards()).allMatch(shard -> shard.lagMs() < 2000);
+    }
+
+    @Test
     @OwnHeap(mib = 640)
     void aFoldThatFindsNoMemoryIsDoneAgain() {
         String copies = IntStream.range(0, 50).mapToObj(n -> "t AS c" + n).collect(Collectors.joining(", "));
@@ -201,9 +252,18 @@ class FullHeapTest {
         }
     }
 
+    private static ShardId shardOf(Scene scene, String query) {
+        List<QueryInfo> lives = ((Node) scene.node(0)).view().catalog().findLives(query);
+        return lives.get(lives.size() - 1).shard();
+    }
+
     private static void send(Scene scene, String text) {
+        send(scene, "notes", text);
+    }
+
+    private static void send(Scene scene, String stream, String text) {
         Bytes body = Bytes.of(("t\n" + text + "\n").getBytes(StandardCharsets.UTF_8));
-        scene.await(scene.node(0).ingest("notes", RecordFormat.CSV, body, null));
+        scene.await(scene.node(0).ingest(stream, RecordFormat.CSV, body, null));
     }
 
     private void leaveFree(int mib) {

@@ -1,10 +1,10 @@
 package dev.millrace.simulator;
 
-import dev.millrace.cluster.delivery.Subscription;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.text.RecordFormat;
@@ -19,8 +19,10 @@ import org.junit.jupiter.api.Test;
 
 /** Each record has one id, and the query gives the feeder that it finds, or -1. */
 class TablesTest {
-    private static final String TABLE = "CREATE TABLE t (id BIGINT PRIMARY KEY, feeder INT) WITH (retention = '1 second');";
-    private static final String SILENT = "CREATE ALARM silent ON s PER id RAISE WHEN SILENT FOR 150 SECONDS EXPECTING t";
+    private static final String TABLE =
+            "CREATE TABLE t (id BIGINT PRIMARY KEY, feeder INT) WITH (retention = '1 second');";
+    private static final String SILENT =
+            "CREATE ALARM silent ON s PER id RAISE WHEN SILENT FOR 150 SECONDS EXPECTING t";
     private static final String JOINED = "CREATE QUERY j AS SELECT COALESCE(feeder, -1) FROM s LEFT JOIN t USING (id)";
 
     private final Scene scene = new Scene(3, "SELECT id FROM s");
@@ -114,15 +116,14 @@ class TablesTest {
 
     @Test
     void aLostTableHoldsUpOnlyTheQueriesThatReadIt() {
-        scene.sql(
-                0,
-                "CREATE STREAM other (id BIGINT); CREATE QUERY apart AS SELECT id FROM other;" + SILENT);
+        scene.sql(0, "CREATE STREAM other (id BIGINT); CREATE QUERY apart AS SELECT id FROM other;" + SILENT);
         loseEveryCopy();
         scene.await(scene.ingest(0, 1, 1));
         scene.world.runFor(20_000);
 
         scene.await(scene.ingest(1, 2, 1));
-        scene.await(scene.node(2).ingest("other", RecordFormat.CSV, Bytes.of("id\n3\n".getBytes(StandardCharsets.UTF_8)), null));
+        scene.await(scene.node(2)
+                .ingest("other", RecordFormat.CSV, Bytes.of("id\n3\n".getBytes(StandardCharsets.UTF_8)), null));
         scene.world.runFor(30_000);
 
         assertThat(firstValuesOf("apart")).containsExactly(3L);

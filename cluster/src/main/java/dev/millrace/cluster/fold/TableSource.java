@@ -1,8 +1,8 @@
 package dev.millrace.cluster.fold;
 
-import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.view.Backfill;
+import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.table.Tables;
 import org.jspecify.annotations.Nullable;
 

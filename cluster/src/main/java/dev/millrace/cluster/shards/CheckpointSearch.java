@@ -62,6 +62,7 @@ final class CheckpointSearch {
     private boolean loaded;
     private boolean searching;
     private boolean closed;
+    private boolean takesAnyLater;
     private long lastFetchMs;
     private long searchAtMs = Long.MIN_VALUE;
 
@@ -110,6 +111,11 @@ final class CheckpointSearch {
     /** The next search begins by reading this disk's checkpoint again. */
     void forgetOwn() {
         loaded = false;
+    }
+
+    /** For a replica that could not take a step. Any other that has got further is asked to save, however little further that is. */
+    void takeAnyLater() {
+        takesAnyLater = true;
     }
 
     void restFor(long restMs) {
@@ -235,7 +241,7 @@ final class CheckpointSearch {
     private void searchOthers(boolean noneElsewhere) {
         ShardRun run = host.run();
         long have = run != null ? run.advancedTo() : own != null ? own.time() : 0;
-        boolean isAwaited = run != null && run.awaitsCheckpoint();
+        boolean isAwaited = run == null ? takesAnyLater : run.awaitsCheckpoint();
         boolean wouldGiveUp = givingUp.isPrepared();
         long laterThan = mustBeLaterThan(have, isAwaited);
         List<Member> others = otherReplicas(shard);
@@ -353,6 +359,7 @@ final class CheckpointSearch {
             return;
         }
         own = null;
+        takesAnyLater = false;
         host.startFrom(start, isParents);
     }
 }

@@ -1,9 +1,9 @@
 package dev.millrace.cluster.shards;
 
-import dev.millrace.cluster.view.ShardId;
-import dev.millrace.cluster.view.Fork;
 import dev.millrace.cluster.tables.TableHost;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Fork;
+import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.TableInfo;
 import dev.millrace.engine.FollowedTable;
 import dev.millrace.engine.RegisteredQuery;
@@ -11,7 +11,6 @@ import dev.millrace.engine.table.Table;
 import dev.millrace.sql.plan.KeyCondition;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;

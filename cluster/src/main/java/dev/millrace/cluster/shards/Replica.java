@@ -474,9 +474,11 @@ final class Replica {
         }
 
         @Override
-        public void fail(@Nullable Outgrowth largest) {
+        public void fail(List<Outgrowth> suspects) {
             if (isCurrent()) {
-                restartAfter(failedSteps.add(largest));
+                search.takeAnyLater();
+                restartAfter(
+                        failedSteps.add(suspects, Objects.requireNonNull(run).advancedTo()));
             }
         }
 

@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -38,6 +39,7 @@ import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link WindowShard} behind its own queue. Steps are gathered on the loop, and handed over together. */
@@ -69,8 +71,8 @@ final class Windows {
 
         void checkpoint(Checkpoint checkpoint);
 
-        /** A step found no memory, and nothing more will come. It names the fold that held most, if any held anything. */
-        void fail(@Nullable Outgrowth largest);
+        /** A step found no memory, and nothing more will come. It names the folds that may be to blame, if any held anything. */
+        void fail(List<Outgrowth> suspects);
 
         /** The same for a step that found no disk for its results. */
         void failForDisk();
@@ -554,17 +556,23 @@ final class Windows {
         }
     }
 
-    private void fail(boolean keysAreWhole) {
-        Outgrowth largest = shard.costs().stream()
-                .max(Comparator.comparingLong(FoldCost::stateBytes))
+    /** Only the fold in hand can have passed the limit for scratch. A full heap may also be the doing of the largest. */
+    private void fail(boolean isOfScratch) {
+        List<FoldCost> costs = shard.costs();
+        Optional<FoldCost> inHand = costs.stream()
+                .filter(cost -> shard.isInHand(cost.queryIds()[0]))
+                .findFirst();
+        Optional<FoldCost> largest = isOfScratch && inHand.isPresent()
+                ? Optional.empty()
+                : costs.stream().max(Comparator.comparingLong(FoldCost::stateBytes));
+        List<Outgrowth> suspects = Stream.concat(inHand.stream(), largest.stream())
+                .distinct()
                 .map(cost -> new Outgrowth(
-                        cost,
-                        keysAreWhole ? shard.splitKeys(cost.queryIds()[0], PARTS_OF_A_FAILED_FOLD) : List.of(),
-                        0))
-                .orElse(null);
+                        cost, isOfScratch ? shard.splitKeys(cost.queryIds()[0], PARTS_OF_A_FAILED_FOLD) : List.of(), 0))
+                .toList();
         failed = true;
         discardShard();
-        loop.execute(() -> output.fail(largest));
+        loop.execute(() -> output.fail(suspects));
     }
 
     /** On the queue. A step under way ends at once for a query that has since left, and for all once the run has. */

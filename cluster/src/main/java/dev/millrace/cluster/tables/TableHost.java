@@ -1,6 +1,5 @@
 package dev.millrace.cluster.tables;
 
-import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.fold.TableSource;
 import dev.millrace.cluster.log.Log;
@@ -15,6 +14,7 @@ import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Backfill;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.OwedCut;
+import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.TableInfo;
 import dev.millrace.cluster.view.Tick;

@@ -38,9 +38,13 @@ final class TableReaders {
     /** Whether any of them needs the batch in this fork, or else in any founding shard. */
     boolean anyJoins(TableInfo table, BatchRef batch, ShardId shard) {
         return of(table).stream()
-                .filter(query -> query.registration().streamId() == batch.batch().streamId())
-                .filter(query -> shard.isForked() ? map.hasHad(shard, query) : !query.shard().isForked())
-                .anyMatch(query -> map.foldsUntil(shard.isForked() ? shard : query.shard(), query) > batch.acceptedAt());
+                .filter(query ->
+                        query.registration().streamId() == batch.batch().streamId())
+                .filter(query -> shard.isForked()
+                        ? map.hasHad(shard, query)
+                        : !query.shard().isForked())
+                .anyMatch(
+                        query -> map.foldsUntil(shard.isForked() ? shard : query.shard(), query) > batch.acceptedAt());
     }
 
     /** Asks for those to leave that a founding shard would otherwise wait for. */
@@ -52,7 +56,8 @@ final class TableReaders {
         tableIds.stream()
                 .flatMap(id -> Stream.ofNullable(view.catalog().table(id)))
                 .flatMap(table -> of(table).stream())
-                .filter(query -> !query.shard().isForked() && map.foldsUntil(query.shard(), query) > map.floorOf(query.shard()))
+                .filter(query ->
+                        !query.shard().isForked() && map.foldsUntil(query.shard(), query) > map.floorOf(query.shard()))
                 .collect(Collectors.groupingBy(QueryInfo::shard, LinkedHashMap::new, Collectors.toList()))
                 .forEach(this::ask);
     }
@@ -70,9 +75,12 @@ final class TableReaders {
             knownVersion = view.catalog().queryVersion();
             known.clear();
         }
-        return known.computeIfAbsent(table.id(), id -> table.joinedBy().stream()
-                .flatMap(view.catalog()::queriesOn)
-                .filter(query -> table.isJoinedBy(query.registration(), view.catalog().stream(id).name()))
-                .toList());
+        return known.computeIfAbsent(
+                table.id(),
+                id -> table.joinedBy().stream()
+                        .flatMap(view.catalog()::queriesOn)
+                        .filter(query -> table.isJoinedBy(
+                                query.registration(), view.catalog().stream(id).name()))
+                        .toList());
     }
 }

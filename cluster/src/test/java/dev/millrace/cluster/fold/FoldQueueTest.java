@@ -1,6 +1,5 @@
 package dev.millrace.cluster.fold;
 
-import dev.millrace.cluster.view.ShardId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.coverage.BatchRef;
@@ -8,13 +7,13 @@ import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.view.Backfill;
 import dev.millrace.cluster.view.BatchId;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.table.Tables;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class FoldQueueTest {

@@ -49,7 +49,8 @@ final class Blame {
 
     /** The least amount of a fold that stands out: by its share of all the work, or by what it costs for each row that is read. */
     long leastCostly(double workForARow) {
-        double leastForARow = Math.max(CHEAP_FOR_A_ROW, Math.min(DOMINANT_SHARE * workForARow, (double) WorkAllowance.COSTLY_FOR_A_ROW));
+        double leastForARow = Math.max(
+                CHEAP_FOR_A_ROW, Math.min(DOMINANT_SHARE * workForARow, (double) WorkAllowance.COSTLY_FOR_A_ROW));
         return (long) (total() * leastForARow / workForARow);
     }
 

@@ -237,6 +237,11 @@ final class MeasuredStream {
         panes.addCosts(inner, costs, leastWork, leastStateBytes);
     }
 
+    boolean isInHand(long queryId) {
+        return queries.get(queryId).cohort.kin.stream()
+                .anyMatch(cohort -> cohort.queries.stream().anyMatch(query -> inner.isInHand(query.id)));
+    }
+
     void restartCosts() {
         inner.restartCosts();
         panes.cohorts().forEach(kin -> kin.forEach(cohort -> cohort.work = 0));

@@ -366,6 +366,12 @@ public final class TwoClockShard implements WindowShard {
     }
 
     @Override
+    public boolean isInHand(long queryId) {
+        MeasuredStream stream = streamsByQuery.get(queryId);
+        return stream == null ? onArrival.isInHand(queryId) : stream.isInHand(queryId);
+    }
+
+    @Override
     public void spillTo(long bytes, Predicate<ResultBlock> sink) {
         room.spillTo(bytes, sink);
     }

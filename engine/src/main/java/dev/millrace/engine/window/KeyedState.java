@@ -53,6 +53,7 @@ final class KeyedState extends PaneState {
 
     /** Does now what it can of closing the windows with this end. No row before {@code now} is still to come. */
     void prepare(long now, long end, Results results) {
+        results.room.takeInHand(queries.get(0).id);
         groups().passTo(grids().at(now), commons.scratch);
         for (StandingQuery query : queries) {
             if (query.nextEnd == end) {
@@ -60,6 +61,7 @@ final class KeyedState extends PaneState {
                 groups().prepareSince(readsFrom(query), commons.scratch);
             }
         }
+        results.room.putDown();
         recount(results.room);
     }
 

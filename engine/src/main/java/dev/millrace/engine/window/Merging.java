@@ -146,7 +146,9 @@ final class Merging {
                 ByteReader body = new ByteReader(entries[i].body());
                 // Its layout.
                 body.getBytes();
+                room.takeInHand(entries[i].queryId());
                 shared.merge(places[i], body, epochStart, Long.MIN_VALUE);
+                room.putDown();
             }
         }
         return others;
@@ -198,9 +200,11 @@ final class Merging {
 
     private void mergeInOrder(Bytes body, StandingQuery named, long time) {
         FoldState fold = named.fold;
+        room.takeInHand(named.id);
         if (fold.scheduledCount > 0 && fold.merge(body, time, named)) {
             unsettled.add(fold);
         }
+        room.putDown();
         fold.recount(room);
     }
 }

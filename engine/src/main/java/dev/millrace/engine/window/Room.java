@@ -19,6 +19,7 @@ public final class Room {
     /** An alarm takes at least this many times as long over a row as writing it would. */
     private static final int READING_WEIGHT = 4;
 
+    private static final long NO_QUERY = -1;
     private static final int BYTES_FOR_A_GROUP = 8;
     private static final int FEWEST_GROUPS_COUNTED = 256;
 
@@ -41,6 +42,9 @@ public final class Room {
     private final Long2LongOpenHashMap readings = new Long2LongOpenHashMap(0);
 
     private boolean countsReadings;
+
+    /** An id and not the fold, since storing a reference costs a fence. */
+    private long idInHand = NO_QUERY;
 
     /** The action sheds queries until there is room again. */
     public Room(Runnable onFull) {
@@ -74,6 +78,19 @@ public final class Room {
             spillsAtBytes = Long.MAX_VALUE;
         }
         return taken;
+    }
+
+    /** The panes of this query's fold are worked on, until {@link #putDown}. */
+    void takeInHand(long queryId) {
+        idInHand = queryId;
+    }
+
+    void putDown() {
+        idInHand = NO_QUERY;
+    }
+
+    long idInHand() {
+        return idInHand;
     }
 
     long mostScratchBytes() {

@@ -351,6 +351,13 @@ public final class Shard {
         return query == null ? null : query.fold.cost();
     }
 
+    /** Whether it is one of its own, and the {@link Room} has its fold in hand. */
+    public boolean isInHand(long queryId) {
+        StandingQuery query = queries.get(queryId);
+        StandingQuery inHand = queries.get(room.idInHand());
+        return query != null && inHand != null && query.fold.equals(inHand.fold);
+    }
+
     public void restartCosts() {
         folds.restartCosts();
     }
@@ -380,7 +387,9 @@ public final class Shard {
         checkpoint.restoreMishaps(results, queries, keys);
         checkpoint.forEachFold(folds, results.losses, (fold, state) -> {
             if (folds.wake(fold, checkpoint.time())) {
+                room.takeInHand(fold.queries.get(0).id);
                 fold.read(state, keys);
+                room.putDown();
                 fold.recount(room);
             }
         });
@@ -422,7 +431,9 @@ public final class Shard {
     }
 
     private void closeWindow(StandingQuery query) {
+        room.takeInHand(query.id);
         boolean staysOpen = !query.shed && query.nextEnd <= query.endsAt && query.fold.closeWindow(query, results);
+        room.putDown();
         // A close that was broken off has left its fold over a limit, so this comes before anything is freed.
         room.check();
         query.fold.giveUpIfItLacksRows(room);

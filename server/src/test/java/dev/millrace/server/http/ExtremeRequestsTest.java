@@ -74,7 +74,8 @@ final class ExtremeRequestsTest {
                     "{\"queries\": [{\"name\": \"{query}\", \"after\": {count}, \"notices_after\": {count}, \"life\": {number}}]}"));
 
     private static final List<String> PARAMETERS = List.of(
-            "from={number} limit={number} since={number} after={number} query={query} precision={unit} unstamped=new".split(" "));
+            "from={number} limit={number} since={number} after={number} query={query} precision={unit} unstamped=new"
+                    .split(" "));
 
     private final Random random = new Random(Long.getLong("extreme.from", 1));
     private final Address address = FreePorts.address();
@@ -139,7 +140,8 @@ final class ExtremeRequestsTest {
         }
         request.header("Prefer", draw("wait={number}"));
         if (route.method().name().equals("POST")) {
-            List<String> body = BODIES.getOrDefault(route.path(), List.of("application/octet-stream", moves ? "{name}" : ""));
+            List<String> body =
+                    BODIES.getOrDefault(route.path(), List.of("application/octet-stream", moves ? "{name}" : ""));
             request.header("Content-Type", body.get(0)).POST(HttpRequest.BodyPublishers.ofString(draw(body.get(1))));
         }
         return request.build();
@@ -148,7 +150,8 @@ final class ExtremeRequestsTest {
     private int statusOf(HttpRequest request) throws IOException, InterruptedException {
         HttpResponse<InputStream> reply = http.send(request, HttpResponse.BodyHandlers.ofInputStream());
         try (InputStream body = reply.body()) {
-            boolean isEndless = reply.statusCode() == 200 && request.uri().getPath().equals(SUBSCRIBE);
+            boolean isEndless =
+                    reply.statusCode() == 200 && request.uri().getPath().equals(SUBSCRIBE);
             String text = new String(isEndless ? body.readNBytes(1) : body.readAllBytes(), UTF_8);
             assertThat(reply.statusCode() + text)
                     .as("%s with %s", request, request.headers().map())

@@ -2,6 +2,7 @@ package dev.millrace.simulator.world;
 
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.Work;
 import dev.millrace.records.Invariants;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -29,6 +30,7 @@ public final class Machine {
     private @Nullable CpuCosts cpuCosts;
     private @Nullable NetworkCard card;
     private long cpuNanosUsed;
+    private @Nullable Work findsNoHeap;
 
     Machine(World world, String address, SplittableRandom random) {
         this.world = world;
@@ -141,6 +143,15 @@ public final class Machine {
     public void setMemory(long planned, long heap) {
         plannedBytes = planned;
         heapBytes = heap;
+    }
+
+    /** From now on this kind of work runs out of heap, or none does. */
+    public void denyHeapTo(@Nullable Work work) {
+        findsNoHeap = work;
+    }
+
+    boolean hasHeapFor(Work work) {
+        return work != findsNoHeap;
     }
 
     /** The mean cost of a CPU task. It pays again each time it reads the steady clock, so it can time itself. */

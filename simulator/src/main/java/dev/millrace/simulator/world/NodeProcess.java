@@ -144,6 +144,9 @@ final class NodeProcess implements Loop, Clock, Network {
 
     @Override
     public void count(Work work, long amount) {
+        if (!machine.hasHeapFor(work)) {
+            throw new OutOfMemoryError("simulated");
+        }
         if (costs != null && isOnCores()) {
             billNanos += costs.of(work, amount);
         }

@@ -124,7 +124,8 @@ final class ExtremeValuesTest {
         };
         if (request != null) {
             String stream = random.nextInt(4) == 0 ? "t" : sql.draw(random.nextBoolean() ? "stream" : "source");
-            answerTo(anyNode().ingest(stream, RecordFormat.BINARY, Bytes.EMPTY, new ProducerNumber("position", 0, request)));
+            answerTo(anyNode()
+                    .ingest(stream, RecordFormat.BINARY, Bytes.EMPTY, new ProducerNumber("position", 0, request)));
         }
     }
 
@@ -149,10 +150,12 @@ final class ExtremeValuesTest {
             case 3 ->
                 answerTo(anyNode().stream(sql.draw("stream")))
                         .ifPresent(stream -> answerTo(anyNode().read(stream, anyTime())));
-            case 4 -> answerTo(anyNode().stream(random.nextBoolean() ? "clocked" : "stamped")).ifPresent(stream -> {
-                answerTo(anyNode().holds(stream));
-                answerTo(anyNode().onTime(stream));
-            });
+            case 4 ->
+                answerTo(anyNode().stream(random.nextBoolean() ? "clocked" : "stamped"))
+                        .ifPresent(stream -> {
+                            answerTo(anyNode().holds(stream));
+                            answerTo(anyNode().onTime(stream));
+                        });
             case 5 -> answerTo(anyNode().raised(List.of(sql.draw("any"))));
             case 6 -> answerTo(anyNode().table("t"));
             case 7 -> answerTo(anyNode().overview());
