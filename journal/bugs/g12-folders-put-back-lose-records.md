@@ -4,17 +4,27 @@
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| Copies of running nodes were put back with `rsync -rc --delete`, and 10 of 20 records were gone (`rsync-restore-loses-records-untold.py`) | The witness changed only at a start, so `rsync` skipped it | It grows by a byte each second, and when the folder is closed |
+| Copies of running nodes were put back with `rsync -rc --delete`, and 10 of 20 records were gone (`rsync-restore-loses-records-untold.py`) | The witness changed only at a start, so `rsync` skipped it | It grows by a byte with each sync of the log. At first it grew each second, so a copy from a node's last second was still skipped |
 | A copy with new times left out empty files | The witness was empty | It has at least one byte, which is a hole, so that a node can still start on a full disk |
 | The nodes went on from copies, and later the originals were renamed back (`old-folders-lose-records-untold.py`) | A rename changes no file's times | It changes the folder's own `ctime` and not its `mtime`, which now counts as a sign |
+| The same with a folder above the data folders, such as a local cluster's `--dir` | Only the data folder was looked at | So is each one above it on that volume. Its sign cannot be wiped out, so it counts only if it is newer than the last sync |
+| The nodes went on from copies, and later got their earlier `--data-dir` again | Nothing had touched the originals | A folder has a note of where it was last used. A copy that starts elsewhere marks the folder there, if that has the same note |
 
 The first fix for a rename passed its test and failed the script, since a starting node writes other files in the folder before it looks. The sign is now noted before anything is written.
 Giving the witness a new name each second would have been simpler. But a copy of a running node could then miss it altogether, and would show less than before.
 
-**Still open.** An original that nothing has touched cannot show that its node has since run on another folder. Every byte and time in it is as after a long shutdown, and the other voters' folders agree. That is so after going back to an earlier `--data-dir`
-or mount, or renaming a folder above the data folders. Only a memory outside the folders could tell, such as an [archive](g1-backup-destroys-only-copy.md), which refuses the next backup. `FileDiskTest.soIsAnOriginalWhoseNode...` is marked for it.
-A copy that was taken in a node's last second before a crash can still be skipped by `rsync`.
+**Still open, and why no fix is possible.** An original may be out of reach while its copy runs: on a volume that is not mounted, on another host, or as a snapshot. Take two histories. In one, all voters stop for a day. In the other, they run on copies for that day, and then go back.
+At the next start, every byte and time that any node can read is the same in both. So a rule that tells of a loss in the second also tells of one after each power cut, and marks every query.
 
-**Tests.** Two more cases of `FileDiskTest.aFolderThatWasCopiedWithNewTimes...`, and `soIsOneFromARunningNode...`.
+| Other way | Why not |
+|---|---|
+| A note outside the data folder, as in the user's home | All of a node's state is promised to be in that folder. A service or container has no lasting home, and a new host has none of the notes |
+| Take a subscriber's cursor from that day as proof | Windows that closed at the restart have such ends too, and a client may choose any cursor |
+| Take a gap in a producer's numbers as proof | Gaps are allowed |
 
-**Cost.** A voter syncs one more small file each second. Renaming every stopped node's folder, or `chmod` on the folders alone, is now told as a possible loss.
+An [archive](g1-backup-destroys-only-copy.md) does tell, by refusing the next backup. A copy that was still being made when its node died can also have an older log beside the last witness.
+
+**Tests.** Two more cases of `FileDiskTest.aFolderThatWasCopiedWithNewTimes...`, and those whose names begin with `soIs`. `soIsAnOriginalThatWasOutOfReach...` is marked.
+
+**Cost.** A voter replaces one small file with each sync of its log. A copy writes one empty file in its original, so going back after trying out copies on the same host is told as a possible loss.
+Renaming every stopped node's folder or one above them, or `chmod` on those alone, is now told as a possible loss.

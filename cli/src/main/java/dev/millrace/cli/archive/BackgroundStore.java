@@ -40,6 +40,11 @@ final class BackgroundStore implements ArchiveStore {
     }
 
     @Override
+    public boolean isLocked() {
+        return store.isLocked();
+    }
+
+    @Override
     public void flush() {
         workers.finish();
     }

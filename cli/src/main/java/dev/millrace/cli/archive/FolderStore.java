@@ -62,6 +62,8 @@ final class FolderStore implements ArchiveStore {
                 store.close();
                 throw new CommandFailure("another backup is writing to " + folder);
             }
+            // The last backup may have died before its manifest was durable.
+            FileDisk.sync(store.root);
         } catch (IOException e) {
             throw IoErrors.failed("write to", folder, e);
         }
@@ -127,6 +129,11 @@ final class FolderStore implements ArchiveStore {
             // It goes only if it is empty.
             boolean unused = folderOf(file).toFile().delete();
         }
+    }
+
+    @Override
+    public boolean isLocked() {
+        return lock != null;
     }
 
     @Override

@@ -64,12 +64,14 @@ public final class BackupCommand extends ClientCommand {
     @Mixin
     private StoreFlags stores = new StoreFlags();
 
+    private long runId;
     private long reportAtMs = Long.MIN_VALUE;
     /** By the last check of the archive. */
     private volatile @Nullable Lacks lacks;
 
     @Override
     int run(MillraceClient client) throws IOException {
+        runId = new SecureRandom().nextLong();
         if (checks && follows) {
             throw misuse("give either --check or --follow");
         } else if (checks) {
@@ -171,12 +173,7 @@ public final class BackupCommand extends ClientCommand {
         try (ArchiveStore store = stores.forWriting(place, mayBegin);
                 Ticker ticker = new Ticker(err(), "Backing up")) {
             Archiver archiver = new Archiver(
-                    store,
-                    line,
-                    line.givenAddresses(),
-                    new SecureRandom().nextLong(),
-                    timeout().toMillis(),
-                    mayBegin);
+                    store, line, line.givenAddresses(), runId, timeout().toMillis(), mayBegin);
             ticker.start(progress -> {
                 OptionalLong lagMs = archiver.lagMs();
                 if (lagMs.isEmpty()) {

@@ -30,6 +30,11 @@ public interface ArchiveStore extends AutoCloseable {
     /** Does nothing if there is none. */
     void delete(String name);
 
+    /** Whether a lock keeps other backups out. If not, only replacing the manifest does. */
+    default boolean isLocked() {
+        return false;
+    }
+
     /** Waits for the changes so far, in a store that makes them in the background. */
     default void flush() throws UncheckedIOException {}
 

@@ -43,12 +43,18 @@ final class ArchiveWriter {
         ArchiveReader reader = new ArchiveReader(store, found, false);
         indexes = reader.indexes();
         manifest = new Manifest(found.level(), found.clusterId(), id, found.end(), found.indexes());
-        manifest.saveIn(store);
+        // A failed run's leftovers may leave no room for the manifest, so they go first where that is safe.
+        if (!store.isLocked()) {
+            manifest.saveIn(store);
+        }
         committedBlobs().forEach(stored::add);
         Set<String> wanted = stored.stream().map(Blob::name).collect(Collectors.toSet());
         reader.objectNames().stream()
                 .filter(name -> name.startsWith(Blob.FOLDER) && !wanted.contains(name))
                 .forEach(store::delete);
+        if (store.isLocked()) {
+            manifest.saveIn(store);
+        }
     }
 
     @Nullable

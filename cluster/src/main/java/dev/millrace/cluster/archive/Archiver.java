@@ -8,6 +8,7 @@ import dev.millrace.cluster.control.CutHolds;
 import dev.millrace.cluster.ticks.Head;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -64,7 +65,7 @@ public final class Archiver {
      * Takes the archive over, or begins one in an empty store, once the cluster has answered and has been found to be the right one.
      *
      * @param nodes the addresses of some of the cluster's nodes
-     * @param runId drawn at random
+     * @param runId drawn at random, once for the command, so that the status knows it again after a failure
      * @param patienceMs how long to go on trying with no progress
      * @param mayBegin false if the store is known to have had an archive, so that an empty one can only be a failure
      */
@@ -86,7 +87,9 @@ public final class Archiver {
                 && found.clusterId() != source.stock().clusterId()) {
             throw ArchiveReader.refusal(store, "is of another cluster, and was left as it is");
         }
-        archive = new ArchiveWriter(store, found, runId);
+        // Blobs are named for their writer, so each needs an id of its own.
+        archive =
+                new ArchiveWriter(store, found, found == null ? runId : HashCommon.murmurHash3(runId + found.writer()));
         copier = new UnitCopier(source, asker, archive, () -> omissions++);
         state = new StateCopier(source, asker, copier, archive);
         log = new LogCopier(source, archive, () -> omissions++);

@@ -1,6 +1,8 @@
 package dev.millrace.cluster.control;
 
 import dev.millrace.cluster.runtime.Clock;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +25,10 @@ public final class Backups {
     }
 
     /** Each run of the command has a new id, so it takes the place of those of its kind that were last heard before it began, once they count as silent. */
-    void hear(long backupId, BackupProgress progress) {
+    void hear(long backupId, BackupProgress told) {
         Heard before = byBackup.remove(backupId);
+        // A standby that begins again after a failure is still as far as it was.
+        BackupProgress progress = before != null && told.equals(BackupProgress.NONE) ? before.progress() : told;
         long firstAtMs = before == null ? clock.steadyMs() : before.firstAtMs();
         byBackup.values()
                 .removeIf(other -> other.progress().follows() == progress.follows()
@@ -33,7 +37,10 @@ public final class Backups {
                         && silenceMs(other) > SILENT_AFTER_MS);
         byBackup.put(backupId, new Heard(progress, firstAtMs, clock.steadyMs()));
         if (byBackup.size() > MOST) {
-            byBackup.remove(byBackup.keySet().iterator().next());
+            byBackup.values()
+                    .remove(Collections.min(
+                            byBackup.values(),
+                            Comparator.comparing(each -> each.progress().follows())));
         }
     }
 

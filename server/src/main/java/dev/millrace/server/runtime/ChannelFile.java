@@ -31,10 +31,12 @@ final class ChannelFile implements Disk.File {
 
     private final Path path;
     private final FileChannel channel;
+    private final Runnable onSynced;
     private @Nullable FileChannel uncachedChannel;
     private boolean triedUncached;
 
-    ChannelFile(Path path, FileChannel channel) {
+    ChannelFile(Path path, FileChannel channel, Runnable onSynced) {
+        this.onSynced = onSynced;
         this.path = path;
         this.channel = channel;
     }
@@ -107,6 +109,7 @@ final class ChannelFile implements Disk.File {
         } catch (IOException e) {
             throw IoErrors.failed("sync", path, e);
         }
+        onSynced.run();
     }
 
     @Override

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 /**
  * Tells a data folder that was copied from one that was not. A tool either keeps the time of each file's last write or does not, and each
  * way leaves a sign. The second needs a <em>witness</em>: a small file whose name holds its own time. It lies
- * beside the files that it speaks for, so a restore of only some subfolders takes it along. Its length grows while the node runs, so that no
+ * beside the files that it speaks for, so a restore of only some subfolders takes it along. Its length grows with each sync, so that no
  * tool can skip it as unchanged.
  */
 final class CopySigns {
@@ -40,19 +40,46 @@ final class CopySigns {
     /** A write sets both of a file's times at once. {@code cp -a} and its like put back one, and cannot put back the other. */
     static boolean wasGivenItsOldTime(Path file) throws IOException {
         return file.getFileSystem().supportedFileAttributeViews().contains("unix")
-                && ((FileTime) Files.getAttribute(file, "unix:ctime")).toMillis()
-                        > Files.getLastModifiedTime(file).toMillis() + TIMES_OF_A_WRITE_WITHIN_MS;
+                && changedAt(file) > Files.getLastModifiedTime(file).toMillis() + TIMES_OF_A_WRITE_WITHIN_MS;
     }
 
     /**
      * A rename changes no file's times, but it changes the folder's as {@code cp -a} would. The first new file in the folder wipes that out, so
-     * a draft is left there in its place.
+     * a draft is left there in its place. A folder above keeps the sign, so there it counts only if it is newer than the last sync.
      */
     static void noteIfRenamed(Path root) throws IOException {
-        if (wasGivenItsOldTime(root)) {
-            FileChannel.open(root.resolve(DRAFT), CREATE, WRITE).close();
-            FileDisk.sync(root);
+        if (wasGivenItsOldTime(root) || isInRenamedFolder(root)) {
+            noteAsOutdated(root);
         }
+    }
+
+    /** It counts as a copy at its next start, unless its node is running. */
+    static void noteAsOutdated(Path root) throws IOException {
+        FileChannel.open(root.resolve(DRAFT), CREATE, WRITE).close();
+        FileDisk.sync(root);
+    }
+
+    /** A container's own folders are made anew at each start, so only those of the same volume count. */
+    private static boolean isInRenamedFolder(Path root) throws IOException {
+        for (Path above = root.toRealPath().getParent(); above != null; above = above.getParent()) {
+            if (wasGivenItsOldTime(above)
+                    && above.getParent() != null
+                    && Files.getAttribute(above.getParent(), "unix:dev").equals(Files.getAttribute(root, "unix:dev"))
+                    && changedAt(above) > lastUseOf(root)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Unknown for a folder of an earlier release. */
+    private static long lastUseOf(Path root) throws IOException {
+        Path note = root.resolve(Whereabouts.FILE);
+        return Files.exists(note) ? changedAt(note) : Long.MAX_VALUE;
+    }
+
+    private static long changedAt(Path file) throws IOException {
+        return ((FileTime) Files.getAttribute(file, "unix:ctime")).toMillis();
     }
 
     /** A release that left an empty witness never forgot a rename. */
@@ -63,10 +90,14 @@ final class CopySigns {
     }
 
     static void forgetRename(Path root) throws IOException {
-        noteIfRenamed(root);
+        if (wasGivenItsOldTime(root)) {
+            noteAsOutdated(root);
+        }
         if (Files.deleteIfExists(root.resolve(DRAFT))) {
             FileDisk.sync(root);
         }
+        // There may have been no room for it.
+        boolean unused = root.resolve(Whereabouts.FILE).toFile().setLastModified(System.currentTimeMillis());
     }
 
     /** As after {@code cp -r}. */
@@ -82,6 +113,7 @@ final class CopySigns {
     /** Its name is new each time, so a tool that skips unchanged files cannot skip that of an earlier start. */
     static void renewWitness(Path folder) throws IOException {
         Path draft = draftIn(folder, 1, FileTime.from(Instant.now().minus(BACKDATING)));
+        FileDisk.sync(draft);
         Path witness = Files.move(draft, folder.resolve(nameFor(draft)), StandardCopyOption.ATOMIC_MOVE);
         for (Path earlier : witnessesIn(folder)) {
             if (!earlier.equals(witness)) {
@@ -90,7 +122,7 @@ final class CopySigns {
         }
     }
 
-    /** It keeps its name and its time, so a copy that is being made cannot miss it. */
+    /** It keeps its name and its time, so a copy that is being made cannot miss it. Only metadata changes, which a file system saves in order. */
     static void lengthenWitness(Path folder) throws IOException {
         for (Path witness : witnessesIn(folder)) {
             Path draft = draftIn(folder, Files.size(witness) % LONGEST_WITNESS + 1, Files.getLastModifiedTime(witness));
@@ -104,7 +136,6 @@ final class CopySigns {
         try (RandomAccessFile file = new RandomAccessFile(draft.toFile(), "rw")) {
             file.setLength(length);
             Files.setLastModifiedTime(draft, time);
-            file.getFD().sync();
         }
         return draft;
     }

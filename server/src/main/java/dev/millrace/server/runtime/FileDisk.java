@@ -46,7 +46,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     private FileDisk(Path root, FileChannel lock) {
         this.root = root;
         this.lock = lock;
-        witnesses = new Witnesses(root, freeing);
+        witnesses = new Witnesses(root);
     }
 
     /** Creates the folder if it is missing. Fails with {@link StartFailure}. */
@@ -60,10 +60,16 @@ public final class FileDisk implements Disk, AutoCloseable {
                 lock.close();
                 throw new StartFailure("another node is using the data folder " + root);
             }
+            Whereabouts.note(root);
             return new FileDisk(root, lock);
         } catch (IOException e) {
             throw new StartFailure("cannot write to the data folder " + root + ": " + IoErrors.reason(e));
         }
+    }
+
+    /** Call it before writing in a folder above a data folder, which would wipe out the sign of a rename. */
+    public static void noteIfRenamed(Path dataFolder) throws IOException {
+        CopySigns.noteIfRenamed(dataFolder);
     }
 
     @Override
@@ -76,7 +82,7 @@ public final class FileDisk implements Disk, AutoCloseable {
             if (isNew) {
                 sync(folder);
             }
-            return new ChannelFile(file, channel);
+            return new ChannelFile(file, channel, () -> witnesses.onSynced(folder));
         } catch (IOException e) {
             throw IoErrors.failed("open", file, e);
         }
@@ -186,7 +192,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         try (Stream<Path> entries = Files.list(root.resolve(folder))) {
             return entries.filter(entry -> Files.isDirectory(entry) == ofFolders)
                     .map(entry -> entry.getFileName().toString())
-                    .filter(name -> !name.equals(LOCK_FILE) && !CopySigns.isOwn(name))
+                    .filter(name -> !name.equals(LOCK_FILE) && !name.equals(Whereabouts.FILE) && !CopySigns.isOwn(name))
                     .sorted()
                     .toList();
         } catch (NoSuchFileException e) {
@@ -198,7 +204,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     /** Freeing its pages and blocks takes tens of milliseconds, and falls to whoever closes it last. Syncs must not wait. */
     private void deleteLarge(Path file) throws IOException {
-        ChannelFile lastUse = new ChannelFile(file, FileChannel.open(file, READ));
+        ChannelFile lastUse = new ChannelFile(file, FileChannel.open(file, READ), () -> {});
         Files.delete(file);
         sync(folderOf(file));
         freeing.execute(lastUse::close);

@@ -102,18 +102,62 @@ class FileDiskTest {
         }
     }
 
-    /** The original is untouched, so it is just as it would be if the node had been stopped all that time. */
-    @KnownBug(value = "G12", shows = "the older folder shows")
+    /** Closing the folder would change the witness too, so it is asked as a crash would leave it. */
+    @Test
+    void soIsOneFromJustBeforeItsNodesLastSync() throws Exception {
+        try (FileDisk disk = FileDisk.lock(folder.resolve("data"));
+                Disk.File log = disk.open("a/log")) {
+            disk.markAsOriginal("a");
+            run("cp -a data/a backup");
+            log.append(Bytes.of(new byte[1]));
+            log.sync();
+            run("cd backup; for f in *; do cmp -s $f ../data/a/$f || cp $f ../data/a; done");
+            assertThat(disk.isCopy("a/log")).as("the copy shows").isTrue();
+        }
+    }
+
     @Test
     void soIsAnOriginalWhoseNodeHasGoneOnInAnotherFolder() throws Exception {
         Path root = markedFolderAfter("cp -a data newer");
-        try (FileDisk disk = FileDisk.lock(folder.resolve("newer"));
+        runIn(folder.resolve("newer"));
+        assertThat(runIn(root)).as("the older folder shows").isTrue();
+        assertThat(runIn(root)).isFalse();
+    }
+
+    @Test
+    void butNotAnotherFolderThatHasTakenItsPlace() throws Exception {
+        Path root = markedFolderAfter("mv data newer");
+        runIn(root);
+        runIn(folder.resolve("newer"));
+        assertThat(runIn(root)).isFalse();
+    }
+
+    @Test
+    void soIsOneInAFolderThatWasRenamedSinceItsLastUse() throws Exception {
+        Path root = folder.resolve("site/grid/data");
+        runIn(root);
+        run("sleep 0.1; mv site old; cp -a old site; rm -r site; mv old site");
+        assertThat(runIn(root)).as("the older folder shows").isTrue();
+        assertThat(runIn(root)).isFalse();
+    }
+
+    /** The copy cannot find the original, as if that were on a volume that is not mounted. */
+    @KnownBug(value = "G12", shows = "the older folder shows")
+    @Test
+    void soIsAnOriginalThatWasOutOfReachMeanwhile() throws Exception {
+        Path root = markedFolderAfter("cp -a data newer; rm -f newer/" + Whereabouts.FILE);
+        runIn(folder.resolve("newer"));
+        assertThat(runIn(root)).as("the older folder shows").isTrue();
+    }
+
+    /** Whether the folder was found to be a copy. */
+    private static boolean runIn(Path root) throws IOException {
+        try (FileDisk disk = FileDisk.lock(root);
                 Disk.File log = disk.open("a/log")) {
+            boolean isCopy = disk.isCopy("a/log");
             disk.markAsOriginal("a");
             log.append(Bytes.of(new byte[1]));
-        }
-        try (FileDisk disk = FileDisk.lock(root)) {
-            assertThat(disk.isCopy("a/log")).as("the older folder shows").isTrue();
+            return isCopy;
         }
     }
 

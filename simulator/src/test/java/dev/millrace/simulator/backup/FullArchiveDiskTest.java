@@ -1,0 +1,97 @@
+package dev.millrace.simulator.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.cluster.archive.ArchiveStore;
+import dev.millrace.cluster.archive.Archiver;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.simulator.world.World;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class FullArchiveDiskTest {
+    private final World world = new World(1);
+    private final Site source = Site.ofNewCluster(world, Shape.ofNodes(1));
+    private final MemoryStore files = new MemoryStore();
+    private final ArchiveStore folder = new Folder();
+    private long capacityBytes = Long.MAX_VALUE;
+
+    @Test
+    void aFailedRunsLeftoversDoNotKeepTheNextOut() {
+        source.ask(node -> node.sql("CREATE STREAM burst (n BIGINT)", null));
+        long firstEnd = source.backUp(folder).endTime();
+        capacityBytes = files.bytes() + 100_000;
+        String rows =
+                world.random().longs(30_000).mapToObj(Long::toString).collect(Collectors.joining("\n", "n\n", "\n"));
+        source.ask(
+                node -> node.ingest("burst", RecordFormat.CSV, Bytes.of(rows.getBytes(StandardCharsets.UTF_8)), null));
+        assertThatThrownBy(() -> source.backUp(folder)).hasMessageContaining("No space");
+
+        source.ask(node -> node.sql("DROP STREAM burst", null));
+        world.runFor(30_000);
+        assertThat(source.backUp(folder).endTime()).isGreaterThan(firstEnd);
+    }
+
+    @Test
+    void runsThatFailDoNotPushAStandbyOutOfTheStatus() {
+        Archiver standby = source.archiverTo(folder);
+        for (int round = 0; round < 3; round++) {
+            standby.backUp();
+            standby.awaitNextRound();
+        }
+        capacityBytes = 0;
+        for (int run = 0; run < 20; run++) {
+            assertThatThrownBy(() -> source.backUp(folder)).hasMessageContaining("No space");
+        }
+        world.runFor(16_000);
+        assertThat(source.status().problems()).anyMatch(problem -> problem.startsWith("A standby's archive is"));
+    }
+
+    private final class Folder implements ArchiveStore {
+        @Override
+        public String place() {
+            return files.place();
+        }
+
+        @Override
+        public boolean isLocked() {
+            return true;
+        }
+
+        @Override
+        public void put(String name, Bytes content) {
+            if (files.bytes() >= capacityBytes) {
+                throw new UncheckedIOException(new IOException("No space left on device"));
+            }
+            files.put(name, content);
+        }
+
+        @Override
+        public @Nullable Bytes get(String name) {
+            return files.get(name);
+        }
+
+        @Override
+        public Map<String, Long> list() {
+            return files.list();
+        }
+
+        @Override
+        public void delete(String name) {
+            files.delete(name);
+        }
+
+        @Override
+        public void flush() {
+            files.flush();
+        }
+    }
+}
