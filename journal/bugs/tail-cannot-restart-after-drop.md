@@ -7,3 +7,9 @@ A model that tested the clients found it. A running `tail` went on when one of i
 **Fix.** The cursor file keeps each name's end, and the client takes those names as ended. A misspelt name still fails. That cost nothing.
 
 **Test.** `ResumingTest.tailStartsAgainThoughOneOfItsQueriesHasEndedAndIsForgotten`.
+
+## The fix hid a whole query
+
+A model testing the connectors then found that `tail` and `kafka out` took "ended, and now unknown" for "nothing was missed". A later query of the name could come and expire while they were away, and nobody was told.
+
+An ended cursor now gets 410 if the catalog remembers a later life, and `kafka out` asks in that way. It does so even if that query gave no result, since only its shard knows that. `EndedNamesTest` shows it.

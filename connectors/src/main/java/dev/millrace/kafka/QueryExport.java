@@ -97,7 +97,8 @@ public final class QueryExport {
                 .filter(query -> cursors.hasEnded(query) && isUnknown(query))
                 .collect(Collectors.toSet());
         BooleanSupplier anyIsBack = () -> !leftOut.stream().allMatch(this::isUnknown);
-        resumed.keySet().removeAll(leftOut);
+        leftOut.forEach(query ->
+                checkNoneWasMissed(Objects.requireNonNull(resumed.remove(query)).cursorOf(query)));
         if (!resumed.isEmpty()) {
             follow(resumed, anyIsBack, cursors, producer);
         }
@@ -214,6 +215,22 @@ public final class QueryExport {
 
     /** A query that has been dropped has no present, so it gets the end of its results. */
     private List<Cursor> cursorsOfNow(List<String> names) {
+        return begin(names.stream().map(Cursor::fromNow).toList(), Set.of());
+    }
+
+    /** Throws if the name has had another query since the one that was written to its end. */
+    private void checkNoneWasMissed(Cursor ended) {
+        try {
+            begin(List.of(ended), Set.of(ended.query()));
+        } catch (MillraceException failure) {
+            if (failure.code() != ErrorCode.UNKNOWN_QUERY) {
+                throw explained(failure);
+            }
+        }
+    }
+
+    /** Subscribes only until the first progress, and gives the cursors as of then. */
+    private List<Cursor> begin(List<Cursor> from, Set<String> ended) {
         CompletableFuture<Long> progress = new CompletableFuture<>();
         SubscriptionListener listener = new SubscriptionListener() {
             @Override
@@ -239,11 +256,11 @@ public final class QueryExport {
                 log.accept("Waiting for the cluster: " + reason);
             }
         };
-        try (Subscription now =
-                client.subscribe(names.stream().map(Cursor::fromNow).toList(), listener)) {
+        try (Subscription now = client.subscribe(from, ended, listener)) {
             Brokers.await(CompletableFuture.anyOf(progress, now.done()));
             Map<String, Cursor> live = now.cursors().stream().collect(Collectors.toMap(Cursor::query, at -> at));
-            return names.stream()
+            return from.stream()
+                    .map(Cursor::query)
                     .map(query -> live.getOrDefault(query, Cursor.after(query, progress.getNow(0L))))
                     .toList();
         }
@@ -283,15 +300,19 @@ public final class QueryExport {
             subscription.await();
             noteEnds(Set.copyOf(queries), cursors, producer);
         } catch (MillraceException failure) {
-            if (failure.code() == ErrorCode.PAST_RETENTION) {
-                throw new ConnectorFailure(failure.getMessage() + ". Results were deleted before they reached Kafka."
-                        + " To go on without them, run once with --forget and that query, then start again");
-            } else if (failure.code() == ErrorCode.NAME_IN_USE) {
-                throw new ConnectorFailure(failure.getMessage()
-                        + ". To do so, run once with --forget and that query, then start with --from-start");
-            }
-            throw failure;
+            throw explained(failure);
         }
+    }
+
+    private static RuntimeException explained(MillraceException failure) {
+        if (failure.code() == ErrorCode.PAST_RETENTION) {
+            return new ConnectorFailure(failure.getMessage() + ". Results were deleted before they reached Kafka."
+                    + " To go on without them, run once with --forget and that query, then start again");
+        } else if (failure.code() == ErrorCode.NAME_IN_USE) {
+            return new ConnectorFailure(failure.getMessage()
+                    + ". To do so, run once with --forget and that query, then start with --from-start");
+        }
+        return failure;
     }
 
     private void noteEnds(Set<String> over, CursorTopic cursors, KafkaProducer<byte[], byte[]> producer) {

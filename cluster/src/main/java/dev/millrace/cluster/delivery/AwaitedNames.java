@@ -1,9 +1,13 @@
 package dev.millrace.cluster.delivery;
 
 import dev.millrace.cluster.view.Catalog;
+import dev.millrace.cluster.view.Lives;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -16,10 +20,12 @@ import java.util.stream.Stream;
  * @param forgotten the keys that the other names may stand for
  */
 record AwaitedNames(List<Cursor> known, Set<String> forgotten) {
+    /** Throws {@link MillraceException} if a name has had another query since its cursor, and that has expired too. */
     static AwaitedNames among(List<Cursor> cursors, Catalog catalog) {
         Map<Boolean, List<Cursor>> byAbsence = cursors.stream()
                 .collect(Collectors.partitioningBy(cursor ->
                         cursor.ended() && catalog.findLives(cursor.name()).isEmpty()));
+        byAbsence.getOrDefault(true, List.of()).forEach(cursor -> checkNoneWasMissed(cursor, catalog));
         List<Cursor> known = byAbsence.getOrDefault(false, List.of());
         Set<String> forgotten = byAbsence.getOrDefault(true, List.of()).stream()
                 .flatMap(cursor ->
@@ -35,5 +41,25 @@ record AwaitedNames(List<Cursor> known, Set<String> forgotten) {
 
     boolean anyIsBack(Catalog catalog) {
         return forgotten.stream().anyMatch(key -> !catalog.findLives(key).isEmpty());
+    }
+
+    private static void checkNoneWasMissed(Cursor cursor, Catalog catalog) {
+        Long after = cursor.after();
+        if (after == null) {
+            return;
+        }
+        long reached = Math.max(after, Objects.requireNonNullElse(cursor.noticesAfter(), 0L));
+        long life = Objects.requireNonNullElse(cursor.life(), Cursor.ANY_LIFE);
+        Name quoted = new Name(cursor.name(), true);
+        Name name = catalog.rememberedLives(quoted).isEmpty() ? Name.unquoted(cursor.name()) : quoted;
+        if (Lives.forgottenAfter(name, life, reached, catalog) != null
+                || catalog.rememberedLives(name).stream()
+                        .filter(Start::givesResults)
+                        .anyMatch(later -> later.startsAt() > (life == Cursor.ANY_LIFE ? reached : life))) {
+            throw new MillraceException(
+                    ErrorCode.PAST_RETENTION,
+                    "the results of a later query named " + cursor.name()
+                            + ", if it had any, are past its retention, and were deleted");
+        }
     }
 }
