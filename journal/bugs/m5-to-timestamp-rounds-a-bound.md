@@ -1,11 +1,17 @@
-# M5: `TO_TIMESTAMP` rounds a bound
+# M5: `TO_TIMESTAMP` rounded a bound
 
 **Found by** a model auditing [the journal](postgres-zones-dates-and-sums.md).
 
-**How it shows.** `ts >= TO_TIMESTAMP(1167609600.0004)` passes a row that is stamped on that second. PostgreSQL does not.
+**How it showed.** `ts >= TO_TIMESTAMP(1167609600.0004)` passed a row that was stamped on that second. PostgreSQL does not.
+The same went for a time that is moved by a scaled interval, and for the difference between a column and a time that is written with microseconds.
 
-**Cause.** The function gives a whole millisecond before the comparison sees it. `FineTimes` keeps the rest only for a time that is written as text.
+**Cause.** Each gave a whole millisecond before the comparison saw it. `FineTimes` knew only constants, and only where they were compared as times.
 
-**Open.** No fix has been tried. `FineTimes` could take a constant argument too, but a column would need the comparison to be made in seconds.
+**Fix.** `Microseconds` writes the same expression in microseconds, through sums, choices, months and zones. The other side is compared with the millisecond below or above that, so it can still be indexed or be a table's key.
+If both sides are rounded, their microseconds are compared. That replaces the refusal of such a time in `NULLIF` and `IS DISTINCT FROM`. The plans use no new operator, so release 0.4.0 can run them.
 
-**Test.** `WhereFeaturesMeetTest.aBoundFromToTimestampKeepsItsPartsOfAMillisecond` is expected to fail.
+A column holds milliseconds, like `timestamptz(3)`. So a time is still rounded or cut where it becomes one: in a record, a cast of text, a subquery's results, an aggregate or a group's key. An interval that is divided by an integer truncates, as every `BIGINT` does.
+
+**Cost.** A few more operations for each row in such a comparison. What is plainly whole, such as `TO_TIMESTAMP(ms / 1000.0)`, is planned as before. A running query keeps its plan.
+
+**Tests.** `FineTimesTest`, `FunctionsTest.edges` and `WhereFeaturesMeetTest.aBoundFromToTimestampKeepsItsPartsOfAMillisecond`.

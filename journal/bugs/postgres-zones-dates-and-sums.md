@@ -33,5 +33,5 @@ A day in brackets, in a `CAST`, in a sum or with a factor was 24 hours. A subque
 
 ## What still differs
 
-`TO_TIMESTAMP` rounds to the millisecond before it is compared. A day is 24 hours in an interval that is a parameter, or is divided or scaled by a `DOUBLE`. A standing query ignores the zone of the session that creates it, because its results
+A day is 24 hours in an interval that is a parameter, or is divided or scaled by a `DOUBLE`. A standing query ignores the zone of the session that creates it, because its results
 must not depend on who repeats its text.

@@ -171,10 +171,6 @@ class PostgresZonesTest {
                     "42601",
                     "SET TIME ZONE 'UTC'",
                     () -> execute(jdbc, "SELECT ('2026-07-0' || id)::timestamptz FROM t"));
-            assertRefused(
-                    "42601",
-                    "parts of a millisecond",
-                    () -> execute(jdbc, "SELECT NULLIF(ts, '2026-03-28T23:30:00.0005Z') FROM t"));
         }
     }
 

@@ -111,6 +111,22 @@ class FunctionsTest {
             split_part('a/b/c', '/', -1) || split_part('a', '/', 2)      => c
             'feeder'::varchar(4) || lpad('7', 3, '0') || rpad('ab', 1)   => feed007a
             (5 # 3) << 2                                                 => 24
+            TIMESTAMPTZ '2007-01-01 00:00Z' >= to_timestamp(1167609600.0004) => false
+            TIMESTAMPTZ '2007-01-01 00:00:00.001Z' > to_timestamp(abs(1167609600.0006)) => true
+            TIMESTAMPTZ '2007-01-01 00:00:00.123Z' = to_timestamp(abs(1167609600.123)) => true
+            TIMESTAMPTZ '2007-01-01 00:00Z' IN (to_timestamp(1167609600.0004), to_timestamp(0)) => false
+            TIMESTAMPTZ '1969-12-31 23:59:59Z' BETWEEN to_timestamp(-1.0004) AND to_timestamp(-1.0001) => false
+            to_timestamp(1167609600.0001) < to_timestamp(1167609600.0002) => true
+            to_timestamp(1167609600.0004) = TIMESTAMPTZ '2007-01-01 00:00:00.0004Z' => true
+            to_timestamp(1167609600.0004) IS DISTINCT FROM TIMESTAMPTZ '2007-01-01 00:00Z' => true
+            nullif(TIMESTAMPTZ '2007-01-01 00:00Z', '2007-01-01 00:00:00.0004Z') IS NULL => false
+            to_timestamp(1167609600.0004) + INTERVAL '1 month 1 hour' > TIMESTAMPTZ '2007-02-01 01:00Z' => true
+            (to_timestamp(1167609600.0004) AT TIME ZONE 'Europe/Paris') > TIMESTAMP '2007-01-01 01:00' => true
+            greatest(to_timestamp(0), coalesce(NULL, to_timestamp(0.0004))) <> to_timestamp(0) => true
+            TIMESTAMPTZ '2007-01-01 00:00:01Z' - TIMESTAMPTZ '2007-01-01 00:00:00.0004Z' < INTERVAL '1 second' => true
+            to_timestamp(1.0004) - to_timestamp(0) > INTERVAL '1 second' * 1.0003 => true
+            to_timestamp(0) - INTERVAL '1 second' * 0.0004 < to_timestamp(0) => true
+            to_timestamp(0) + INTERVAL '1 second' * abs(1.001) = to_timestamp(1.001) => true
             trunc(0.29, 2) = 0.29 AND trunc(-1299, -2) = -1200           => true
             log(2, 8) = 3 AND log(10, 1000) = 3                          => true
             substring('x&channel_id=7&y' FROM 'channel_id=([^&]*)')      => 7

@@ -141,8 +141,7 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
                     ? Calls.like(value, bind(like.value()), escape, place)
                     : Calls.likeInAnyCase(value, bind(like.value()), escape, place);
         } else if (test instanceof SqlParser.DistinctTestContext distinct) {
-            List<Expr> pair = tests.wholePair(value, bind(distinct.value()), place);
-            return Comparisons.distinct(pair.get(0), pair.get(1), place);
+            return tests.distinct(value, bind(distinct.value()), place);
         } else if (test instanceof SqlParser.TruthTestContext truth) {
             Expr condition = Types.require(value, ColumnType.BOOLEAN, "IS " + Tokens.keyword(truth.truth), place);
             return truth.UNKNOWN() != null
@@ -299,9 +298,7 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
                 && flavours.of(arguments.get(0)) != Flavour.WIDE) {
             return scope.call(function, List.of(Scalars.inOwnWidth(arguments.get(0))), place);
         } else if (function.equals("NULLIF") && arguments.size() == 2) {
-            List<Expr> compared = tests.wholePair(arguments.get(0), arguments.get(1), place);
-            Expr kept = flavours.likeAll(scope.call(function, compared, place), compared.subList(0, 1));
-            return flavours.widenedTo(compared.get(1), kept);
+            return tests.nullIf(arguments.get(0), arguments.get(1), place);
         } else if (function.equals("MOD")) {
             Functions.checkArity(function, arguments, 2, 2, place);
             return flavours.arithmetic(Operator.REMAINDER, arguments.get(0), arguments.get(1), place);

@@ -3,80 +3,111 @@ package dev.millrace.sql.planner;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Operator;
-import dev.millrace.sql.plan.Scalar;
-import dev.millrace.sql.syntax.SqlErrors;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The constant times of one statement that were written with parts of a millisecond. Each is held as the millisecond before it, and a
- * comparison that would be wrong for that takes the one after. It goes by an expression's identity.
+ * The times of one statement that have parts of a millisecond. A constant is held as the millisecond before it, and a comparison that
+ * would be wrong for that takes the one after. Any other is compared by its {@link Microseconds}. It goes by an expression's identity.
  */
 final class FineTimes {
-    private static final Set<Scalar> TRUNCATING = Set.of(Scalar.DATE_TRUNC, Scalar.TRUNC_IN_ZONE, Scalar.DATE_BIN);
+    /** With the microseconds that each has lost. */
+    private final IdentityHashMap<Expr, Integer> roundedDown = new IdentityHashMap<>(0);
 
-    private final Set<Expr> roundedDown = Collections.newSetFromMap(new IdentityHashMap<>(0));
+    /** The calls of ROUND that make intervals whole. */
+    private final Set<Expr> roundings = Collections.newSetFromMap(new IdentityHashMap<>(0));
+
+    private final Microseconds microseconds;
+
+    /** @param isExact false if every time is to be compared as it was rounded */
+    FineTimes(boolean isExact) {
+        microseconds = new Microseconds(this::knownMicrosOf, value -> !isExact);
+    }
 
     /** @param time what the text was read as */
     Expr read(String text, Expr time) {
-        if (TimeLiterals.hasPartsOfMillisecond(text)) {
-            roundedDown.add(time);
+        int micros = TimeLiterals.microsPastMillisecond(text);
+        if (micros > 0) {
+            roundedDown.put(time, micros);
         }
         return time;
     }
 
     /** For a constant that stands for another. */
     Expr like(Expr original, Expr copy) {
-        if (roundedDown.contains(original)) {
-            roundedDown.add(copy);
+        if (roundedDown.containsKey(original)) {
+            roundedDown.put(copy, roundedDown.get(original));
         }
         return copy;
     }
 
-    boolean isRounded(Expr time) {
-        return !roundedDown.isEmpty() && !roundedUp(time).equals(time);
+    /** For an interval that is a DOUBLE. A cast alone would cut 1000 * 1.001, which is just under 1001. */
+    Expr toMillis(Expr scaled) {
+        Expr rounded = new Expr.Call(Operator.ROUND, List.of(scaled, Scalars.integer(0)), ColumnType.DOUBLE);
+        roundings.add(rounded);
+        return Types.cast(rounded, ColumnType.BIGINT);
     }
 
+    /** What stands for the value in a comparison. Null unless it is rounded. */
+    @Nullable
+    Expr microsOf(Expr value) {
+        return microseconds.of(value);
+    }
+
+    boolean isRounded(Expr value) {
+        return microseconds.of(value) != null;
+    }
+
+    /** The two as they are, or both in microseconds if either is rounded. */
+    List<Expr> exactPair(Expr left, Expr right, Token place) {
+        return isRounded(left) || isRounded(right)
+                ? Comparisons.comparable(left, right, place).stream()
+                        .map(side -> Objects.requireNonNullElse(microseconds.of(side), Microseconds.ofExact(side)))
+                        .toList()
+                : List.of(left, right);
+    }
+
+    /** A side that is exact stays as it is, so that it can still be indexed, bound a read or be a table's key. */
     Expr compare(Operator comparison, Expr left, Expr right, Token place) {
-        if (isRounded(left)) {
-            requireWhole(right, place);
+        if (isRounded(left) == isRounded(right) || left.type() == ColumnType.DOUBLE) {
+            List<Expr> pair = exactPair(left, right, place);
+            return Comparisons.compare(comparison, pair.get(0), pair.get(1), place);
+        } else if (isRounded(left)) {
             return compare(comparison.mirrored(), right, left, place);
-        } else if (!isRounded(right)) {
-            return Comparisons.compare(comparison, left, right, place);
         }
         return switch (comparison) {
-            case LESS, GREATER_OR_EQUAL -> Comparisons.compare(comparison, left, roundedUp(right), place);
-            case EQUAL -> Comparisons.between(left, roundedUp(right), right, place);
+            case LESS, GREATER_OR_EQUAL -> Comparisons.compare(comparison, left, whole(right, true), place);
+            case EQUAL -> {
+                Expr equalsBelow = Comparisons.compare(comparison, left, whole(right, false), place);
+                Expr isNotBelow = compare(Operator.GREATER_OR_EQUAL, left, right, place);
+                yield Calls.connect(Operator.AND, List.of(equalsBelow, isNotBelow), place);
+            }
             case NOT_EQUAL -> Calls.not(compare(Operator.EQUAL, left, right, place), place);
-            default -> Comparisons.compare(comparison, left, right, place);
+            default -> Comparisons.compare(comparison, left, whole(right, false), place);
         };
     }
 
-    void requireWhole(Expr time, Token place) {
-        if (isRounded(time)) {
-            throw SqlErrors.bad(
-                    place,
-                    "a time with parts of a millisecond cannot be compared here; round it with DATE_TRUNC('millisecond', ...)");
-        }
+    private Expr whole(Expr rounded, boolean roundsUp) {
+        return rounded instanceof Expr.LongLiteral constant
+                ? new Expr.LongLiteral(constant.value() + (roundsUp ? 1 : 0), constant.type())
+                : Microseconds.toMillis(Objects.requireNonNull(microseconds.of(rounded)), roundsUp, rounded.type());
     }
 
-    /** Whatever gives a time without truncating it moves by whole milliseconds, or picks one of its operands. */
-    private Expr roundedUp(Expr time) {
-        if (time instanceof Expr.LongLiteral constant && roundedDown.contains(time)) {
-            return new Expr.LongLiteral(constant.value() + 1, ColumnType.TIMESTAMP);
-        } else if (time instanceof Expr.Call call && call.type() == ColumnType.TIMESTAMP && !truncates(call)) {
-            List<Expr> operands = new ArrayList<>(call.operands());
-            operands.replaceAll(this::roundedUp);
-            return new Expr.Call(call.operator(), List.copyOf(operands), call.type());
+    private @Nullable Expr knownMicrosOf(Expr value) {
+        Integer lost = roundedDown.get(value);
+        if (lost != null && value instanceof Expr.LongLiteral constant) {
+            return Scalars.integer(1_000 * constant.value() + lost);
         }
-        return time;
-    }
-
-    private static boolean truncates(Expr.Call call) {
-        return call.operator() == Operator.FUNCTION && TRUNCATING.contains(Scalar.of(call));
+        return value instanceof Expr.Call cast
+                        && cast.operator() == Operator.CAST
+                        && cast.operands().get(0) instanceof Expr.Call rounding
+                        && roundings.contains(rounding)
+                ? Microseconds.ofReal(rounding.operands().get(0), 1)
+                : null;
     }
 }

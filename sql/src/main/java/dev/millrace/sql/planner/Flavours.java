@@ -33,7 +33,7 @@ final class Flavours {
     private final IdentityHashMap<Expr, Expr> daysSent = new IdentityHashMap<>(0);
 
     private final SessionTimes session = new SessionTimes(this);
-    private final FineTimes fine = new FineTimes();
+    private final FineTimes fine = new FineTimes(true);
 
     SessionTimes session() {
         return session;
@@ -296,10 +296,8 @@ final class Flavours {
         return value.type() == ColumnType.DOUBLE && of(value) == Flavour.INTERVAL;
     }
 
-    /** A cast alone would cut 1000 * 1.001, which is just under 1001. */
     private Expr toMillis(Expr scaled) {
-        Expr rounded = new Expr.Call(Operator.ROUND, List.of(scaled, Scalars.integer(0)), ColumnType.DOUBLE);
-        return as(Flavour.INTERVAL, Types.cast(rounded, ColumnType.BIGINT));
+        return as(Flavour.INTERVAL, fine.toMillis(scaled));
     }
 
     private boolean givesInterval(Operator operator, Expr left, Expr right) {

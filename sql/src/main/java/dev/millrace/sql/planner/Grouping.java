@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
 
 /** A windowed query's keys and aggregates, and the check that SELECT and HAVING use nothing else of a record. */
 final class Grouping {
@@ -27,9 +28,19 @@ final class Grouping {
     private final Map<Aggregate, Integer> aggregateIndexes = new LinkedHashMap<>();
     private final Set<Expr> keptArguments = new HashSet<>();
 
+    /** By key. A group has only the rounded value, so that is what a comparison gets. */
+    private final List<@Nullable Expr> keysInMicros = new ArrayList<>();
+
+    private FineTimes fine = new FineTimes(false);
+
     Grouping(StreamColumns columns, Sources sources) {
         this.sources = sources;
         this.columns = columns;
+    }
+
+    /** Call it before any key is added. */
+    void setFineTimes(FineTimes fine) {
+        this.fine = fine;
     }
 
     List<Expr> keys() {
@@ -62,6 +73,7 @@ final class Grouping {
         }
         if (!keys.contains(key)) {
             keys.add(key);
+            keysInMicros.add(fine.microsOf(key));
             RequestPlanner.checkCount(keys.size(), Limits.COLUMNS, "GROUP BY keys", place);
         }
     }
@@ -99,6 +111,10 @@ final class Grouping {
         int key = keys.indexOf(expr);
         if (key >= 0) {
             return new Expr.Input(FIRST_KEY + key, expr.type());
+        }
+        int rounded = keysInMicros.indexOf(expr);
+        if (rounded >= 0) {
+            return Microseconds.ofExact(toGroupRow(keys.get(rounded), place));
         }
         TableLookup joined = TableLookup.of(expr);
         if (joined != null) {

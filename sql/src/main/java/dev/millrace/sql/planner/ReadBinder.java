@@ -52,6 +52,7 @@ final class ReadBinder implements Resolver {
         this.constants = constants;
         schema = input.schema();
         grouping = new FromClause(Name.unquoted("rows"), new StreamColumns(schema), budget).grouping;
+        grouping.setFineTimes(flavours.fine());
     }
 
     ReadPlan plan() {

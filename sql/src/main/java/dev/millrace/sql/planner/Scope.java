@@ -31,6 +31,7 @@ final class Scope implements Resolver {
         flavours = results != null
                 ? results.columns().flavours()
                 : subquery != null ? subquery.flavours() : new Flavours();
+        grouping.setFineTimes(flavours.fine());
     }
 
     void addAlias(Name alias, Expr expr) {

@@ -23,7 +23,8 @@ public final class TimeLiterals {
             Pattern.compile("(\\d{4}-\\d\\d-\\d\\d) *+(Z|[-+]\\d\\d(?::\\d\\d)?)");
     private static final Pattern DATE_FIRST = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d)[ T+-].*");
 
-    private static final Pattern PAST_MILLISECOND = Pattern.compile("(?:[:.]\\d\\d|\\d{6})[.,]\\d{3}0*[1-9]");
+    private static final Pattern PAST_MILLISECOND =
+            Pattern.compile("(?:[:.]\\d\\d|\\d{6})[.,]\\d{3}(?=0*[1-9])(\\d{1,3})");
 
     private TimeLiterals() {}
 
@@ -59,8 +60,10 @@ public final class TimeLiterals {
         return Timestamps.offsetOf(asForIngest(time.strip())) != null;
     }
 
-    static boolean hasPartsOfMillisecond(String time) {
-        return PAST_MILLISECOND.matcher(time).find();
+    /** It is at least 1 if there is any such part, however small. */
+    static int microsPastMillisecond(String time) {
+        Matcher digits = PAST_MILLISECOND.matcher(time);
+        return digits.find() ? Math.max(1, Integer.parseInt(digits.group(1) + "00", 0, 3, 10)) : 0;
     }
 
     /** What its clock shows, whatever offset follows. */

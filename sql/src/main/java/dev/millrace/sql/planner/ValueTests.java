@@ -14,7 +14,7 @@ final class ValueTests {
     /** @param namesKeys a time names a table's key, so it is cut to the millisecond as it was when the row was written */
     ValueTests(Flavours flavours, boolean namesKeys) {
         this.flavours = flavours;
-        fine = namesKeys ? new FineTimes() : flavours.fine();
+        fine = namesKeys ? new FineTimes(false) : flavours.fine();
     }
 
     Expr compare(Operator comparison, Expr left, Expr right, Token place) {
@@ -42,11 +42,21 @@ final class ValueTests {
         return Calls.connect(Operator.OR, alternatives, place);
     }
 
-    /** For a test that has no exact form for a time between two milliseconds. */
-    List<Expr> wholePair(Expr left, Expr right, Token place) {
+    Expr distinct(Expr left, Expr right, Token place) {
         List<Expr> pair = pair(left, right, place);
-        pair.forEach(side -> fine.requireWhole(side, place));
-        return pair;
+        List<Expr> exact = fine.exactPair(pair.get(0), pair.get(1), place);
+        return Comparisons.distinct(exact.get(0), exact.get(1), place);
+    }
+
+    Expr nullIf(Expr value, Expr other, Token place) {
+        List<Expr> pair = pair(value, other, place);
+        Expr kept = pair.stream().anyMatch(fine::isRounded)
+                ? Calls.choose(
+                        List.of(compare(Operator.EQUAL, value, other, place)),
+                        List.of(Types.BARE_NULL, pair.get(0)),
+                        place)
+                : Functions.call("NULLIF", pair, place);
+        return flavours.widenedTo(pair.get(1), flavours.likeAll(kept, pair.subList(0, 1)));
     }
 
     private List<Expr> pair(Expr left, Expr right, Token place) {
