@@ -46,7 +46,7 @@ class MqttFaultsTest extends MqttFixture {
         broker.close();
         broker = new Mosquitto(dir, FreePorts.inARow(1), "persistence true\npersistence_location " + dir + "/");
         String stream = create("shared");
-        ChildJvm connector = reading(stream, broker.url(), "--topic=$share/all/feeders/#");
+        ChildJvm connector = reading(stream, broker.url(), "--client-id=site", "--topic=$share/all/feeders/#");
         for (int losses = 0; losses < 2; losses++) {
             connector.stop();
             if (losses > 0) {
@@ -59,6 +59,16 @@ class MqttFaultsTest extends MqttFixture {
                     .isTrue();
             assertThat(reasonsOf(stream)).hasSize(losses);
         }
+
+        connectors.remove(0).stop();
+        broker.restart();
+        reading(
+                stream,
+                broker.url(),
+                "--client-id=site",
+                "--topic=$share/all/feeders/#",
+                "--topic=$share/all/cables/#");
+        assertThat(reasonsOf(stream)).as("reports once a topic is added too").hasSize(2);
     }
 
     @Test

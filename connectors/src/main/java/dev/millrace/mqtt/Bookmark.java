@@ -55,14 +55,19 @@ record Bookmark(long count, long last, Receipt receipt, long reach, boolean idsR
         return Message.idIn(last);
     }
 
-    /** Whether the next message's id will show if any are missing. */
+    /** Whether the next message's id will show if any are missing, or if the session has begun again. */
     boolean showsLosses() {
-        return idsRise && lastId() > 0;
+        return idsRise && lastId() > 0 && lastId() < Message.MOST_ID;
     }
 
     /** For when no message before the last can come again. */
     Bookmark with(Receipt newReceipt) {
         return new Bookmark(count, last, newReceipt, 0, idsRise, completeAt);
+    }
+
+    /** For a session that has just begun, whose first message has the id 1. */
+    Bookmark inNewSessionAt(long time) {
+        return new Bookmark(afreshAt(time).count, Message.MOST_ID, Receipt.SETTLED, 0, idsRise, time);
     }
 
     /** For when the next packet id cannot be known. Its count goes by the time too, since release 0.4.0 overwrites a bookmark. */

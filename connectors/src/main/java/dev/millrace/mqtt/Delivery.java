@@ -60,6 +60,11 @@ final class Delivery {
     /** By the cluster's clock, a time at which the broker had no message waiting that is not saved by now. */
     private long caughtUpAt;
 
+    /** A time before the last quiet take, and how many pings had been sent by that take. */
+    private long quietAt;
+
+    private long pingsWhenQuiet;
+
     /** Since when no batch has been of a backlog, and how many messages have come. */
     private long keepsUpSince;
 
@@ -91,7 +96,7 @@ final class Delivery {
             release();
         } else {
             tellOfMissing(true);
-            caughtUpAt = ledger.savedAt();
+            noteQuiet(taken.answeredPings());
             ledger.save(List.of(), ledger.bookmark().with(Receipt.SETTLED));
             return true;
         }
@@ -249,6 +254,15 @@ final class Delivery {
             missing = 0;
             reportCoversUntil = ledger.savedAt() + REPORT_COVERS_MS;
         }
+    }
+
+    /** A dead link is quiet too. Only the answer to a later ping shows that the broker had nothing. */
+    private void noteQuiet(long answeredPings) {
+        if (answeredPings > pingsWhenQuiet) {
+            caughtUpAt = Math.max(caughtUpAt, quietAt);
+        }
+        quietAt = ledger.savedAt();
+        pingsWhenQuiet = answeredPings;
     }
 
     /** Under a steady load the broker is never quiet. Its queue is then taken to be shorter than one round of ids. */

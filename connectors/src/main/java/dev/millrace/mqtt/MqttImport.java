@@ -10,6 +10,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads topics into a stream, in the order in which the broker sends their messages. Of any number of copies, one is connected at a time. */
@@ -127,16 +128,18 @@ public final class MqttImport {
         Subscriptions subscriptions = whileStarting(() -> new Subscriptions(target, clientId, topics));
         Saver saver = whileStarting(() -> new Saver(target, writer, subscriptions, log));
         try (Link link = whileStarting(this::connect)) {
-            boolean hadTopics = link.hadSession() && saver.session().topics().equals(topicsDigest);
+            Delivery delivery = whileStarting(() -> resume(link, subscriptions, saver));
             ShareWitness witness = new ShareWitness(
                     link,
                     topics,
                     clientId,
-                    hadTopics,
+                    Stream.concat(topics.stream(), covered.stream())
+                            .filter(subscriptions::wasGranted)
+                            .toList(),
                     () -> saver.tellOfLoss("The broker may have lost the shared subscription of the session " + clientId
                             + ", with any messages that were published since"));
             try {
-                read(link, subscriptions, witness, whileStarting(() -> resume(link, subscriptions, saver)));
+                read(link, subscriptions, witness, delivery);
             } catch (ConnectorFailure failure) {
                 subscriptions
                         .restoreUnreplaced(link)
@@ -194,11 +197,13 @@ public final class MqttImport {
             saver.store(last);
         }
         hasUnansweredConnect = false;
-        boolean isFresh = !link.hadSession() || last.bookmark().equals(Bookmark.NONE);
-        saver.store(new Session(
-                link.hadSession() ? last.topics() : "",
-                broker.digest(),
-                isFresh ? last.bookmark().afreshAt(saver.savedAt()) : last.bookmark()));
+        Bookmark bookmark = last.bookmark();
+        if (!link.hadSession()) {
+            bookmark = bookmark.inNewSessionAt(saver.savedAt());
+        } else if (bookmark.equals(Bookmark.NONE)) {
+            bookmark = bookmark.afreshAt(saver.savedAt());
+        }
+        saver.store(new Session(link.hadSession() ? last.topics() : "", broker.digest(), bookmark));
         if (!link.hadSession()) {
             subscriptions.forget();
         } else if (last.topics().equals(topicsDigest)
@@ -213,8 +218,8 @@ public final class MqttImport {
     private void read(Link link, Subscriptions subscriptions, ShareWitness witness, Delivery delivery) {
         boolean isAnnounced = false;
         for (boolean isDrained = false; !isStopping; isDrained = delivery.step()) {
-            witness.advance();
-            if (subscriptions.advance(link, isDrained) && !isAnnounced) {
+            boolean isChecked = witness.advance();
+            if (subscriptions.advance(link, isDrained) && isChecked && !isAnnounced) {
                 isAnnounced = true;
                 log.accept("Reading " + String.join(", ", topics) + " into " + target.rows().stream()
                         + ", as the client " + clientId + " of MQTT " + (link.isOldVersion ? "3.1.1" : "5"));

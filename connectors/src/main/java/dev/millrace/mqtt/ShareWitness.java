@@ -6,39 +6,45 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out whether a session has kept its shared subscriptions, which Mosquitto 2.0.11 drops when it restarts. Only the answer to an
- * UNSUBSCRIBE of MQTT 5 says so, and that would open a gap of its own. So the session has one more, to a topic that nobody publishes to.
+ * UNSUBSCRIBE of MQTT 5 says so, and that would open a gap of its own. So the session has one more for each, to a topic that nobody publishes to.
  */
 final class ShareWitness {
     private final Link link;
-    private final String topic;
+    private final List<String> witnesses;
     private final Runnable onMissing;
 
     /** Null if there is nothing more to do. */
-    private @Nullable CompletableFuture<Boolean> wasKept;
+    private @Nullable List<CompletableFuture<Boolean>> wereKept;
 
-    /** @param isExpected whether the session is known to have had these topics */
-    ShareWitness(Link link, List<String> topics, String clientId, boolean isExpected, Runnable onMissing) {
+    /** @param earlier the topics that the session is known to have had */
+    ShareWitness(Link link, List<String> topics, String clientId, List<String> earlier, Runnable onMissing) {
         this.onMissing = onMissing;
         this.link = link;
-        topic = topics.stream()
-                .filter(each -> each.startsWith("$share/"))
-                .findFirst()
-                .map(shared -> unusedLike(shared, "millrace" + Session.digestOf(clientId)))
-                .orElse("");
-        if (!topic.isEmpty()) {
-            wasKept = isExpected ? link.unsubscribe(topic) : CompletableFuture.completedFuture(true);
-        }
+        witnesses = witnessesOf(topics, clientId);
+        wereKept =
+                witnessesOf(earlier, clientId).stream().map(link::unsubscribe).toList();
     }
 
-    /** Call it between batches. */
-    void advance() {
-        if (wasKept != null && wasKept.isDone()) {
-            if (!wasKept.join()) {
+    /** Call it between batches. Returns whether it is done. */
+    boolean advance() {
+        if (wereKept != null && wereKept.stream().allMatch(CompletableFuture::isDone)) {
+            if (!wereKept.stream().allMatch(CompletableFuture::join)) {
                 onMissing.run();
             }
-            wasKept = null;
-            var unused = link.subscribe(topic, false); // If it is refused, the next connection finds it missing.
+            wereKept = null;
+            for (String witness : witnesses) {
+                var unused = link.subscribe(witness, false); // If it is refused, the next connection finds it missing.
+            }
         }
+        return wereKept == null;
+    }
+
+    private static List<String> witnessesOf(List<String> topics, String clientId) {
+        return topics.stream()
+                .filter(each -> each.startsWith("$share/"))
+                .map(shared -> unusedLike(shared, "millrace" + Session.digestOf(clientId)))
+                .distinct()
+                .toList();
     }
 
     /** If it can, it lies within the user's own filter, which the broker allows. */

@@ -59,6 +59,10 @@ final class Subscriptions {
             this.filter = filter;
         }
 
+        boolean wasGranted() {
+            return stage == Stage.GRANTED || stage == Stage.READ;
+        }
+
         boolean isRefused() {
             return answer != null && answer.getNow(1) > 1;
         }
@@ -133,6 +137,11 @@ final class Subscriptions {
                 }
             }
         }
+    }
+
+    boolean wasGranted(String topic) {
+        Entry entry = bySource.get(prefix + Session.digestOf(topic));
+        return entry != null && entry.wasGranted();
     }
 
     /** The broker has no session. */
@@ -238,7 +247,7 @@ final class Subscriptions {
                 return true;
             }
             entry.hasLiveMessage = entry.hasLiveMessage
-                    || (entry.stage.compareTo(Stage.GRANTED) >= 0
+                    || (entry.wasGranted()
                             && !message.isRetained()
                             && message.isKeptByBroker()
                             && entry.filter.matches(message.topic()));

@@ -84,6 +84,32 @@ class DeliveryTest implements Delivery.Ledger {
         assertThat(lostSince).isLessThanOrEqualTo(stoppedAt);
     }
 
+    @Test
+    void aLinkThatAnswersNoPingDoesNotCountAsCaughtUp() {
+        broker.connect();
+        Delivery delivery = new Delivery(broker, this);
+        long frozenAt = time;
+        IntStream.range(0, 20).forEach(take -> delivery.step());
+        publish(5, false);
+        delivery.step();
+        broker.drop(100);
+        publish(1, false);
+        drain();
+
+        assertThat(losses).hasSize(1);
+        assertThat(lostSince).isLessThanOrEqualTo(frozenAt);
+    }
+
+    @Test
+    void aDropBeforeASessionsFirstMessageIsTold() {
+        bookmark = bookmark.inNewSessionAt(0);
+        broker.drop(3);
+        publish(1, false);
+        drain();
+
+        assertThat(losses).singleElement().asString().contains("skipped 3 packet ids");
+    }
+
     /** After a crash, too, the broker gives the next message the id that the first lost one had. */
     @Test
     @KnownBug(value = "G33", shows = "reports of a loss")
