@@ -19,7 +19,8 @@ public sealed interface Condition
                 Condition.Stated,
                 Condition.SeriesPoints,
                 Condition.After,
-                Condition.Lost {
+                Condition.Lost,
+                Condition.StampedPoints {
     /**
      * The rows are left out if the stream has lately taken a request with this 128-bit fingerprint. The sequence number
      * is ignored. The logs of release 0.1.0 hold these, and it is what remains of {@link Points} once they are old.
@@ -131,6 +132,13 @@ public sealed interface Condition
             return lines.fingerprints().length() * (asWritten == null ? 1 : 2) + places.length();
         }
     }
+
+    /**
+     * The same, where the watermark follows the data. A row that is left out must not move that. Only from level 8.
+     *
+     * @param stamps each row's measured time, which need not be its line's timestamp. It is negative for NULL
+     */
+    record StampedPoints(SeriesPoints points, long[] stamps) implements Condition {}
 
     /**
      * The only way into a derived stream. As with a {@link Move}, the rows are taken only if the stream is at {@code from}.

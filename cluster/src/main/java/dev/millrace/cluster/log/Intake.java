@@ -8,11 +8,13 @@ import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.table.TableSizes;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.StampSummary;
 import dev.millrace.engine.time.Stamps;
 import dev.millrace.records.Ack;
 import dev.millrace.records.Column;
 import dev.millrace.records.ColumnType;
+import dev.millrace.records.Condition;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
@@ -152,13 +154,14 @@ final class Intake {
     private void parse(
             StreamInfo stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number, Ticket ticket) {
         long now = ticks.view().time();
+        boolean sendsStamps = ticks.view().follows(Edition.EIGHTH);
         if (body.length() <= bytesOnLoop(stream.schema(), format)) {
-            parseNow(stream, format, body, number, ticket, now).run();
+            parseNow(stream, format, body, number, ticket, now, sendsStamps).run();
             return;
         }
         // Encoded rows are seldom larger than their text.
         ticket.memory.resize(format == RecordFormat.BINARY ? 0 : body.length());
-        parsing.submit(body.length(), () -> parseNow(stream, format, body, number, ticket, now));
+        parsing.submit(body.length(), () -> parseNow(stream, format, body, number, ticket, now, sendsStamps));
     }
 
     private static int bytesOnLoop(Schema schema, RecordFormat format) {
@@ -180,7 +183,8 @@ final class Intake {
             Bytes body,
             @Nullable ProducerNumber number,
             Ticket ticket,
-            long now) {
+            long now,
+            boolean sendsStamps) {
         try {
             EncodedRows rows = format.parse(stream.schema(), body);
             // A repeat is the same request with or without a claim of its columns.
@@ -190,9 +194,17 @@ final class Intake {
                     : (long) content.length() << Integer.SIZE | Integer.toUnsignedLong(content.checksum());
             Stamps stamps = Stamps.of(stream.schema(), rows);
             StampSummary summary = stamps == null ? null : stamps.summarize(now);
+            ProducerNumber sent = sendsStamps
+                            && stamps != null
+                            && summary != null
+                            && number != null
+                            && number.condition() instanceof Condition.SeriesPoints points
+                    ? new ProducerNumber(
+                            number.producerId(), number.sequence(), new Condition.StampedPoints(points, stamps.all()))
+                    : number;
             ParsedRequest parcel = new ParsedRequest(
                     rows.bytes(),
-                    new Submission.Request(rows.rowCount(), number, digest, summary),
+                    new Submission.Request(rows.rowCount(), sent, digest, summary),
                     ticket.sender,
                     stamps == null ? -1 : stamps.tailMedian(),
                     ticket);

@@ -14,6 +14,8 @@ record ParsedRequest(Bytes rows, Submission.Request request, long sender, long m
         Condition condition = request.number() == null ? null : request.number().condition();
         if (condition instanceof Condition.SeriesPoints lines) {
             return rows.length() + lines.bytes();
+        } else if (condition instanceof Condition.StampedPoints stamped) {
+            return rows.length() + stamped.points().bytes() + Long.BYTES * stamped.stamps().length;
         }
         return rows.length()
                 + (condition instanceof Condition.Points points

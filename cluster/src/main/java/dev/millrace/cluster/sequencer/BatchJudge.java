@@ -95,8 +95,10 @@ final class BatchJudge {
                 }
             }
             if (taken > 0 && request.stamps() != null) {
-                StampSummary stamps = sifting != null && view.follows(Edition.EIGHTH)
-                        ? sifting.stamps().narrow(request.stamps())
+                StampSummary stamps = sifting != null
+                                && request.number() != null
+                                && request.number().condition() instanceof Condition.StampedPoints stamped
+                        ? sifting.narrow(request.stamps(), stamped.stamps())
                         : request.stamps();
                 registry.watermarks().observe(batch.streamId(), stamps.ofAtMost(taken));
             }

@@ -54,6 +54,8 @@ final class Conditions {
     Sifting sift(@Nullable Condition condition, SeriesRule.Target target, SeriesRule.Moment now) {
         if (condition instanceof Condition.SeriesPoints lines) {
             return sift(lines, target, now);
+        } else if (condition instanceof Condition.StampedPoints stamped) {
+            return sift(stamped.points(), target, now);
         } else if (condition instanceof Condition.RespeltPoints respelt) {
             return sift(respelt.points(), respelt.asWritten(), target.streamId(), now.tickIndex());
         }

@@ -237,9 +237,7 @@ final class SeriesRule {
                 for (; nextJoined < joined.length && joined[nextJoined] == end; nextJoined++) {
                     end++;
                 }
-                boolean isTaken = take(first, end);
-                sifting.stamps().add(stamps[first], isTaken);
-                if (!isTaken) {
+                if (!take(first, end)) {
                     sifting.leaveOut(row);
                 }
                 first = end;

@@ -1,8 +1,10 @@
 package dev.millrace.cluster.sequencer;
 
+import dev.millrace.engine.time.StampSummary;
 import dev.millrace.records.RefusedLines;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,13 +13,27 @@ import java.util.List;
  *
  * @param rows pairs of a first row and an end
  */
-record Sifting(IntList rows, List<RefusedLines> refused, TakenStamps stamps) {
+record Sifting(IntList rows, List<RefusedLines> refused) {
     Sifting() {
-        this(new IntArrayList(), new ArrayList<>(), new TakenStamps());
+        this(new IntArrayList(), new ArrayList<>());
     }
 
     static Sifting ofAll(int rowCount) {
-        return new Sifting(IntList.of(0, rowCount), List.of(), new TakenStamps());
+        return new Sifting(IntList.of(0, rowCount), List.of());
+    }
+
+    /** A row that is left out must not count towards believing its stamp. */
+    StampSummary narrow(StampSummary whole, long[] stamps) {
+        if (rows.isEmpty()) {
+            return whole;
+        }
+        LongArrayList taken = new LongArrayList();
+        for (int pair = 0; pair <= rows.size(); pair += 2) {
+            int from = pair == 0 ? 0 : rows.getInt(pair - 1);
+            int to = pair < rows.size() ? rows.getInt(pair) : stamps.length;
+            taken.addElements(taken.size(), stamps, from, to - from);
+        }
+        return whole.ofOnly(taken.toLongArray());
     }
 
     /** Rows come in order. */

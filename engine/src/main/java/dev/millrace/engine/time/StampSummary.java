@@ -110,11 +110,11 @@ public record StampSummary(List<Run> runs, int tailRows, long tailMedian) {
     }
 
     /**
-     * For a request of which some rows were left out. If these stamps do not account for its runs, they are of another column, and it stays as it is.
+     * For a request of which some rows were left out.
      *
      * @param taken in the request's order
      */
-    public StampSummary ofOnly(long[] taken, long[] leftOut) {
+    public StampSummary ofOnly(long[] taken) {
         List<Run> weighed = new ArrayList<>();
         List<Run> noted = new ArrayList<>();
         for (Run run : runs) {
@@ -122,10 +122,6 @@ public record StampSummary(List<Run> runs, int tailRows, long tailMedian) {
                     Arrays.stream(taken).filter(run::covers).summaryStatistics();
             if (run.rows == 0) {
                 noted.add(run);
-            } else if (kept.getCount()
-                            + Arrays.stream(leftOut).filter(run::covers).count()
-                    < run.rows) {
-                return this;
             } else if (kept.getCount() == 0) {
                 noted.add(new Run(run.from, run.to, 0));
             } else {

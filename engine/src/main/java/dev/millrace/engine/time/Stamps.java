@@ -63,6 +63,11 @@ public final class Stamps {
                         .toArray());
     }
 
+    /** In the rows' order. Do not change them. */
+    public long[] all() {
+        return stamps;
+    }
+
     public Watermark rule() {
         return rule;
     }
