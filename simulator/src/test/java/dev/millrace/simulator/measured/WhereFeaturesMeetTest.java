@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
-import dev.millrace.testkit.KnownBug;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
@@ -134,7 +133,6 @@ final class WhereFeaturesMeetTest {
     }
 
     @Test
-    @KnownBug(value = "M5", shows = "a row from before the bound")
     void aBoundFromToTimestampKeepsItsPartsOfAMillisecond() {
         desk.sql("CREATE QUERY q AS SELECT v FROM s WHERE ts >= TO_TIMESTAMP(" + T / 1_000 + ".0004)");
 
