@@ -88,8 +88,9 @@ class KafkaInStopTest extends KafkaFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"poles, compact", "pylons, delete"})
-    void aTombstoneThatWasCompactedAwayUnreadStopsTheConnector(String name, String firstPolicy) throws Exception {
+    @CsvSource({"poles, compact, poles", "pylons, delete, pylons", "masts, compact, masts_mirror"})
+    void aTombstoneThatWasCompactedAwayUnreadStopsTheConnector(String name, String firstPolicy, String next)
+            throws Exception {
         client.sql("CREATE TABLE " + name + " (id INT PRIMARY KEY)");
         NewTopic topic = new NewTopic(name, 1, (short) 1)
                 .configs(Map.of(
@@ -112,18 +113,25 @@ class KafkaInStopTest extends KafkaFixture {
                     .get();
             connectors.remove(first);
         }
-        send(name, 0, "1", new String[] {null});
-        try (KafkaConsumer<String, String> consumer = broker.consumer(name)) {
+        List<String> command = new ArrayList<>(List.of("in", name, "--topic=" + next));
+        if (!next.equals(name)) {
+            KafkaBroker.create(admin, new NewTopic(next, 1, (short) 1).configs(topic.configs()));
+            send(next, 0, "1", "{\"id\": 1}");
+            command.addAll(List.of("--continues=" + idOf(name), "--offsets=1"));
+        }
+        send(next, 0, "1", new String[] {null});
+        try (KafkaConsumer<String, String> consumer = broker.consumer(next)) {
             await(() -> {
-                send(name, 0, "2", "{\"id\": 2}");
+                send(next, 0, "2", "{\"id\": 2}");
                 consumer.seekToBeginning(consumer.assignment());
                 var messages = consumer.poll(Duration.ofSeconds(1)).iterator();
                 return messages.hasNext() && messages.next().offset() > 1;
             });
         }
 
-        assertFails(run("in", name, "--topic=" + name), name + " may keep rows that were deleted");
-        connector("in", name, "--topic=" + name, "--skip-lost");
+        assertFails(run(command.toArray(String[]::new)), name + " may keep rows that were deleted");
+        command.add("--skip-lost");
+        connector(command.toArray(String[]::new));
         await(() -> Logs.sizeOf(client, name) > 1);
     }
 

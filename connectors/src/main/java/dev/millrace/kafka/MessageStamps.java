@@ -37,10 +37,9 @@ final class MessageStamps {
         }
         long[] stamps = new long[messages.size()];
         Arrays.fill(stamps, NONE);
-        Schema stampAlone = new Schema(List.of(stream.columns().get(rule.column())), true);
         IntStream.rangeClosed(0, stamps.length / MESSAGES_A_TASK)
                 .parallel()
-                .forEach(task -> read(messages, task * MESSAGES_A_TASK, stampAlone, fields, stamps));
+                .forEach(task -> read(messages, task * MESSAGES_A_TASK, stream, rule.column(), fields, stamps));
         Arrays.setAll(stamps, at -> rule.isLate(stamps[at], now, watermark) ? NONE : Math.min(stamps[at], now));
         long highest = Math.max(watermark, before);
         for (int at = 0; at < stamps.length; at++) {
@@ -116,8 +115,9 @@ final class MessageStamps {
                 .anyMatch(later -> later > rule.behind(highest) && later < stamps[jump] - usualJumpMs(rule));
     }
 
-    private static void read(List<Message> messages, int from, Schema stampAlone, Fields fields, long[] stamps) {
-        MessageRows rows = new MessageRows(stampAlone, fields, Reading.of(stampAlone, true));
+    private static void read(
+            List<Message> messages, int from, Schema stream, int stampColumn, Fields fields, long[] stamps) {
+        MessageRows rows = new MessageRows(stream, fields, Reading.of(stream, true));
         int[] messageOfRow = new int[Math.min(MESSAGES_A_TASK, stamps.length - from)];
         int rowCount = 0;
         for (int at = from; at < from + messageOfRow.length; at++) {
@@ -125,11 +125,13 @@ final class MessageStamps {
                 messageOfRow[rowCount++] = at;
             }
         }
-        RowsReader reader = new RowsReader(stampAlone.types());
+        RowsReader reader = new RowsReader(stream.types());
         reader.reset(rows.finishBare().bytes());
-        ColumnBatch batch = new ColumnBatch(stampAlone.types());
-        ColumnVector column = batch.column(0);
-        for (int first = 0; reader.next(batch, new boolean[] {true}); first += batch.rowCount()) {
+        ColumnBatch batch = new ColumnBatch(stream.types());
+        ColumnVector column = batch.column(stampColumn);
+        boolean[] wanted = new boolean[stream.columns().size()];
+        wanted[stampColumn] = true;
+        for (int first = 0; reader.next(batch, wanted); first += batch.rowCount()) {
             for (int row = 0; row < batch.rowCount(); row++) {
                 stamps[messageOfRow[first + row]] = column.isNull(row) ? NONE : column.longs[row];
             }

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes one topic's messages to a stream and its companion, and keeps the topic's positions in both. */
 final class StreamWriter {
+    private static final String STRAY_KEYS = ":stray-keys";
+    private static final String READ_THROUGH = ":read-through";
+
     private final Source.Destination rows;
     private final Target target;
     private final boolean skipsLost;
@@ -52,7 +55,7 @@ final class StreamWriter {
         source = TopicPositions.PREFIX + topicId;
 
         positions = new TopicPositions(target, topicId);
-        strayKeys = new Source(rows, source + ":stray-keys");
+        strayKeys = new Source(rows, source + STRAY_KEYS);
         fromZero = new CountFromZero(rows, source);
         lastMessages = new LastMessages(rows, source);
         lineage = new Source(rows, "kafka-name:" + topic.lineage());
@@ -83,6 +86,24 @@ final class StreamWriter {
         return new Succession(topic, target, this, log);
     }
 
+    /** A copy has the same messages, so what is known of the earlier topic's holds for it too. */
+    void inheritFrom(String earlierId) {
+        String earlier = TopicPositions.PREFIX + earlierId;
+        copy(earlier + STRAY_KEYS, strayKeys, "");
+        copy(earlier + READ_THROUGH, readThrough(), "0");
+        CountFromZero counted = new CountFromZero(rows, earlier);
+        Brokers.await(counted.load());
+        if (counted.isShown()) {
+            fromZero.onShown();
+        }
+    }
+
+    private void copy(String name, Source to, String ifEmpty) {
+        Source from = new Source(rows, name);
+        Brokers.awaitAll(List.of(from.load(), to.load()));
+        Brokers.await(to.move(Source.NO_ROWS, from.position().isEmpty() ? ifEmpty : from.position()));
+    }
+
     void adoptTopic() {
         if (!lineage.position().equals(topicId)) {
             Brokers.await(lineage.move(Source.NO_ROWS, topicId));
@@ -91,7 +112,7 @@ final class StreamWriter {
 
     /** For a {@link TombstoneWatch}. */
     Source readThrough() {
-        return new Source(rows, source + ":read-through");
+        return new Source(rows, source + READ_THROUGH);
     }
 
     LastMessages lastMessages() {

@@ -88,7 +88,9 @@ final class Succession {
             throw new ConnectorFailure("--continues must name another topic that has fed " + stream.stream()
                     + ". Start without it to see their ids");
         }
-        writer.jumpTo(startsIn(copy, partitionCount));
+        Map<Integer, Mark> starts = startsIn(copy, partitionCount);
+        writer.inheritFrom(copy.earlierId());
+        writer.jumpTo(starts);
         writer.adoptTopic();
         Brokers.await(successorOf(id).move(Source.NO_ROWS, ""));
         Brokers.await(earlier.move(Source.NO_ROWS, id));
