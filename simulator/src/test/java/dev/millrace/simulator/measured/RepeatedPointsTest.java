@@ -30,7 +30,7 @@ final class RepeatedPointsTest {
         int late = 0;
         for (int meter = 0; meter < 400; meter++) {
             String wrong = meter < 120 ? "" : line(-1, HISTORY + 3_600_000, stampIsInAField);
-            late += send(line(meter, HISTORY + meter / 120 * 10_000, stampIsInAField) + wrong)
+            late += send(line(meter, HISTORY + meter / 120 * 10_000L, stampIsInAField) + wrong)
                     .late();
         }
 
