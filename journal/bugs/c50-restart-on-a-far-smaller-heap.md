@@ -1,4 +1,4 @@
-# C50: nodes can exit as they restore their forks on a far smaller heap (open)
+# C50: nodes exited as they restored their forks on a far smaller heap
 
 **How it showed.** It is what the second fix of [C16](c16-stopped-fork-never-ends.md) left. Three nodes of 1,200 MB with a query of a million groups are started again on 80 MB.
 Nodes exit with code 3 in about the first 20 s, and the log says why. In the traced run each of the three did so once.
@@ -8,11 +8,19 @@ up to 12 MB that awaited the disk, where the `results` share is 4 MB, up to 6 MB
 Two dumps had arrays of over 4 MiB, each of which takes a whole region. In three the first request to fail was a fork's, for a checkpoint's buffer or to measure its keys, and such work is tried again.
 But the main loop, or a pool's own work, found no room at the same moment, and that ends the node.
 
-**Why it is open.** `RestoreGate` counts a fork's windows, and not the copies that loading and saving them make. To count those would change which forks run on every full node.
-One run with `-XX:G1HeapRegionSize=1m` had no exit, but [smaller regions did harm](../memory-outside-the-account.md) on larger heaps, so the launcher keeps its size.
+**Tried.** Planning on only 48 MB of the 80 still gave an exit in one run of two. Regions of 1 MiB alone gave one in four.
 
-**Tried for 0.5.0.** Planning on only 48 MB of the 80 still gave an exit in one run of two. Regions of 1 MiB gave none in two more runs, so the next step is for the launcher to choose the size by the heap.
+**Fix.** Three things were outside the account, and each is now allowed for.
 
-**Way round.** Give the nodes more heap. The tester saw no exit on 200 MB.
+| What | Now |
+|---|---|
+| An idle node holds about 15 MB, and the collector needs room of its own. The shares left both only a sixth of the heap | The shares leave at least 40 MiB. Under 240 MiB they are sized by less than the heap |
+| Regions of 8 MiB | The launcher asks Java for the heap's size, and under 256 MiB lets it choose the regions. [Smaller regions did harm](../memory-outside-the-account.md) on larger heaps |
+| A search for a checkpoint claimed this heap's budget, whatever the checkpoint's size. A replica that was not running read its whole file for each peer that asked, only to find it no later | A search claims the size of the fork's own checkpoint. A replica that knows its checkpoint's time answers without reading it |
 
-**Test.** `SmallerHeapTest`, on real nodes, takes about 90 s. It depends on timing: a first form, with fewer of the launcher's flags and no records after the load, saw no exit.
+Nine restarts of one set of folders then had no exit: seven on 80 MB, and one each on 64 and 128 MB. In a tenth, at most 46 MB was live after a full collection.
+A large array still finds no stretch now and then, and is tried again.
+
+**Cost.** Under 240 MiB of heap every limit that is a part of the heap is lower: by 4% on 200 MiB, and 40% on 80 MiB. So a fork that such a node used to restore may now wait for more memory. The launcher starts Java once more for a node, which takes some tens of milliseconds.
+
+**Tests.** `SmallerHeapTest`, on real nodes, takes about 90 s, and failed only in some runs. `LauncherHeapTest` has the regions.

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.server.runtime.Address;
 import dev.millrace.server.runtime.FreePorts;
-import dev.millrace.testkit.KnownBug;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -27,13 +26,9 @@ class SmallerHeapTest {
     private static final long SPLIT_AND_SAVED_MS = 35_000;
     private static final long WATCHED_MS = 30_000;
 
-    /** As the launcher has them. */
-    private static final List<String> COLLECTOR = List.of(
-            "-XX:+UseG1GC",
-            "-XX:MaxGCPauseMillis=20",
-            "-XX:G1HeapRegionSize=8m",
-            "-XX:GCTimeRatio=1",
-            "-XX:MaxTenuringThreshold=1");
+    /** As the launcher has them for a small heap. */
+    private static final List<String> COLLECTOR =
+            List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:GCTimeRatio=1", "-XX:MaxTenuringThreshold=1");
 
     private final List<Address> addresses =
             Stream.generate(FreePorts::address).limit(3).toList();
@@ -44,7 +39,6 @@ class SmallerHeapTest {
     @TempDir
     Path scratch;
 
-    @KnownBug(value = "C50", heapMib = 256, shows = "the codes with which nodes exited", race = true)
     @Test
     void noNodeRunsOutOfHeapAsItRestoresItsForks() throws Exception {
         startAll("-Xmx1200m");

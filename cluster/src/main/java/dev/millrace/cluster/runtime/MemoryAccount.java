@@ -32,6 +32,7 @@ public final class MemoryAccount {
     private static final long LARGEST_SMALL_STATE_BYTES = 16 << 20;
 
     private static final int INDIVISIBLE_STATES_IN_LIMIT = 8;
+    private static final long UNSHARED_BYTES = 40 << 20;
 
     private final Map<MemoryUse, Share> shares = new EnumMap<>(MemoryUse.class);
     private final AtomicLong stateBytes = new AtomicLong();
@@ -56,6 +57,11 @@ public final class MemoryAccount {
         for (MemoryUse use : MemoryUse.values()) {
             shares.put(use, new Share(use, (use.isState ? heapBytes : plannedBytes) * use.percent / 100));
         }
+    }
+
+    /** The shares leave a sixth of what they are sized by. Where that is less than an idle node and its collector need, they go by less than the heap. */
+    public static long partToShareOut(long heapBytes) {
+        return Math.max(heapBytes / 4, Math.min(heapBytes, (heapBytes - UNSHARED_BYTES) / 5 * 6));
     }
 
     public long plannedBytes() {

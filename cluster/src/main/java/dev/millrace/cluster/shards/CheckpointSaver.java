@@ -80,6 +80,16 @@ final class CheckpointSaver {
         return saving != null;
     }
 
+    /** Of the checkpoint on disk, once that has been read or written. */
+    long storedBytes() {
+        return storedBytes;
+    }
+
+    /** Whether that is known without a look at the disk. */
+    boolean hasNoneLaterThan(long time) {
+        return !hasNone() && !isBusy() && checkpointedThrough <= time;
+    }
+
     boolean hasNone() {
         return checkpointedThrough == 0;
     }

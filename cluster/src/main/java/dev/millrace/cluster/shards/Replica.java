@@ -125,7 +125,7 @@ final class Replica {
         if (run != null && (!run.isEmptied() || view.time() - run.advancedTo() >= EMPTIED_STEP_MS)) {
             run.run();
         }
-        if (search.isDue() && restoring.mayTry() && mayCopy(context.budget().stateBytes())) {
+        if (search.isDue() && restoring.mayTry() && mayCopy(searchBytes())) {
             search.begin();
         }
         releaseIfIdle();
@@ -142,10 +142,10 @@ final class Replica {
 
     /** Gives the checkpoint on disk, after a short wait for a new one if this replica is past the given time. */
     void freshCheckpoint(long laterThan, Consumer<@Nullable Bytes> then) {
-        if (run == null) {
-            file.read(then);
-        } else if (run.advancedTo() <= laterThan) {
+        if (run == null ? saver.hasNoneLaterThan(laterThan) : run.advancedTo() <= laterThan) {
             then.accept(null);
+        } else if (run == null) {
+            file.read(then);
         } else {
             run.checkpointSoon();
             saver.afterNextSave(() -> file.read(then));
@@ -283,6 +283,11 @@ final class Replica {
         return fork == null ? 0 : fork.edge();
     }
 
+    /** A fork's checkpoint may be from a larger heap, and so far past this one's budget. */
+    private long searchBytes() {
+        return Math.max(context.budget().stateBytes(), shard.isForked() ? saver.storedBytes() : 0);
+    }
+
     /** A newborn fork goes first, since its parent saves no checkpoint until it has one. */
     private boolean mayCopy(long bytes) {
         boolean isExempt = !shard.isForked() && bytes <= context.budget().stateBytes();
@@ -368,6 +373,9 @@ final class Replica {
 
         @Override
         public void onOwnLoaded() {
+            if (copying.isHeld()) {
+                copying.tryHold(searchBytes());
+            }
             onTick();
         }
 

@@ -1,0 +1,41 @@
+package dev.millrace.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LauncherHeapTest {
+    /** The launcher is run as in a release, with an empty jar and nowhere to keep an archive. Java only prints its flags. */
+    @ParameterizedTest
+    @CsvSource({
+        "-Xmx80m, false",
+        "-Xmx1g -Xmx81920k, false",
+        "-XX:MaxRAM=400m, false",
+        "-Xmx256m, true",
+        "-XX:MaxRAM=2g, true"
+    })
+    void onlyAHeapOfManyLargeRegionsGetsThem(String options, boolean getsThem, @TempDir Path dir) throws IOException {
+        Path launcher = Files.copy(Path.of("../millrace"), dir.resolve("millrace"));
+        new JarOutputStream(Files.newOutputStream(dir.resolve("millrace.jar")), new Manifest()).close();
+        Files.createFile(dir.resolve(".build"));
+        ProcessBuilder command = new ProcessBuilder("sh", launcher.toString(), "node").redirectErrorStream(true);
+        command.environment().put("JAVA_HOME", System.getProperty("java.home"));
+        command.environment().put("MILLRACE_NODE_OPTS", options + " -XX:+PrintCommandLineFlags -version");
+        // So that nproc never says 1, for which there is another collector.
+        command.environment().put("OMP_NUM_THREADS", "2");
+
+        String output = new String(command.start().getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+
+        assertThat(output.lines().filter(line -> line.contains("-XX:+UseG1GC")))
+                .singleElement()
+                .matches(flags -> flags.contains("-XX:G1HeapRegionSize=8388608") == getsThem);
+    }
+}
