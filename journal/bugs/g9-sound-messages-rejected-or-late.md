@@ -11,3 +11,5 @@
 | One wrong point, sent 100 times, carried the watermark an hour ahead (`repeated-line-carries-watermark-off.py`) | The stamps of a whole body counted, if any line was taken | From level 8, the sequencer takes the lines that it left out from the summary | `SeriesRuleTest.aRepeatDoesNotSpeakForItsStampAgain` |
 
 The sequencer sees only a line's own timestamp. So where the watermark is on a field, a repeated line still counts towards believing its stamp. The rows that this makes late are told in notices.
+
+**A hole in the registry's fix.** A model testing the connectors saw by reading that a replica which was behind could still have messages rejected, if the other URL was down. The connector now waits for that one, so a message with a wrong id holds it up meanwhile. `DecodersTest.aReplicaThatIsBehind...` shows it.

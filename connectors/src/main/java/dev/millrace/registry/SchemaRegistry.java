@@ -84,17 +84,13 @@ public final class SchemaRegistry {
                 references);
     }
 
-    /** Null only if every URL that answers says that there is none. One of them may be behind the others. */
+    /** Null only if every URL says that there is none. One of them may be behind the others. */
     private @Nullable Reply lookFor(String path) {
         Reply reply = ask(path);
         int first = turn;
         for (int other = 1; other < urls.size() && reply == null; other++) {
             turn = (first + other) % urls.size();
-            try {
-                reply = ask(path);
-            } catch (Outage down) {
-                turn = first;
-            }
+            reply = ask(path);
         }
         return reply;
     }

@@ -165,6 +165,20 @@ class DecodersTest {
     }
 
     @Test
+    void aReplicaThatIsBehindRejectsNoMessageWhileAnotherIsDown() {
+        try (FakeRegistry behind = new FakeRegistry()) {
+            Decoders both =
+                    Decoders.ofAvro(new SchemaRegistry(List.of(behind.url(), registry.url()), new Properties()), false);
+            registry.failWith(503);
+            assertThatThrownBy(() -> read(both, avroReading())).isInstanceOf(Outage.class);
+            registry.failWith(0);
+
+            assertThat(read(both, avroReading())).startsWith("{");
+            assertThat(read(both, message(99))).isEqualTo("the registry has no schema with the id 99");
+        }
+    }
+
+    @Test
     void aBadMessageHasAFaultThatSaysWhy() {
         byte[] sound = avroReading();
         registry.put(5, "AVRO", "nulls", "{\"type\": \"array\", \"items\": \"null\"}");
