@@ -41,7 +41,7 @@ A table needs its key's newest stamp at once. That is the stretch from the begin
 The first plan was to refuse them all with a 400 unless the stream opted in. That breaks the first `curl` that most people try, and collectors that send a coil with no time. Only a line that has come before is in doubt, so only that is rejected.
 Lines were at first remembered for 10 minutes, over three times the 180 s for which InfluxDB's Java client retries. But a gateway that keeps its batches on disk retries after any outage, and then counted twice.
 So they now last as long as their stream. A sensor that repeats a value is hit, and sees it in `status`. Its remedies are a stamp, producer headers or `unstamped=new`.
-That is in the URL and not on the stream, since it is the writer that knows whether it retries. Older streams keep the old rule, so that an upgrade drops no running sensor's readings.
+That is in the URL and not on the stream, since it is the writer that knows whether it retries. Older streams kept the old rule [until 0.5.0](bugs/e8-dates-and-points-misread.md).
 
 When 250,000 such lines are remembered, the next is rejected. Forgetting the oldest early would let a retry count twice in silence.
 

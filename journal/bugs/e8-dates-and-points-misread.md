@@ -27,8 +27,11 @@ Both of these send bytes that a sound writer also sends.
 - Text with unescaped quotes whose later lines are all sound points is read as those points. That is withdrawn as a bug: they are valid line protocol, and the line with the stray quote is rejected where operators see it.
   `LineProtocolTest.aStrayQuoteThatNothingClosesCostsOnlyItsOwnLine` holds that.
 
-Two cases are still open, in streams from before release 0.4.0. A correction of an earlier point cannot be known, since only a hash of that whole line was kept, and to refuse every earlier stamp would bar all history.
-And such a stream's writers were promised that each line with no timestamp goes in, so to reject what may be a retry would lose their steady readings.
+Streams from before release 0.4.0 at first kept the old rule for lines with no timestamp, so a retry still counted twice there, untold. From level 8 they follow the same rule as all others.
+A writer that repeats a value then sees it rejected, until it adds a stamp or `unstamped=new`. `SeriesRuleTest.norDoesOneInAStreamFromAnEarlierRelease` shows that.
+
+One case has no fix. A correction of a point that a release before 0.4.0 took counts beside it. Only a hash of that whole line was kept, and the log's row has neither the nanoseconds nor which of its values were tags.
+So the correction looks like any new point of that time. To reject them all would reject every collector's backlog at the upgrade, and all history that is ever loaded.
 
 ## Cost
 

@@ -41,11 +41,13 @@ final class SeriesRule {
             List<ForgottenPoints.Saved> forgotten,
             List<UnstampedPoints.Saved> unstamped) {}
 
-    /** @param checksUnstamped false for a stream from before this rule, whose writers count on every unstamped line going in */
+    /** @param checksUnstamped before {@link Edition#EIGHTH}, false for a stream from before this rule */
     record Target(int streamId, boolean isTable, boolean checksUnstamped) {
         static Target of(StreamInfo stream, ClusterView view) {
             return new Target(
-                    stream.id(), stream.schema().isTable(), stream.createdAt() >= view.rulesChangedAt(Edition.SEVENTH));
+                    stream.id(),
+                    stream.schema().isTable(),
+                    view.follows(Edition.EIGHTH) || stream.createdAt() >= view.rulesChangedAt(Edition.SEVENTH));
         }
     }
 

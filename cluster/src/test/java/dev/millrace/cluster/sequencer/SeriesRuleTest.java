@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.TableInfo;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.engine.time.Edition;
@@ -199,11 +200,14 @@ class SeriesRuleTest {
         assertThat(send("m a=1")).isEqualTo(refused(0, 0, 1, Cause.MAY_BE_RETRY));
     }
 
-    /** Its writers count on a new reading with the same values going in, and that is the same bytes. */
     @Test
-    @KnownBug(value = "E8", shows = "rows taken of the retry")
     void norDoesOneInAStreamFromAnEarlierRelease() {
-        target = new SeriesRule.Target(3, false, false);
+        StreamInfo stream = new StreamInfo(3, M, new Schema(COLUMNS, false), 0, 0);
+        ClusterView view = new ClusterView();
+        view.apply(new Change.EditionBegun(Edition.SEVENTH, 1));
+        assertThat(SeriesRule.Target.of(stream, view).checksUnstamped()).isFalse();
+        view.apply(new Change.EditionBegun(Edition.EIGHTH, 2));
+        target = SeriesRule.Target.of(stream, view);
         send("m a=1");
         assertThat(send("m a=1").taken()).as("rows taken of the retry").isZero();
     }
