@@ -172,6 +172,38 @@ class RulesAsCodeTest {
                 .containsExactly("dropped query q", "0 created, 0 changed, 1 dropped, 0 the same");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "ALTER SINK feed PAUSE"})
+    void aPausedSinkStaysPausedOnAnotherQuery(String order) {
+        String sink = "CREATE SINK feed FROM q WITH (connector = 'http', url = 'http://receiver/a', format = 'json');";
+        apply("", sink + "ALTER SINK feed PAUSE");
+
+        apply("", "CREATE QUERY p AS SELECT id FROM s;" + sink.replace("FROM q", "FROM p") + order);
+
+        assertThat(apply("", "ALTER SINK feed PAUSE")).hasSize(1);
+    }
+
+    @Test
+    void aSinkIsNotSaidToWaitForAQueryThatStartsAfresh() {
+        String sink = "CREATE SINK feed FROM a WITH (connector = 'http', url = 'http://receiver/a', format = 'json');";
+        apply("", sink + "CREATE ALARM a ON s PER id RAISE WHEN k > 0");
+
+        assertThat(scene.await(scene.node(0).sql("APPLY;" + sink + "CREATE ALARM a ON s PER k RAISE WHEN k > 0", null)))
+                .hasSize(1);
+    }
+
+    @Test
+    void anAlarmThatWasReformattedKeepsItsKeysAtItsNextEdit() {
+        String alarm = "CREATE ALARM a ON TUMBLE(s, accepted_at, INTERVAL '1' SECOND) PER id RAISE WHEN ";
+        apply("", alarm + "avg(k*2) > 1");
+
+        assertThat(apply("", alarm + "AVG(k * 2) > 1")).hasSize(1);
+        assertThat(apply("", alarm + "AVG(k * 2) > 2")).startsWith("changed alarm a");
+        assertThat(apply("", alarm + "AVG(k * 2) > 2 REPORT AVG(k * 2) AS \"AVG(k*2)\"")
+                        .get(0))
+                .contains("afresh");
+    }
+
     /** Each changes what the other leaves alone, and is too long for one tick. */
     @ParameterizedTest
     @ValueSource(ints = {0, 40, 90})

@@ -70,16 +70,20 @@ public sealed interface Statement
             long backfillMs)
             implements Statement {
         public CreateQuery backfilling(long ms) {
-            return with(derived, ms);
+            return with(columnNames, derived, ms);
         }
 
         /** For one whose subqueries are running already. */
         public CreateQuery withoutSubqueries() {
             Derived own = Objects.requireNonNull(derived);
-            return with(new Derived(own.derivation, List.of(), own.ownTime), backfillMs);
+            return with(columnNames, new Derived(own.derivation, List.of(), own.ownTime), backfillMs);
         }
 
-        private CreateQuery with(@Nullable Derived newDerived, long ms) {
+        public CreateQuery withColumnNames(List<String> names) {
+            return with(names, derived, backfillMs);
+        }
+
+        private CreateQuery with(List<String> names, @Nullable Derived newDerived, long ms) {
             return new CreateQuery(
                     name,
                     line,
@@ -88,7 +92,7 @@ public sealed interface Statement
                     schema,
                     tables,
                     plan,
-                    columnNames,
+                    names,
                     retentionMs,
                     replaces,
                     newDerived,

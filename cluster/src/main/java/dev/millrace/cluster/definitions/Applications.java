@@ -14,7 +14,9 @@ import dev.millrace.sql.syntax.RuleSet;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out APPLY: compares its rules with the catalog, off the loop, and sends on an ordinary request for the {@link Difference}. */
@@ -127,8 +129,14 @@ final class Applications {
         private void conclude(
                 RuleSet rules, Difference.Request request, List<StatementResult> results, @Nullable Throwable thrown) {
             if (!(thrown instanceof MillraceException refusal)) {
+                Set<String> created = results.stream()
+                        .filter(result -> result.startsAt() != null)
+                        .map(StatementResult::name)
+                        .collect(Collectors.toSet());
+                // A sink does not wait for a query that starts afresh.
                 succeed(results.stream()
                         .filter(result -> result.notice() != null)
+                        .filter(result -> result.endsAt() == null || !created.contains(result.name()))
                         .toList());
             } else if (ApplyPlan.DRY_RUN_PASSED.message().equals(refusal.getMessage())) {
                 Contained.run(work, () -> List.of(request.plan().report()), this::succeed, this::fail);

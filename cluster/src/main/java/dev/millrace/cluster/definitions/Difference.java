@@ -87,6 +87,7 @@ final class Difference {
     }
 
     private void addSinks(Edits edits) {
+        Set<String> defined = new HashSet<>();
         forEach(rules.of(Rule.Kind.SINK, Rule.Kind.SINK_ORDER), (rule, statement) -> {
             // Otherwise the answer would tell anyone whether a guess at the secret is right. A path can as well be
             // tried on its server.
@@ -97,7 +98,9 @@ final class Difference {
             Sink live = deployed.sink(rule.name());
             if (statement instanceof Statement.OrderSink order) {
                 boolean pauses = order.verb() == Statement.OrderSink.Verb.PAUSE;
-                if (live == null || live.paused() != pauses) {
+                if (live == null
+                        || live.paused() != pauses
+                        || defined.contains(rule.name().key())) {
                     edits.add(rule);
                 }
                 if (live != null && live.paused() != pauses) {
@@ -106,6 +109,7 @@ final class Difference {
             } else if (live != null && live.isRepeatedBy((Statement.CreateSink) statement)) {
                 edits.unchanged++;
             } else {
+                defined.add(rule.name().key());
                 rule.addTo(edits.statements, live != null);
                 edits.report(live == null ? ApplyPlan.Action.CREATED : ApplyPlan.Action.CHANGED, rule, null);
             }

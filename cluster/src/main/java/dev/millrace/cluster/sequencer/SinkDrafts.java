@@ -117,7 +117,9 @@ final class SinkDrafts {
                     "sink " + create.name().written() + " has no secret that " + SinkTarget.HIDDEN
                             + " could stand for at this address; write it out");
         }
-        return existing.sendsTheSameAs(create) ? existing.withTarget(create.target()) : begin(create);
+        return existing.sendsTheSameAs(create)
+                ? existing.withTarget(create.target())
+                : begin(create).withPaused(existing.paused() && view.follows(Edition.EIGHTH));
     }
 
     private Sink begin(Statement.CreateSink create) {

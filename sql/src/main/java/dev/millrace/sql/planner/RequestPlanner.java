@@ -11,6 +11,7 @@ import dev.millrace.sql.Inquiry;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.ResultSchema;
 import dev.millrace.sql.plan.SessionZone;
+import dev.millrace.sql.syntax.Rule;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlLexer;
 import dev.millrace.sql.syntax.SqlParser;
@@ -30,6 +31,7 @@ import dev.millrace.sql.syntax.SqlParser.SettingsContext;
 import dev.millrace.sql.syntax.SqlParser.StatementContext;
 import dev.millrace.sql.syntax.SqlParser.WriteRowsContext;
 import dev.millrace.sql.syntax.Tokens;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -269,6 +271,7 @@ public final class RequestPlanner {
             }
             return new Statement.RepeatQuery(name, statement.start.getLine(), text, String.valueOf(fault.getMessage()));
         }
+        query = replacesAlarm ? withRunningNames(query) : query;
         long backfillMs = options.backfillMs() > 0 && ignoresBackfill.test(query.stream()) ? 0 : options.backfillMs();
         hasBackfill |= backfillMs > 0 && (replaces || resultsOf(name) == null);
         if (hasBackfill) {
@@ -304,6 +307,24 @@ public final class RequestPlanner {
         } catch (MillraceException needsANewColumn) {
             return alarm;
         }
+    }
+
+    /** A column with no alias is named by its expression's text. If only the layout or case of that has changed, it keeps its name. */
+    private Statement.CreateQuery withRunningNames(Statement.CreateQuery alarm) {
+        ResultSchema running = resultsOf(alarm.name());
+        List<String> names = new ArrayList<>(alarm.columnNames());
+        for (int at = 0;
+                running != null && at < Math.min(names.size(), running.columns().size());
+                at++) {
+            String name = names.get(at);
+            String earlier = running.columns().get(at).name().written();
+            boolean isOfExpression = !name.codePoints().allMatch(Character::isUnicodeIdentifierPart)
+                    && !alarm.text().contains(new Name(name, true).sql());
+            if (isOfExpression && Rule.haveSameWords(name, earlier)) {
+                names.set(at, earlier);
+            }
+        }
+        return alarm.withColumnNames(List.copyOf(names));
     }
 
     /** Its rows may then depend on columns that it does not name. */

@@ -81,6 +81,14 @@ public record Rule(Kind kind, String head, Name name, String body, Splice.Origin
         return likeness;
     }
 
+    /** Whether two texts differ only in layout, comments and the case of words. */
+    public static boolean haveSameWords(String one, String other) {
+        return tokensOf(one).stream()
+                .map(Rule::keyOf)
+                .toList()
+                .equals(tokensOf(other).stream().map(Rule::keyOf).toList());
+    }
+
     /** Whether a select list has a {@code *}, whose meaning grows with its stream. */
     public boolean selectsAll() {
         List<? extends Token> tokens = body.contains("*") ? tokensOf(body) : List.of();
