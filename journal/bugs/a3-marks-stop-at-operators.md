@@ -27,4 +27,4 @@ Operators ask one `Doubts` about the input that a result rests on. Marks and not
 
 **What is left.** The fix left [M3](m3-marked-window-hides-a-match.md) and caused [M4](m4-alarm-holds-back-for-new-sessions.md), which have been fixed since. A session or match that began before its query did has no line, like an empty partial window.
 
-**Tests.** `DoubtPropertyTest`, which fails on 0.4.0, and three of `MetersTest`.
+**Tests.** [`DoubtPropertyTest`](../doubt-property.md), which fails on 0.4.0, and three of `MetersTest`.

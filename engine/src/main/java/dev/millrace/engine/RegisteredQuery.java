@@ -104,7 +104,7 @@ public record RegisteredQuery(
     public Doubt doubt() {
         return is(QueryPlan.Windowed.class) || is(QueryPlan.Alert.class)
                 ? Doubt.IN_PLACE
-                : isAlarm() ? Doubt.OF_STATE : wholePlan().doubt();
+                : wholePlan().doubt();
     }
 
     public boolean keepsLatestRows() {

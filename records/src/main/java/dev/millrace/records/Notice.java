@@ -44,6 +44,17 @@ public record Notice(Cause cause, long from, long to, long count, long at, boole
         return onward ? ", and later results may differ" : "";
     }
 
+    /** One with no position that stands for both. They have the same cause. */
+    public Notice joinedWith(Notice other) {
+        return new Notice(
+                cause,
+                Math.min(from, other.from),
+                Math.max(to, other.to),
+                count + other.count,
+                0,
+                onward || other.onward);
+    }
+
     public boolean covers(long time) {
         return from <= time && time < to;
     }

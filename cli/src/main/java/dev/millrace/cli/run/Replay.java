@@ -11,7 +11,6 @@ import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.Twin;
 import dev.millrace.engine.WindowNote;
 import dev.millrace.engine.table.TableChange;
-import dev.millrace.engine.time.Gap;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.Codec;
@@ -20,14 +19,12 @@ import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.Derivation;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.Timing;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -205,44 +202,17 @@ final class Replay {
                     .ifPresent(why -> run.readers.forEach(
                             reader -> stopped.putIfAbsent(reader.id(), new QueryStop(reader.id(), 0, why))));
         }
-        queries.stream().filter(query -> !query.name().isInternal()).forEach(query -> {
-            noteLeftOut(query, notes);
-            noteHidden(query, notes);
-        });
+        MissingRows missing = new MissingRows();
+        for (RegisteredQuery query : registered) {
+            Statement.CreateQuery create = queries.get((int) query.id());
+            missing.add(
+                    query, leftOut.get(query.id()), derived.get(create.stream().key()));
+            if (!create.name().isInternal()) {
+                missing.tell(query.id(), note -> notes.accept(create.name().written() + ": " + note));
+            }
+        }
         faults.forEach((id, count) -> notes.accept(nameOf(id) + ": NULLs from division by zero or overflow: " + count));
         stopped.forEach((id, stop) -> stops.accept(nameOf(id) + " stopped early: " + stop.message()));
-    }
-
-    /** With those that the queries under it left out. */
-    private void noteLeftOut(Statement.CreateQuery query, Consumer<String> notes) {
-        script.withInputs(List.of(query)).stream()
-                .map(each -> leftOut.get(
-                        Objects.requireNonNull(registeredByKey.get(each.name().key()))
-                                .id()))
-                .filter(Objects::nonNull)
-                .reduce(LateRows::plus)
-                .ifPresent(rows -> notes.accept(String.format(
-                        Locale.ROOT,
-                        "%s: late rows left out: %,d, stamped from %s to %s",
-                        query.name().written(),
-                        rows.count(),
-                        Instant.ofEpochMilli(rows.from()),
-                        Instant.ofEpochMilli(rows.to() - 1))));
-    }
-
-    /** See {@link dev.millrace.sql.plan.Doubt#hidesResults}. */
-    private void noteHidden(Statement.CreateQuery query, Consumer<String> notes) {
-        script.withInputs(List.of(query)).stream()
-                .filter(each -> each.derived() != null && each.plan().doubt().hidesResults())
-                .map(each -> Objects.requireNonNull(derived.get(each.stream().key())).marked)
-                .filter(Objects::nonNull)
-                .reduce(Gap::joinedWith)
-                .ifPresent(stamps -> notes.accept(String.format(
-                        Locale.ROOT,
-                        "%s: sessions or matches may be missing that began in windows with a gap, from %s to %s, and later results may differ",
-                        query.name().written(),
-                        Instant.ofEpochMilli(stamps.from()),
-                        Instant.ofEpochMilli(stamps.to()))));
     }
 
     private void gatherTroubles(Map<Long, QueryStop> stopped, Map<Long, Long> faults) {

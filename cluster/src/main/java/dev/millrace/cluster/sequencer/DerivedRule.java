@@ -274,6 +274,7 @@ final class DerivedRule {
                 && view.catalog()
                         .queriesOn(streamId)
                         .anyMatch(query -> !query.isDropped()
+                                && !query.registration().isAlarm()
                                 && query.registration().doubt().hidesResults())) {
             Gap stamps = new Gap(Math.max(toldThrough, mark.from()), Lane.WHOLE_SECONDS.epochEnd(mark.to() - 1));
             make.accept(new Change.SourceLost(streamId, stamps));

@@ -174,7 +174,11 @@ public final class LateSource {
 
     private static LateRows inResultsOf(QueryInfo query, LateRows read, long acceptedBy) {
         LateRows rows = query.measured() == null ? spanning(read, acceptedBy - Twin.WINDOW_MS, acceptedBy) : read;
-        QueryPlan plan = query.registration().wholePlan();
+        return inResultsOf(query.registration().wholePlan(), rows);
+    }
+
+    /** The stamps that these rows would have had in the plan's results. */
+    public static LateRows inResultsOf(QueryPlan plan, LateRows rows) {
         Cadence windows = Cadence.of(plan);
         // A counter's step to a reading on a window's edge belongs to the window that ends there.
         long trailMs = rows.from() % windows.slideMs() == 0 ? windows.timing().trailMs() : 0;

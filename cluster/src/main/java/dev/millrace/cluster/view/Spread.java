@@ -50,9 +50,13 @@ public final class Spread {
                     ? new Hit(view.derived().streamUnder(query, view.catalog()), own, false, false)
                     : hit.joinedWith(new Hit(hit.streamId, own, false, false));
         }
-        return hit == null || query.sizeMs() == 1
-                ? hit
-                : new Hit(hit.streamId, hit.stamps, true, hit.onward || isOnward(query, view.follows(Edition.EIGHTH)));
+        return hit == null
+                ? null
+                : new Hit(
+                        hit.streamId,
+                        hit.stamps,
+                        hit.isWindowed || query.sizeMs() > 1,
+                        hit.onward || isOnward(query, view.follows(Edition.EIGHTH)));
     }
 
     /** Before the eighth edition, only a pattern's notices were. */

@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** An archive whose machine can lose power, and then keeps any of the changes since the last flush. */
-final class MemoryStore implements ArchiveStore {
+public final class MemoryStore implements ArchiveStore {
     /** Ends the command that was using the store. */
     static final class PowerCut extends RuntimeException {
         private static final long serialVersionUID = 1;

@@ -16,6 +16,7 @@ import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.routing.Routers;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.sinks.Receivers;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.records.ErrorCode;
@@ -43,7 +44,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Some simulated nodes, as a command or an operator reaches them. Each call runs the world until it is answered. */
-final class Site {
+public final class Site {
     static final long PATIENCE_MS = 10_000;
 
     private static final long LIMIT_MS = 120_000;
@@ -74,6 +75,10 @@ final class Site {
 
     /** Nodes that wait for {@code init}, and start again whenever they are down. */
     static Site ofEmptyNodes(World world, String prefix, Shape shape) {
+        return ofEmptyNodes(world, prefix, shape, Receivers.UNREACHABLE);
+    }
+
+    public static Site ofEmptyNodes(World world, String prefix, Shape shape, Receivers receivers) {
         List<String> all = IntStream.range(0, shape.nodes())
                 .mapToObj(number -> prefix + number + ":8000")
                 .toList();
@@ -86,7 +91,7 @@ final class Site {
                     running.remove(machine.address());
                     machine.setMemory(shape.memoryBytes(), shape.heapBytes());
                     Environment environment = machine.start();
-                    machine.execute(() -> running.put(machine.address(), new Node(environment, options)));
+                    machine.execute(() -> running.put(machine.address(), new Node(environment, options, receivers)));
                 });
         startAll.run();
         world.every(300, startAll);
@@ -104,7 +109,7 @@ final class Site {
         return addresses.get();
     }
 
-    List<Machine> machines() {
+    public List<Machine> machines() {
         return addresses().stream().map(world::machine).toList();
     }
 
@@ -125,7 +130,7 @@ final class Site {
                 .request();
     }
 
-    Archiver.Standing backUp(ArchiveStore store) {
+    public Archiver.Standing backUp(ArchiveStore store) {
         Archiver archiver = archiverTo(store);
         Archiver.Standing standing = archiver.backUp();
         archiver.release();
@@ -139,7 +144,7 @@ final class Site {
         return this;
     }
 
-    void restore(ArchiveStore store, Runnable beforeEachCall) {
+    public void restore(ArchiveStore store, Runnable beforeEachCall) {
         new Restorer(store)
                 .restore(
                         line(NodeApi::restore, beforeEachCall),
@@ -152,7 +157,7 @@ final class Site {
         return ask(NodeApi::status);
     }
 
-    void awaitReady() {
+    public void awaitReady() {
         for (long endMs = world.nowMs() + LIMIT_MS; !status().ready(); world.runFor(250)) {
             assertThat(world.nowMs())
                     .as(() -> "the cluster is ready: " + status().problems())
@@ -161,7 +166,7 @@ final class Site {
     }
 
     /** The view of some node that is up. */
-    ClusterView view() {
+    public ClusterView view() {
         return ask(node -> node.time().thenApply(time -> ((Node) node).view()));
     }
 
@@ -174,7 +179,7 @@ final class Site {
     }
 
     /** Tries node after node while the refusals are retryable. */
-    <T> T ask(Function<NodeApi, CompletableFuture<T>> request) {
+    public <T> T ask(Function<NodeApi, CompletableFuture<T>> request) {
         for (long endMs = world.nowMs() + LIMIT_MS; ; world.runFor(100)) {
             try {
                 return call(anyAddress(), request, PATIENCE_MS);

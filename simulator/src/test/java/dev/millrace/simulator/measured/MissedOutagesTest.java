@@ -196,7 +196,7 @@ final class MissedOutagesTest {
         send("{\"ts\":" + desk.now() + ",\"meter\":7,\"v\":0}");
         desk.world.runFor(3_000);
 
-        assertThat(shown("tripped")).isEqualTo("7+8 7-8");
+        assertThat(shown("tripped")).isEqualTo("7+8! 7-8!");
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.records.Notice;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
@@ -139,6 +140,18 @@ final class WhereFeaturesMeetTest {
         desk.send(null, row(T, 1, 0));
 
         assertThat(windows()).as("a row from before the bound").isEmpty();
+    }
+
+    @Test
+    void aLateRowMayChangeACountOfRaisedKeysLongAfter() {
+        desk.sql("CREATE ALARM off ON s PER k RAISE WHEN v = 0; CREATE ALARM q ON RAISED(off) RAISE WHEN COUNT(*) > 1");
+
+        desk.send(null, row(T + 10_000, 1, 1));
+        desk.send(null, row(T, 2, 0));
+        desk.send(null, row(T + 20_000, 1, 0));
+        desk.restartWithAnEmptyDisk();
+
+        assertThat(desk.notices("q")).hasSize(2).allMatch(Notice::onward);
     }
 
     private void fallSilentBesideNewSessions() {

@@ -16,7 +16,10 @@ public record Doubt(long reachMs, boolean remembers, boolean isOnward, boolean h
     public static final Doubt IN_PLACE = new Doubt(0, false, false, false);
 
     /** A key keeps a state. A change is marked if the hold that led to it overlaps the doubt, and a read of the state says if it may be wrong. */
-    public static final Doubt OF_STATE = new Doubt(0, true, false, false);
+    static final Doubt OF_STATE = new Doubt(0, true, false, false);
+
+    /** A key that is wrongly raised or cleared counts until its next reading, and may decide a change at any time meanwhile. */
+    static final Doubt OF_COUNTS = new Doubt(0, true, true, false);
 
     /** A key's next row steps over a missing one, however much later it comes. */
     static final Doubt OF_STEPS = new Doubt(0, true, true, false);

@@ -96,7 +96,7 @@ public sealed interface QueryPlan
 
         @Override
         public Doubt doubt() {
-            return Doubt.OF_STATE;
+            return rule instanceof AlarmRule.OnRaised ? Doubt.OF_COUNTS : Doubt.OF_STATE;
         }
 
         /**

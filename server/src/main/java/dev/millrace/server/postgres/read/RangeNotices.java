@@ -74,7 +74,7 @@ final class RangeNotices implements Subscriber {
                 && IntStream.range(0, kept.lives().size())
                         .anyMatch(
                                 index -> concerns.test(kept.lives().get(index)) && overlapsWindowsOf(index, notice))) {
-            untold.merge(notice.cause(), notice, RangeNotices::join);
+            untold.merge(notice.cause(), notice, Notice::joinedWith);
         }
     }
 
@@ -119,15 +119,5 @@ final class RangeNotices implements Subscriber {
                 .filter(each ->
                         each.id() > Math.min(teller.id(), life.id()) && each.id() <= Math.max(teller.id(), life.id()))
                 .allMatch(each -> each.registration().takesOver());
-    }
-
-    private static Notice join(Notice one, Notice other) {
-        return new Notice(
-                one.cause(),
-                Math.min(one.from(), other.from()),
-                Math.max(one.to(), other.to()),
-                one.count() + other.count(),
-                0,
-                one.onward() || other.onward());
     }
 }

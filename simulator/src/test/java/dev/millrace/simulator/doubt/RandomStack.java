@@ -1,4 +1,4 @@
-package dev.millrace.simulator.measured;
+package dev.millrace.simulator.doubt;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -6,9 +6,13 @@ import java.util.Random;
 
 /**
  * Queries and alarms that read a stream of {@code (ts, k, v, wh)} and each other. Every query gives {@code (k, v)}. An {@code @} in their SQL stands for
- * the stream's name, with which their own names begin.
+ * the stream's name, with which their own names begin, and a {@code $} for its time. Any two stacks have the same names and columns.
  */
 final class RandomStack {
+    static final int ON_STREAM = 4;
+    /** No key is silent for longer, so a new alarm on records has then heard of each. */
+    static final long LONGEST_SILENCE_MS = 22_000;
+
     private static final int REACH_S = 3;
     private static final String SESSIONS =
             "SELECT k, SUM(v) AS v FROM SESSION(%s, %s, INTERVAL '3' SECOND) WHERE v > 3 GROUP BY window_end, k";
@@ -19,17 +23,28 @@ final class RandomStack {
 
     private static final String LAG = "SELECT k, v + LAG(v) OVER (PARTITION BY k ORDER BY %2$s) AS v FROM %1$s";
 
+    private static final String SECONDS =
+            "(SELECT k, MAX(v) AS v, LAST_VALUE(wh) AS wh FROM TUMBLE(@, $, INTERVAL '1' SECOND) GROUP BY window_end, k)";
+
+    enum Kind {
+        QUERY,
+        ALARM_ON_WINDOWS,
+        /** Its windows are the instants at which its records arrive, or those of the alarm whose keys it counts. */
+        ALARM_ON_RECORDS
+    }
+
     /** @param reachMs how long before its window the sessions and matches in a result may have begun */
-    record Layer(String name, String sql, boolean isAlarm, long reachMs) {}
+    record Layer(String name, String sql, Kind kind, long reachMs) {}
 
     final List<Layer> layers = new ArrayList<>();
     private final Random random;
 
-    /** The first layer is always an INCREASE. */
-    RandomStack(Random random) {
+    /** The first layer is always an INCREASE. Steps and sessions cannot go by arrival, so they then read a subquery. */
+    RandomStack(Random random, boolean onArrival, List<Layer> kept) {
+        layers.addAll(kept);
         this.random = random;
-        for (int count = 0; count < 4; count++) {
-            addOnStream(count == 0 ? 1 : random.nextInt(5));
+        for (int count = kept.size(); count < ON_STREAM; count++) {
+            addOnStream(count == 0 ? 1 : random.nextInt(5), onArrival);
         }
         for (int count = 0; count < 8; count++) {
             addOver(anyQuery(), anyQuery());
@@ -37,15 +52,20 @@ final class RandomStack {
         for (int count = 0; count < 3; count++) {
             addAlarm(anyQuery());
         }
+        String high = "@" + layers.size();
+        addOnRecords("@ PER k RAISE WHEN v > 5", 0);
+        addOnRecords("RAISED(" + high + ") PER k % 2 AS k RAISE WHEN COUNT(*) > 1", LONGEST_SILENCE_MS);
     }
 
-    private void addOnStream(int kind) {
+    private void addOnStream(int kind, boolean readsSeconds) {
+        String input = readsSeconds ? SECONDS : "@";
+        String time = readsSeconds ? "window_end" : "$";
         switch (kind) {
-            case 0 -> query(0, "SELECT k, SUM(v) AS v FROM %s GROUP BY window_end, k", window("@", "ts"));
-            case 1 -> query(0, "SELECT k, INCREASE(wh) AS v FROM %s GROUP BY window_end, k", window("@", "ts"));
-            case 2 -> query(0, LAG, "@", "ts");
-            case 3 -> query(1000 * REACH_S, SESSIONS, "@", "ts");
-            default -> query(1000 * REACH_S, PATTERN, "@", "ts");
+            case 0 -> query(0, "SELECT k, SUM(v) AS v FROM %s GROUP BY window_end, k", window("@", "$"));
+            case 1 -> query(0, "SELECT k, INCREASE(wh) AS v FROM %s GROUP BY window_end, k", window(input, time));
+            case 2 -> query(0, LAG, input, time);
+            case 3 -> query(1000 * REACH_S, SESSIONS, input, time);
+            default -> query(1000 * REACH_S, PATTERN, "@", "$");
         }
     }
 
@@ -83,8 +103,17 @@ final class RandomStack {
                 name,
                 "CREATE ALARM %s ON %s PER k RAISE WHEN %s FOR %d SECONDS REPORT 0 AS v"
                         .formatted(name, window(input.name, "window_end"), condition, 2 * random.nextInt(2)),
-                true,
+                Kind.ALARM_ON_WINDOWS,
                 input.reachMs));
+    }
+
+    private void addOnRecords(String rule, long reachMs) {
+        String name = "@" + layers.size();
+        layers.add(new Layer(
+                name,
+                "CREATE ALARM %s ON %s FOR %d SECONDS REPORT 0 AS v".formatted(name, rule, random.nextInt(2)),
+                Kind.ALARM_ON_RECORDS,
+                reachMs));
     }
 
     private String window(String input, String time) {
@@ -95,13 +124,14 @@ final class RandomStack {
     }
 
     private Layer anyQuery() {
-        List<Layer> queries = layers.stream().filter(layer -> !layer.isAlarm).toList();
+        List<Layer> queries =
+                layers.stream().filter(layer -> layer.kind == Kind.QUERY).toList();
         return queries.get(random.nextInt(queries.size()));
     }
 
     @SuppressWarnings("AnnotateFormatMethod")
     private void query(long reachMs, String select, Object... parts) {
         String name = "@" + layers.size();
-        layers.add(new Layer(name, "CREATE QUERY " + name + " AS " + select.formatted(parts), false, reachMs));
+        layers.add(new Layer(name, "CREATE QUERY " + name + " AS " + select.formatted(parts), Kind.QUERY, reachMs));
     }
 }

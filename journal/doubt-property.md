@@ -1,0 +1,16 @@
+# Testing that whatever differs is told
+
+`DoubtPropertyTest` generates stacks of 17 windows, sessions, counters, patterns, unions, joins and alarms. Each runs on a simulated cluster through up to two troubles, on arrival time or on either kind of watermark. It is compared
+with `run` over every row. The troubles are late starts, drops, reused names, backfills, replacements, falling counters, late rows, pauses, restarts, emptied disks and restores from a backup.
+
+The cluster's course follows from the seed. Sinks post all through it. Afterwards a real HTTP server stands in front of a node, and HTTP, the Java client, `tail` and `SELECT` read from the start and from a later cursor.
+The client and `tail` are cut off twice, and `tail` is restarted from its cursor file. `run` also reads the log of each trial that had no fault or change of definitions.
+
+## What it does not ask for
+
+| Case | Why |
+|---|---|
+| A line for an empty window that began before its query, or within one gap or `WITHIN` of that | A query sees only the records from its start on |
+| A warning for a key of an alarm that has already parted from the ideal run with one | It is compared again once both have the same change |
+| A warning from a dropped query for a row that came after its `DROP` | It never saw the row |
+| The same `at` from an alarm on records by arrival, after a stall | The record does arrive later. `SimulationTest` checks those alarms exactly |
