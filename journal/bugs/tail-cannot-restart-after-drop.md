@@ -13,3 +13,5 @@ A model that tested the clients found it. A running `tail` went on when one of i
 A model testing the connectors then found that `tail` and `kafka out` took "ended, and now unknown" for "nothing was missed". A later query of the name could come and expire while they were away, and nobody was told.
 
 An ended cursor now gets 410 if the catalog remembers a later life, and `kafka out` asks in that way. It does so even if that query gave no result, since only its shard knows that. `EndedNamesTest` shows it.
+
+That in turn stopped `kafka out` for a query that it had followed to its end, if the last definition had given no row. A model that tested the fix found it. The stored cursor still named the earlier life, so it is now stored at each end. `ExportListenerTest` shows it.

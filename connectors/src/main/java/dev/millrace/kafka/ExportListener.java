@@ -106,6 +106,7 @@ final class ExportListener implements SubscriptionListener {
     @Override
     public void onQueryEnded(String query, long endsAt) {
         endInterruption(query, endsAt);
+        put(WindowMessages.none(query, present(query)));
         log.accept(query + " was dropped");
     }
 

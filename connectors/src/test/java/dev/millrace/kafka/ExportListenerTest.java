@@ -20,18 +20,37 @@ final class ExportListenerTest {
     /** The name's first query stopped. Its second is replaced by one that a backfill starts before both. */
     @Test
     void aBackfilledReplacementsStopIsWrittenThoughItStartsBeforeAnEarlierStop() throws IOException {
-        byte[] lines = """
+        String lines = """
                 {"progress":900,"lives":{"q":100}}
                 {"query":"q","error":{"code":"limit_exceeded"},"life":100}
-                """.getBytes(UTF_8);
+                """;
         Place place = Place.parse("800 - 700").with(Told.NOTHING.plusStopOf(500));
+
+        assertThat(writtenFor(place, lines))
+                .as("the stop")
+                .anyMatch(messages -> messages.place().told().stoppedLife() == 100);
+    }
+
+    @Test
+    void theLifeThatEndsIsStoredThoughItGaveNoRow() throws IOException {
+        String lines = """
+                {"progress":900,"lives":{"q":850}}
+                {"query":"q","ends_at":950}
+                """;
+
+        assertThat(writtenFor(Place.parse("800 - 700"), lines))
+                .map(messages -> messages.place().text())
+                .containsExactly("900 - 850");
+    }
+
+    private static List<WindowMessages> writtenFor(Place place, String lines) throws IOException {
         List<WindowMessages> written = new CopyOnWriteArrayList<>();
         CompletableFuture<Subscription> subscription = new CompletableFuture<>();
         HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         node.createContext("/", exchange -> {
             exchange.getRequestBody().readAllBytes();
             exchange.sendResponseHeaders(200, 0);
-            exchange.getResponseBody().write(lines);
+            exchange.getResponseBody().write(lines.getBytes(UTF_8));
             exchange.close();
         });
         node.start();
@@ -44,9 +63,6 @@ final class ExportListenerTest {
         } finally {
             node.stop(0);
         }
-
-        assertThat(written)
-                .as("the stop")
-                .anyMatch(messages -> messages.place().told().stoppedLife() == 100);
+        return written;
     }
 }
