@@ -112,6 +112,16 @@ final class Mosquitto implements AutoCloseable {
                 == Mqtt5PubAckReasonCode.SUCCESS;
     }
 
+    void publishAtQosZero(String topic, String payload) {
+        Mqtt5BlockingClient meter = builder().buildBlocking();
+        meter.connect();
+        meter.publishWith()
+                .topic(topic)
+                .payload(payload.getBytes(StandardCharsets.UTF_8))
+                .send();
+        meter.disconnect();
+    }
+
     void publish(String topic, String... payloads) {
         publish(topic, false, Stream.of(payloads));
     }

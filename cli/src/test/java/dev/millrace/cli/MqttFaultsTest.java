@@ -164,6 +164,21 @@ class MqttFaultsTest extends MqttFixture {
     }
 
     @Test
+    void anAbsenceIsToldIfTheConnectionBeforeItHadMessagesThatNoBrokerKeeps() throws Exception {
+        String stream = create("unkept");
+        ChildJvm connector = reading(stream, broker.url());
+        broker.publishAtQosZero("meters/1", "{}");
+        await(() -> Logs.sizeOf(client, stream) == 1);
+
+        for (int restart = 0; restart < 2; restart++) {
+            connector.stop();
+            connector.start();
+            connector.awaitOutput("Reading");
+            assertThat(reasonsOf(stream)).singleElement().asString().contains("QoS 0");
+        }
+    }
+
+    @Test
     void topicsThatOverlapAreRefusedEvenIfOneIsOfAnEarlierStart() throws Exception {
         String stream = create("overlaps");
         reading(stream, broker.url(), "--client-id=site", "--topic=feeders/east/#")

@@ -69,6 +69,7 @@ final class Delivery {
     private long keepsUpSince;
 
     private long keptUpWith;
+    private long sendsBeforeKeepingUp;
 
     Delivery(Feed feed, Ledger ledger) {
         this.feed = feed;
@@ -265,15 +266,16 @@ final class Delivery {
         pingsWhenQuiet = answeredPings;
     }
 
-    /** Under a steady load the broker is never quiet. Its queue is then taken to be shorter than one round of ids. */
+    /** Under a steady load the broker is never quiet. What it had in flight has come once it answers a later ping, and the rest of its queue is taken to be shorter than one round of ids. */
     private void notePace(List<Message> batch) {
         boolean isOfBacklog = batch.size() >= Link.RECEIVE_MAXIMUM / 2
                 || batch.stream().mapToLong(Message::bytes).sum() >= Inbox.BATCH_BYTES;
         keptUpWith += batch.size();
-        if (isOfBacklog || keptUpWith > Message.MOST_ID) {
+        if (isOfBacklog || (keptUpWith > Message.MOST_ID && receipts.confirmedSends() > sendsBeforeKeepingUp)) {
             caughtUpAt = isOfBacklog ? caughtUpAt : Math.max(caughtUpAt, keepsUpSince);
             keepsUpSince = ledger.savedAt();
             keptUpWith = 0;
+            sendsBeforeKeepingUp = receipts.sends();
         }
     }
 }

@@ -197,13 +197,14 @@ public final class MqttImport {
             saver.store(last);
         }
         hasUnansweredConnect = false;
+        saver.tellOfAbsence();
         Bookmark bookmark = last.bookmark();
         if (!link.hadSession()) {
             bookmark = bookmark.inNewSessionAt(saver.savedAt());
         } else if (bookmark.equals(Bookmark.NONE)) {
             bookmark = bookmark.afreshAt(saver.savedAt());
         }
-        saver.store(new Session(link.hadSession() ? last.topics() : "", broker.digest(), bookmark));
+        saver.store(new Session(link.hadSession() ? last.topics() : "", broker.digest(), bookmark, 0));
         if (!link.hadSession()) {
             subscriptions.forget();
         } else if (last.topics().equals(topicsDigest)
@@ -211,7 +212,7 @@ public final class MqttImport {
             subscriptions.adopt();
         }
         subscriptions.begin(covered);
-        saver.store(new Session(topicsDigest, broker.digest(), saver.bookmark()));
+        saver.store(new Session(topicsDigest, broker.digest(), saver.bookmark(), 0));
         return new Delivery(link, saver);
     }
 

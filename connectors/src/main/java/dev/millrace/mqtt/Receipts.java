@@ -16,6 +16,7 @@ final class Receipts {
     private final Feed feed;
     private final ArrayDeque<Sent> unconfirmed = new ArrayDeque<>();
     private int lastSentId;
+    private long sends;
 
     /** The fingerprint of the message whose acknowledgment is held back, or 0. */
     private long held;
@@ -26,6 +27,16 @@ final class Receipts {
 
     boolean holdsOne() {
         return held != 0;
+    }
+
+    /** How often it has sent some. */
+    long sends() {
+        return sends;
+    }
+
+    /** How many of those the broker has confirmed. */
+    long confirmedSends() {
+        return sends - unconfirmed.size();
     }
 
     void sendAllButLast(long[] fingerprints) {
@@ -74,6 +85,7 @@ final class Receipts {
     void send(long[] fingerprints) {
         if (fingerprints.length > 0) {
             unconfirmed.add(new Sent(fingerprints, stepsThrough(fingerprints), feed.acknowledge(fingerprints)));
+            sends++;
             lastSentId = Message.idIn(fingerprints[fingerprints.length - 1]);
         }
     }

@@ -96,16 +96,29 @@ final class Saver implements Delivery.Ledger {
                 fresh.add(new Numbered(message, message.isKeptByBroker() ? number : Long.MAX_VALUE));
             }
         }
-        write(fresh, session.with(next));
+        boolean hasUnkept = session.unkeptAt() > 0
+                || messages.stream().anyMatch(message -> !message.isKeptByBroker() && !message.isRetained());
+        write(fresh, session.with(next).withUnkeptAt(hasUnkept ? savedAt : 0));
+    }
+
+    /** Call it for each new connection. */
+    void tellOfAbsence() {
+        if (session.unkeptAt() > 0) {
+            tellOfLoss(
+                    "Messages have been coming at QoS 0. Any that were published while the connector was away are lost",
+                    session.unkeptAt() - Link.MOST_SILENT_MS);
+        }
     }
 
     @Override
     public void tellOfLoss(String what) {
+        tellOfLoss(what, bookmark().completeAt());
+    }
+
+    private void tellOfLoss(String what, long since) {
         tell(what);
         try {
-            untilDone(isRetry -> target.rows()
-                    .client()
-                    .reportLoss(target.rows().stream(), bookmark().completeAt()));
+            untilDone(isRetry -> target.rows().client().reportLoss(target.rows().stream(), since));
         } catch (MillraceException refusal) {
             // A cluster takes no such report until its upgrade is finalized.
             if (refusal instanceof ConnectorFailure

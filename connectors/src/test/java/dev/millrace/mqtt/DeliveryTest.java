@@ -110,6 +110,19 @@ class DeliveryTest implements Delivery.Ledger {
         assertThat(losses).singleElement().asString().contains("skipped 3 packet ids");
     }
 
+    @Test
+    void aLongBacklogOnASlowLinkDoesNotCountAsCaughtUp() {
+        broker = new ModelBroker(random, Integer.MAX_VALUE, true);
+        broker.mostInATake = 500;
+        publish(200_000, false);
+        broker.drop(100);
+        publish(1, false);
+        drain();
+
+        assertThat(losses).hasSize(1);
+        assertThat(lostSince).isZero();
+    }
+
     /** After a crash, too, the broker gives the next message the id that the first lost one had. */
     @Test
     @KnownBug(value = "G33", shows = "reports of a loss")

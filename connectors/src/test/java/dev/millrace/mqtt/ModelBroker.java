@@ -33,6 +33,7 @@ final class ModelBroker implements Feed {
     private final ArrayDeque<long[]> unread = new ArrayDeque<>();
     private final IdentityHashMap<byte[], Integer> numbers = new IdentityHashMap<>();
     private final BitSet usedIds = new BitSet();
+    int mostInATake = 20_000;
     private int lastId;
     private long pings;
 
@@ -87,7 +88,7 @@ final class ModelBroker implements Feed {
         }
         sendUpTo(window);
         List<Message> taken = new ArrayList<>();
-        for (int most = 1 + random.nextInt(20_000); taken.size() < most && !toClient.isEmpty(); ) {
+        for (int most = 1 + random.nextInt(mostInATake); taken.size() < most && !toClient.isEmpty(); ) {
             taken.add(toClient.remove());
         }
         return new Taken(taken, pings - unread.size(), taken.isEmpty() && unread.isEmpty());
