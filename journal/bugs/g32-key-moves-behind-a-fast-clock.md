@@ -8,6 +8,8 @@
 
 **Fix.** For a table, a second consumer looks through the backlog first, and `KeysAhead` keeps each key's last message in each partition. A change waits for any earlier one of those. This needs nothing stored, so a restart changes nothing. `MovedKeys` now works on stamps too.
 
+**A mistake.** At first it picked such keys by stamp, but still compared Kafka's timestamps. A model that tested the fix reversed a key's rows that way. Both now go by the time that the merge uses.
+
 **Rejected.** To reject a change that comes after a later one of its key needs no second reading, but forgets the later one at a restart.
 
 **Still open, for streams.** Their backlogs may have any number of keys, and their rows cannot wait for a second reading. A stream gets every row, and windows on measured time do not go by their order. What goes by `accepted_at` can see them reversed. `message.timestamp.type=LogAppendTime` takes producers' clocks out of a merge by Kafka's times.

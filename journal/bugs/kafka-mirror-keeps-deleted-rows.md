@@ -9,3 +9,5 @@
 **Fix.** `--continues` copies all three positions. That costs a few requests, once.
 
 **Test.** `KafkaInStopTest.aTombstoneThatWasCompactedAwayUnreadStopsTheConnector`, with `masts`.
+
+**A fourth thing.** A model that tested this fix found that the stream still waited for the earlier topic's stated progress. Results stood still for a minute, and were then marked. The copy now states its own first, and the earlier topic's is ended. `windowsDoNotWaitForATopic...` shows it.

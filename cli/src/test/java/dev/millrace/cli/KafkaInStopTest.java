@@ -160,6 +160,28 @@ class KafkaInStopTest extends KafkaFixture {
     }
 
     @Test
+    void windowsDoNotWaitForATopicThatItsMirrorHasTakenOverFrom() throws Exception {
+        client.sql("""
+                CREATE STREAM handed (ts TIMESTAMP, WATERMARK FOR ts AS ts);
+                CREATE QUERY handed_n AS SELECT COUNT(*) AS n FROM TUMBLE(handed, ts, INTERVAL '1' SECOND) GROUP BY window_end""");
+        createTopics(1, "handed", "handed_mirror");
+        String first = "{\"ts\": " + YEAR_2020 + "}";
+        send("handed", 0, null, first);
+        connector("in", "handed", "--topic=handed");
+        await(() -> Logs.sizeOf(client, "handed") == 1);
+        stopConnectors();
+        send("handed_mirror", 0, null, first, "{\"ts\": " + (YEAR_2020 + 2000) + "}");
+
+        connector("in", "handed", "--topic=handed_mirror", "--continues=" + idOf("handed"), "--offsets=1");
+
+        String url = "--url=" + cluster.nodes().get(0).url();
+        assertThat(CommandsTest.run("tail", url, "handed_n", "--from-start", "--json", "-n1")
+                        .out())
+                .contains("\"n\":1")
+                .doesNotContain("gap");
+    }
+
+    @Test
     void messagesDeletedFromANewPartitionStopTheConnector() throws Exception {
         client.sql("CREATE STREAM grown (id BIGINT)");
         createTopics(1, "grown");

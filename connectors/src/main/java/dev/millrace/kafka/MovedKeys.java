@@ -1,5 +1,6 @@
 package dev.millrace.kafka;
 
+import dev.millrace.kafka.PartitionFeed.Timed;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -9,12 +10,12 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a key's own messages in the order of their Kafka timestamps, where they wait in several partitions. The partitions' order does
+ * Keeps a key's own messages in the order of their own times, where they wait in several partitions. The partitions' order does
  * that by itself, except for a message that is out of order in its own.
  */
 final class MovedKeys {
     /** Only for the keys that have such a message. */
-    private final Map<ByteBuffer, Map<PartitionFeed, ArrayDeque<Message>>> waiting = new HashMap<>();
+    private final Map<ByteBuffer, Map<PartitionFeed, ArrayDeque<Timed>>> waiting = new HashMap<>();
 
     private final int feedCount;
     private final @Nullable KeysAhead ahead;
@@ -27,15 +28,16 @@ final class MovedKeys {
         feeds.forEach(feed -> feed.keysOutOfOrder().forEach(key -> homes.put(key, feed)));
         for (PartitionFeed feed : homes.isEmpty() ? List.<PartitionFeed>of() : feeds) {
             feed.keyed()
-                    .map(Message::storedKey)
+                    .map(each -> each.message().storedKey())
                     .filter(key -> !feed.equals(homes.getOrDefault(key, feed)))
                     .forEach(key -> waiting.putIfAbsent(key, new LinkedHashMap<>()));
         }
         for (PartitionFeed feed : waiting.isEmpty() ? List.<PartitionFeed>of() : feeds) {
-            feed.keyed().forEach(message -> {
-                Map<PartitionFeed, ArrayDeque<Message>> ofKey = waiting.get(message.storedKey());
+            feed.keyed().forEach(each -> {
+                Map<PartitionFeed, ArrayDeque<Timed>> ofKey =
+                        waiting.get(each.message().storedKey());
                 if (ofKey != null) {
-                    ofKey.computeIfAbsent(feed, first -> new ArrayDeque<>()).add(message);
+                    ofKey.computeIfAbsent(feed, first -> new ArrayDeque<>()).add(each);
                 }
             });
         }
@@ -58,12 +60,13 @@ final class MovedKeys {
         Message head = feed.head();
         if (head.hasKey()) {
             for (var other : waiting.getOrDefault(head.storedKey(), Map.of()).entrySet()) {
-                ArrayDeque<Message> messages = other.getValue();
+                ArrayDeque<Timed> messages = other.getValue();
                 while (!messages.isEmpty()
-                        && messages.getFirst().offset() < other.getKey().passedUpTo()) {
+                        && messages.getFirst().message().offset()
+                                < other.getKey().passedUpTo()) {
                     messages.removeFirst();
                 }
-                if (!messages.isEmpty() && messages.getFirst().timestamp() < head.timestamp()) {
+                if (!messages.isEmpty() && messages.getFirst().time() < feed.ownTime()) {
                     return other.getKey();
                 }
             }

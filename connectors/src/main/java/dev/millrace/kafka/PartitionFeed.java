@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class PartitionFeed {
     /** A jump that nothing has followed for so long is taken as it is. */
     private static final long DOUBT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    record Timed(Message message, long time) {}
 
     final TopicPartition partition;
     private final Fields fields;
@@ -168,9 +171,20 @@ final class PartitionFeed {
         return fetches;
     }
 
-    /** Those that it holds, and that have a key. */
-    Stream<Message> keyed() {
-        return messages.subList(next, messages.size()).stream().filter(Message::hasKey);
+    /** Those that it holds, and that have a key and a time. */
+    Stream<Timed> keyed() {
+        return IntStream.range(next, messages.size())
+                .mapToObj(at -> new Timed(messages.get(at), ownTime(at)))
+                .filter(each -> each.message.hasKey() && each.time != MessageStamps.NONE);
+    }
+
+    /** That of its first message, whatever the others around it have. */
+    long ownTime() {
+        return ownTime(next);
+    }
+
+    private long ownTime(int place) {
+        return goesByKafkaTime ? messages.get(place).timestamp() : stamps[place];
     }
 
     /** The keys of the messages whose turn does not come at their own time. */
@@ -179,8 +193,7 @@ final class PartitionFeed {
         long turn = MessageStamps.NONE;
         for (int at = next; at < messages.size(); at++) {
             turn = Math.max(turn, stamps[at]);
-            long own = goesByKafkaTime ? messages.get(at).timestamp() : stamps[at];
-            if (own != turn && messages.get(at).hasKey()) {
+            if (ownTime(at) != turn && messages.get(at).hasKey()) {
                 keys.add(messages.get(at).storedKey());
             }
         }

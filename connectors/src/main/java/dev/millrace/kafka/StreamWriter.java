@@ -86,9 +86,10 @@ final class StreamWriter {
         return new Succession(topic, target, this, log);
     }
 
-    /** A copy has the same messages, so what is known of the earlier topic's holds for it too. */
+    /** A copy has the same messages, so what is known of the earlier topic's holds for it too, and the watermark must wait for it. */
     void inheritFrom(String earlierId) {
         String earlier = TopicPositions.PREFIX + earlierId;
+        positions.showSignOfLife(new SentThrough(0));
         copy(earlier + STRAY_KEYS, strayKeys, "");
         copy(earlier + READ_THROUGH, readThrough(), "0");
         CountFromZero counted = new CountFromZero(rows, earlier);

@@ -95,7 +95,7 @@ final class Succession {
         Brokers.await(successorOf(id).move(Source.NO_ROWS, ""));
         Brokers.await(earlier.move(Source.NO_ROWS, id));
         // A connector of the earlier topic may only be frozen. Its next write must fail.
-        new TopicPositions(target, copy.earlierId()).fence();
+        new TopicPositions(target, copy.earlierId()).retire();
         log.accept("Going on from offsets " + copy.offsets() + ", after the topic " + described(copy.earlierId()));
     }
 

@@ -105,10 +105,11 @@ final class TopicPositions {
         write(Source.NO_ROWS, Map.of());
     }
 
-    /** Makes any writer's next round fail. */
-    void fence() {
+    /** Makes any writer's next round fail, and lets the stream's watermark go on without this topic. */
+    void retire() {
         topic.load();
         takeOver(0);
+        write(Source.NO_ROWS, Map.of(), SentThrough.END);
     }
 
     /** Reads the partitions' positions, and disturbs no writer. */

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The key k moves to a new partition, among keys whose clocks are wrong. A message is written as its key and its timestamp. */
+/** The key k moves to a new partition, among keys whose clocks are wrong. A message is written as its key and its time, and Kafka's after an @ if that differs. */
 class MovedKeysTest {
     private static final Schema STREAM =
             new Schema(List.of(new Column(Name.unquoted("ts"), ColumnType.TIMESTAMP)), false);
@@ -52,9 +52,10 @@ class MovedKeysTest {
 
     @Test
     void theyDoSoWhereTheyAreMergedByTheirStamps() {
-        Watermark onTheData = new Watermark(0, true, 60_000, 60_000, 60_000);
-        assertOrderIsKept(
-                new Schema(STREAM.columns(), false, 0, List.of(), onTheData), false, 100, "a1 x300 k2 a3", "k4");
+        Schema onTheData =
+                new Schema(STREAM.columns(), false, 0, List.of(), new Watermark(0, true, 60_000, 60_000, 60_000));
+        assertOrderIsKept(onTheData, false, 100, "a1 x300 k2 a3", "k4");
+        assertOrderIsKept(onTheData, false, 100, "x300 k2@9", "k4@1");
     }
 
     @Test
@@ -148,7 +149,7 @@ class MovedKeysTest {
                         "t",
                         partition,
                         offset,
-                        timeOf(messages[offset]),
+                        timeOf(messages[offset].replaceFirst("\\d+@", "")),
                         TimestampType.CREATE_TIME,
                         0,
                         0,
@@ -160,6 +161,6 @@ class MovedKeysTest {
     }
 
     private static long timeOf(String message) {
-        return START_MS + Long.parseLong(message.substring(1));
+        return START_MS + Long.parseLong(message.substring(1).replaceFirst("@.*", ""));
     }
 }
