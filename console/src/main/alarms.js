@@ -26,6 +26,7 @@ export class Alarms {
   #opening = null;
   #sinceRead = stopwatch();
   #words = [];
+  #wants = () => false;
   /** Each alarm's cursor, and the progress of them all. Null when the next connection must read afresh. */
   #cursors = null;
   #progress = 0;
@@ -61,11 +62,13 @@ export class Alarms {
     return !this.raised.isWhole && this.#words.length > 0 && this.raised.words.join() !== this.#words.join();
   }
 
-  /** Keeps the rows that have these words, however many others are raised. */
-  seek(words) {
+  /** Keeps the rows that have these words, or that `wants` takes, however many others are raised. The words must change with it. */
+  seek(words, wants = () => false) {
+    this.#wants = wants;
     this.#words = words;
     if (this.raised.isWhole) {
       this.raised.words = words;
+      this.raised.wants = wants;
     }
   }
 
@@ -116,6 +119,7 @@ export class Alarms {
     }
     this.#opening = this.#newReading(this.raised);
     this.#opening.words = this.#words;
+    this.#opening.wants = this.#wants;
     this.#cursors = new Map();
     this.#progress = 0;
     this.#sinceRead = stopwatch();
@@ -163,9 +167,7 @@ export class Alarms {
   #lacksShelves() {
     const isCheap = this.raised.isWhole && this.#cluster.overview.alarms <= FEW_ALARMS;
     return (
-      this.raised === this.#opening &&
-      this.raised.hasNewRaises &&
-      this.#sinceRead() > (isCheap ? SHELVES_MS : REFILL_MS)
+      this.raised === this.#opening && this.raised.isUnsure && this.#sinceRead() > (isCheap ? SHELVES_MS : REFILL_MS)
     );
   }
 

@@ -4,7 +4,6 @@ import { drawAlarms } from "./alarm-table.js";
 import { byId } from "./dom.js";
 import { counted, whole } from "./format.js";
 import { Pager } from "./pager.js";
-import { bareValue } from "./result-controls.js";
 
 const KEYS_IN_PAGE = 20;
 
@@ -37,10 +36,10 @@ export class RaisedCard {
     [this.#chosen, this.#wants] = [chosen, wants];
     if (this.isShown) {
       const { key, only } = chosen;
-      const sought = only.length === 1 ? [bareValue(key, only[0])] : [];
-      this.#alarms.seek([this.#name, ...sought].map((word) => word.toLowerCase()));
+      const isListed = ({ alarm, row }) => alarm === this.#name && wants(row);
+      this.#alarms.seek([this.#name, ...only.map((value) => `${key}=${value}`)], isListed);
       const { raised } = this.#alarms;
-      const entries = raised.matching([]).filter(({ alarm, row }) => alarm === this.#name && wants(row));
+      const entries = raised.matching([]).filter(isListed);
       const count = raised.counts.get(this.#name) ?? 0;
       const note = count > entries.length && `These are ${whole(entries.length)} of ${counted(count, "raised key")}.`;
       drawAlarms(byId("own-raised"), this.#alarms, this.#keys.take(entries), { note, isOwn: true });

@@ -39,8 +39,13 @@ export class Raised {
   stopped = new Map();
   /** The rows that have all these words in their alarm's name or their key are the last to be let go. */
   words = [];
-  /** Whether a key has been raised since the reading. A change does not say whether its key is shelved. */
-  hasNewRaises = false;
+  /** The rows that this takes are kept before even those. */
+  wants = () => false;
+  /** Whether a new reading could tell more. A raise does not say whether its key is shelved, nor a clear whether it was counted. */
+  isUnsure = false;
+  /** The alarms of which some rows have been let go, and those that have had no change since the reading. */
+  #thinned = new Set();
+  #unchanged = new Set();
   #entries = new Map();
   /** Until when each key is shelved, which outlasts its raise. */
   #shelves;
@@ -77,6 +82,7 @@ export class Raised {
   take(line) {
     if (line.raised ?? line.rows) {
       (line.raised ?? line.rows).forEach((row) => this.#change(line.query, row, line.gap, line.raised !== undefined));
+      this.#unchanged[line.raised ? "add" : "delete"](line.query);
       if (line.raised && line.gap) {
         this.#marked.set(line.query, this.#marked.get(line.query) ?? false);
       } else if (line.raised && this.#marked.get(line.query)) {
@@ -110,6 +116,13 @@ export class Raised {
     const keys = partsOf(row).keys;
     const id = [alarm, ...keys.map(([, value]) => value)].map(identity).join();
     const step = row.alarm === "raised" ? 1 : -1;
+    if (step < 0 && !this.#entries.has(id)) {
+      // On windows, a reading lacks a key that was cleared by hand, though its row is still to come.
+      if (!this.#thinned.has(alarm)) {
+        return;
+      }
+      this.isUnsure ||= this.#unchanged.has(alarm);
+    }
     this.count += step;
     if (this.counts.set(alarm, (this.counts.get(alarm) ?? 0) + step).get(alarm) === 0) {
       this.counts.delete(alarm);
@@ -125,13 +138,15 @@ export class Raised {
     } else if (isReading) {
       this.#shelves.delete(id);
     }
-    this.hasNewRaises ||= !isReading;
+    this.isUnsure ||= !isReading;
     if (
       this.#entries.set(id, { id, alarm, row, gap, values, sought, shelvedUntil: this.#shelves.get(id) ?? 0 }).size >
       2 * MOST_KEPT
     ) {
-      const worth = (entry) => this.#matches(entry, this.words) && 1 + isExact(entry, this.words);
+      const worth = (entry) =>
+        this.wants(entry) ? 3 : this.#matches(entry, this.words) && 1 + isExact(entry, this.words);
       const kept = this.byTurns().sort((one, other) => worth(other) - worth(one));
+      kept.slice(MOST_KEPT).forEach((entry) => this.#thinned.add(entry.alarm));
       this.#keep(kept.slice(0, MOST_KEPT));
     }
   }

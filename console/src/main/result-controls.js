@@ -13,7 +13,7 @@ const list = (name) => byId(`result-${name}`);
 const option = (value, title = value) => html("option", { value }, title);
 
 /** The value in what was typed, which may have spaces around it, or the column's name before it as a legend or a condition has. */
-export function bareValue(key, typed) {
+function bareValue(key, typed) {
   const trimmed = typed.trim();
   const rest = trimmed.slice(key.length);
   return trimmed.toLowerCase().startsWith(key.toLowerCase()) && /^[\s=]/.test(rest)

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
-import { launch, lists, open } from "./browser.js";
+import { launch, lists, open, sees } from "./browser.js";
 import { TestCluster } from "./cluster.js";
 
 const cluster = new TestCluster();
@@ -32,6 +32,23 @@ test("an alarm's own page lists only the chosen key, with its buttons in view on
     const { x, width } = await page.locator(`#own-raised ${selector}`).boundingBox();
     assert.ok(x >= 0 && x + width <= 390, `${selector} is in view`);
   }
+});
+
+test("a key that is cleared by hand on windows is taken off the count once", async (context) => {
+  await cluster.sql(`CREATE STREAM taps (ts TIMESTAMP, id INT, WATERMARK FOR ts AS ts);
+    CREATE ALARM dry ON TUMBLE(taps, ts, INTERVAL '1' SECOND) PER id RAISE WHEN COUNT(*) > 0 CLEAR WHEN COUNT(*) > 9`);
+  context.after(() => cluster.sql("DROP ALARM dry"));
+  const tap = (second, id) => ({ ts: Date.UTC(2020, 0, 1, 0, 0, second), id });
+  await cluster.ingest("taps", tap(0, 1));
+  await cluster.ingest("taps", tap(1, 1), tap(1, 2));
+  await cluster.ingest("taps", tap(2, 3));
+  await sees(await visit(context, "alarms"), "#alarm-counts", "dry 2");
+  await cluster.sql("CLEAR ALARM dry WHERE id = 1");
+  const page = await visit(context, "alarms");
+  await sees(page, "#alarm-counts", "dry 1");
+  await cluster.ingest("taps", tap(3, 3));
+  await sees(page, "#all-alarms td", "id 3");
+  assert.match(await page.textContent("#alarm-counts"), /dry 2/);
 });
 
 test("a column's value is found though it has spaces or quotes around it", async (context) => {

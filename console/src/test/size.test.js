@@ -44,6 +44,15 @@ test("one alarm's burst hides no other, and any of its keys can be found", async
   await sees(page, "#own-raised tr", /id 0.*ts 2020-06-1/);
 });
 
+test("an alarm's own page lists every key that is chosen", async (context) => {
+  const page = await open(browser, context, urlOf("queries?name=sag&key=id"));
+  for (const id of [731, 17_731, METERS - 1]) {
+    await page.fill("#result-only", String(id));
+    await page.keyboard.press("Enter");
+  }
+  await sees(page, "#own-raised", "These are 3 of 30,000 raised keys");
+});
+
 test("four tabs of one browser stay live, and page through a large window", async (context) => {
   const shared = await browser.newContext();
   const pages = [];
