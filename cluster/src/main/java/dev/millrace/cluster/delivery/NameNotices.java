@@ -161,7 +161,7 @@ final class NameNotices implements CatalogFollower {
         if (place > Math.max(deletedThrough, onward ? start.readAfter() : start.soundAfter()) && closedEnd > from) {
             deletedThrough = place;
             long to = source.widen(new LateRows(0, from, closedEnd), place).to();
-            int streamId = source.twin().registration().streamId();
+            int streamId = view.derived().streamUnder(source.twin(), view.catalog());
             subscription.send(new ResultLine.StreamNotice(
                     view.catalog().stream(streamId).name().written(),
                     new Notice(Notice.Cause.LOST, from, to, 0, 0, onward),

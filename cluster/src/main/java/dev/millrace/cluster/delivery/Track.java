@@ -3,6 +3,7 @@ package dev.millrace.cluster.delivery;
 import dev.millrace.cluster.results.StoredWindow;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Lives;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardMap;
@@ -290,8 +291,9 @@ final class Track implements Reading, CatalogFollower {
     }
 
     private void tellOfLoss(Gap stretch) {
+        ClusterView view = subscription.view();
         subscription.send(new ResultLine.StreamNotice(
-                subscription.view().catalog().stream(life.registration().streamId())
+                view.catalog().stream(view.derived().streamUnder(life, view.catalog()))
                         .name()
                         .written(),
                 new Notice(Notice.Cause.LOST, stretch.from(), stretch.to(), 0),

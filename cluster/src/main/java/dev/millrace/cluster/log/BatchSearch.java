@@ -59,7 +59,7 @@ final class BatchSearch {
     }
 
     void find(TickBatch batch, Consumer<Fetched> then) {
-        String stream = view.catalog().stream(batch.streamId()).name().written();
+        String stream = view.derived().describe(batch.streamId(), view.catalog());
         search(batch, fetched -> {
             if (fetched instanceof Fetched.Unreachable) {
                 lastMiss = new Miss(batch, stream, view.time());
@@ -96,7 +96,7 @@ final class BatchSearch {
         String advice = Redundancy.adviceOnSilent(Placement.likelySourcesOf(lastMiss.batch, view), view);
         return advice == null
                 ? null
-                : "it can reach no copy of some records of stream " + lastMiss.stream + ", such as at offset "
+                : "it can reach no copy of some records of " + lastMiss.stream + ", such as at offset "
                         + lastMiss.batch.firstOffset() + ", so any results that need them wait. " + advice;
     }
 

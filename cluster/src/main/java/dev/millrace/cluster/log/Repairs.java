@@ -125,9 +125,10 @@ final class Repairs {
 
     List<String> problems() {
         List<String> problems = new ArrayList<>();
-        losses.forEach((streamId, loss) -> problems.add("every copy of " + loss.records() + " records of stream "
-                + view.catalog().stream(streamId).name().written() + " is gone, the first at offset "
-                + loss.first().batch().firstOffset()));
+        losses.forEach((streamId, loss) ->
+                problems.add("every copy of " + (loss.records() > 0 ? loss.records() : "some") + " records of "
+                        + view.derived().describe(streamId, view.catalog()) + " is gone, the first at offset "
+                        + loss.first().batch().firstOffset()));
         if (!open.isEmpty() && environment.clock().steadyMs() - progressMs > REPORT_AFTER_MS) {
             String advice = Redundancy.adviceOnSilent(view.members(), view);
             String cause = store.isFull()

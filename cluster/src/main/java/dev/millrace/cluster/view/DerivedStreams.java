@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,16 @@ public final class DerivedStreams {
     public int streamUnder(QueryInfo query, Catalog catalog) {
         List<QueryInfo> inputs = inputsOf(query, catalog);
         return inputs.isEmpty() ? query.registration().streamId() : streamUnder(inputs.get(0), catalog);
+    }
+
+    /** A stream as an operator knows it, since a derived one's name says nothing. */
+    public String describe(int streamId, Catalog catalog) {
+        DerivedStream stream = byId.getOrDefault(streamId, dropped.get(streamId));
+        return stream == null
+                ? "stream " + catalog.stream(streamId).name().written()
+                : stream.plan().inputs().stream()
+                        .map(input -> input.query().written())
+                        .collect(Collectors.joining(" and ", "the results read from ", ""));
     }
 
     /** With those that were dropped. */

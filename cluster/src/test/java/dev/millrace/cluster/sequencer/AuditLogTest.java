@@ -10,6 +10,7 @@ import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.Token;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.records.Limits;
+import dev.millrace.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -76,6 +77,16 @@ class AuditLogTest {
         assertThat(log.filed().expire(view)).isEqualTo(Long.MAX_VALUE);
         assertThat(log.page(0).entries().get(0).action()).isEqualTo("create_token");
         assertThat(log.page(1).entries().get(0).number()).isGreaterThan(1);
+    }
+
+    @KnownBug(value = "N21", shows = "the oldest entry")
+    @Test
+    void anEntryOutlastsAFloodOfTheSameActionByItsUser() {
+        act(log, "busy", MORE_THAN_FIT);
+        while (log.filed().expire(view) != Long.MAX_VALUE) {
+            tick(log, 1000);
+        }
+        assertThat(numbers().get(0)).as("the oldest entry").isZero();
     }
 
     @Test

@@ -2,6 +2,9 @@ package dev.millrace.simulator.measured;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.records.Name;
 import dev.millrace.simulator.fleet.Host;
 import org.junit.jupiter.api.Test;
 
@@ -9,6 +12,32 @@ class LostInputTest {
     private static final String INPUT = """
             CREATE STREAM %1$s (ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '%2$d' SECOND);
             CREATE QUERY of_%1$s AS SELECT COUNT(*) AS n FROM TUMBLE(%1$s, ts, INTERVAL '1' SECOND) GROUP BY window_end;""";
+    private static final String READER = "CREATE QUERY reader WITH (retention = '20 seconds') AS SELECT n FROM of_s";
+
+    @Test
+    void aReadersLostNoticeNamesAStreamOfRecords() {
+        Desk desk = new Desk(INPUT.formatted("s", 1) + READER);
+        desk.world.runFor(5_000);
+        Cursor ofAnotherLife = new Cursor("reader", desk.now() - 2_000).withLife(1L);
+        assertThat(Desk.only(ResultLine.StreamNotice.class, desk.follow(ofAnotherLife)))
+                .extracting(ResultLine.StreamNotice::stream)
+                .containsOnly("s");
+    }
+
+    @Test
+    void lostRowsOfAReaderAreNamedByTheirQuery() {
+        Desk desk = new Desk(INPUT.formatted("s", 1) + READER);
+        desk.send("s", null, "{\"ts\":" + desk.now() + "}");
+        desk.world.runFor(4_000);
+        for (Host host : desk.fleet.hosts()) {
+            host.machine().kill();
+            host.machine().disk().deleteAll("batches/");
+        }
+        desk.world.runFor(20_000);
+        assertThat(desk.status().problems().toString())
+                .contains("the results read from of_s")
+                .doesNotContain("#results", " 0 records");
+    }
 
     @Test
     void aReaderOfResultsThatAreLostWaitsUntilTheLossIsAcceptedAndThenStops() {
