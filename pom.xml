@@ -335,6 +335,7 @@
           <configuration>
             <environmentVariables>
               <MILLRACE_NODE_OPTS>-Dmillrace.warmUpMs=0</MILLRACE_NODE_OPTS>
+              <XDG_STATE_HOME>${project.build.directory}/state</XDG_STATE_HOME>
             </environmentVariables>
             <systemPropertyVariables>
               <millrace.warmUpMs>0</millrace.warmUpMs>

@@ -50,6 +50,9 @@ class BackupCommandTest {
         Keyring oldKeys = new Keyring(dir.resolve("old/security"));
         List<String> old = secure(oldPort, oldKeys, oldKeys.adminToken());
         fill(old);
+        String sink =
+                "CREATE QUERY IF NOT EXISTS hooked AS SELECT n FROM calls; CREATE SINK hook FROM hooked WITH (connector = 'http', url = 'http://127.0.0.1:1/sesame', format = 'json')";
+        succeed(with(old, "sql", "CREATE STREAM calls (n INT);" + sink));
         Path reader = Files.writeString(
                 dir.resolve("ana.token"),
                 succeed(with(old, "token", "create", "ana", "--user=admin", "--roles=read,ingest,define")));
@@ -77,6 +80,8 @@ class BackupCommandTest {
             assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
                     .as("%s", file)
                     .endsWith("------");
+            assertThat(Files.isDirectory(file) ? "" : Files.readString(file, StandardCharsets.ISO_8859_1))
+                    .doesNotContain("sesame");
         }
         Path records = files.stream()
                 .filter(file -> Files.isRegularFile(file))
@@ -90,7 +95,10 @@ class BackupCommandTest {
 
         assertThat(succeed(restore)).contains("These tokens work again", "ana", "3 nodes are ready");
         int newPort = Integer.parseInt(restore[3].substring("--port=".length()));
-        assertFilled(secure(newPort + 4, new Keyring(dir.resolve("new/security")), reader));
+        Keyring newKeys = new Keyring(dir.resolve("new/security"));
+        assertFilled(secure(newPort + 4, newKeys, reader));
+        // It is a repeat only if the sink has its secret.
+        succeed(with(secure(newPort, newKeys, newKeys.adminToken()), "sql", sink));
         assertRefused(run(restore), "already has a cluster");
     }
 

@@ -19,12 +19,15 @@ public final class Restoration implements AutoCloseable {
     private final ArchiveStore store;
     private final PrintWriter err;
     private final Restorer restorer;
+    private final BackupKey key;
     private Lacks lacks = Lacks.NONE;
 
     public Restoration(ArchiveStore store, PrintWriter err) {
         this.store = store;
         this.err = err;
         restorer = new Restorer(store, Restoration::runTogether);
+        key = new BackupKey(err);
+        key.tellOfLocked(restorer.view());
     }
 
     /** A {@link Restorer.Crew} that does a few jobs at a time. */
@@ -44,7 +47,7 @@ public final class Restoration implements AutoCloseable {
         lacks = showing(
                 "Restoring",
                 () -> restorer.restore(
-                        line, line.givenAddresses(), new SecureRandom().nextLong(), patience.toMillis()));
+                        line, line.givenAddresses(), key, new SecureRandom().nextLong(), patience.toMillis()));
     }
 
     /** Reads every object, and calls no node. */

@@ -1,5 +1,6 @@
 package dev.millrace.cli.client;
 
+import dev.millrace.cli.archive.BackupKey;
 import dev.millrace.cli.archive.HttpLine;
 import dev.millrace.cli.archive.Patrol;
 import dev.millrace.cli.archive.Restoration;
@@ -173,7 +174,13 @@ public final class BackupCommand extends ClientCommand {
         try (ArchiveStore store = stores.forWriting(place, mayBegin);
                 Ticker ticker = new Ticker(err(), "Backing up")) {
             Archiver archiver = new Archiver(
-                    store, line, line.givenAddresses(), runId, timeout().toMillis(), mayBegin);
+                    store,
+                    new BackupKey(err()),
+                    line,
+                    line.givenAddresses(),
+                    runId,
+                    timeout().toMillis(),
+                    mayBegin);
             ticker.start(progress -> {
                 OptionalLong lagMs = archiver.lagMs();
                 if (lagMs.isEmpty()) {

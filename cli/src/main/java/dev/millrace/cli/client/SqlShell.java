@@ -1,6 +1,7 @@
 package dev.millrace.cli.client;
 
 import dev.millrace.cli.output.Terminal;
+import dev.millrace.cli.output.UserState;
 import dev.millrace.records.MillraceException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -63,7 +64,7 @@ final class SqlShell {
                 .system(true)
                 .encoding(StandardCharsets.UTF_8)
                 .build()) {
-            converse(terminal, historyFile());
+            converse(terminal, UserState.file("sql_history"));
         }
     }
 
@@ -137,14 +138,6 @@ final class SqlShell {
         } catch (MillraceException unreachable) {
             return KEYWORDS;
         }
-    }
-
-    private static Path historyFile() {
-        String state = System.getenv("XDG_STATE_HOME");
-        Path folder = state == null || state.isEmpty()
-                ? Path.of(System.getProperty("user.home"), ".local", "state")
-                : Path.of(state);
-        return folder.resolve("millrace").resolve("sql_history");
     }
 
     /** Asks for more lines until the statement ends, and otherwise only finds the word to complete. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -96,6 +97,12 @@ final class ArchiveWriter {
         stored.add(blob);
         writtenBytes += content.length();
         return blob;
+    }
+
+    /** Reads the blobs that were committed, or have been put since. */
+    Function<Blob, Bytes> blobs() {
+        store.flush();
+        return reader()::read;
     }
 
     /** Each unit has an index, and so has each folder of packs. So a commit writes few, however long the log is. */

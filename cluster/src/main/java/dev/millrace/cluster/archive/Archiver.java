@@ -4,6 +4,7 @@ import dev.millrace.cluster.backup.Inventory;
 import dev.millrace.cluster.backup.Stock;
 import dev.millrace.cluster.backup.Unit;
 import dev.millrace.cluster.control.BackupProgress;
+import dev.millrace.cluster.control.Backups;
 import dev.millrace.cluster.control.CutHolds;
 import dev.millrace.cluster.ticks.Head;
 import dev.millrace.records.ErrorCode;
@@ -70,12 +71,23 @@ public final class Archiver {
      * @param mayBegin false if the store is known to have had an archive, so that an empty one can only be a failure
      */
     public Archiver(
-            ArchiveStore store, NodeLine line, List<String> nodes, long runId, long patienceMs, boolean mayBegin) {
+            ArchiveStore store,
+            SinkLocker locker,
+            NodeLine line,
+            List<String> nodes,
+            long runId,
+            long patienceMs,
+            boolean mayBegin) {
         this.store = store;
         this.line = line;
         asker = new Asker(line, patienceMs);
         Manifest seen = mayBegin ? Manifest.unlessEmpty(store) : Manifest.stillIn(store);
-        source = new Source(line, asker, nodes, seen == null ? 0 : seen.clusterId(), runId);
+        source = new Source(
+                line,
+                asker,
+                nodes,
+                seen == null ? 0 : seen.clusterId(),
+                seen == null ? runId : Backups.idAfter(seen.writer(), runId));
         Head end = seen == null ? null : seen.end();
         if (asker.persist(() -> isLost(end, source))) {
             throw ArchiveWriter.onlyCopy(store, LOST_END);
@@ -88,10 +100,14 @@ public final class Archiver {
             throw ArchiveReader.refusal(store, "is of another cluster, and was left as it is");
         }
         // Blobs are named for their writer, so each needs an id of its own.
-        archive =
-                new ArchiveWriter(store, found, found == null ? runId : HashCommon.murmurHash3(runId + found.writer()));
+        archive = new ArchiveWriter(
+                store,
+                found,
+                found == null
+                        ? runId
+                        : Backups.idAfter(found.writer(), HashCommon.murmurHash3(runId + found.writer())));
         copier = new UnitCopier(source, asker, archive, () -> omissions++);
-        state = new StateCopier(source, asker, copier, archive);
+        state = new StateCopier(source, asker, copier, archive, locker);
         log = new LogCopier(source, archive, () -> omissions++);
         archive.committed().forEach(entry -> {
             if (entry instanceof Entry.UnitCopy copy && !copy.unit().equals(Unit.SEQUENCER)) {

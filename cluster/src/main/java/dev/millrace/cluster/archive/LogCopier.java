@@ -4,6 +4,7 @@ import dev.millrace.cluster.backup.BackupRequest;
 import dev.millrace.cluster.backup.Stock;
 import dev.millrace.cluster.log.BatchSource;
 import dev.millrace.cluster.log.LoggedBatch;
+import dev.millrace.cluster.sequencer.SinkSecrets;
 import dev.millrace.cluster.ticks.Head;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
@@ -106,7 +107,7 @@ final class LogCopier {
 
     private void add(Tick tick) {
         Invariants.check(tick.index() == lastIndex + 1, "ticks are copied in order");
-        ticks.add(tick.index(), tick.time(), out -> Codec.of(Tick.class).write(tick, out));
+        ticks.add(tick.index(), tick.time(), out -> Codec.of(Tick.class).write(SinkSecrets.hiddenIn(tick), out));
         tick.batches().forEach(batch -> wanted.add(new Wanted(tick.index(), tick.time(), batch)));
         lastIndex = tick.index();
         lastTime = tick.time();

@@ -62,14 +62,11 @@ public final class Restorer {
         this.crew = crew;
         archive = new ArchiveReader(store, manifest, isPinned);
         sourceId = manifest.clusterId();
-        ByteWriter file = new ByteWriter();
-        archive.units().stream()
-                .filter(copy -> copy.unit().equals(Unit.SEQUENCER))
-                .flatMap(Entry::blobs)
-                .forEach(blob -> file.putRaw(read(blob)));
-        state = new ArchivedState(file.view());
-        archive.packs(Entry.Pack.Kind.COMMANDS)
-                .forEach(pack -> inRuns(pack, ByteReader::getBytes, commands -> commands.forEach(state::apply)));
+        state = new ArchivedState(
+                StateCopier.fileOf(
+                        archive.units().stream().filter(copy -> copy.unit().equals(Unit.SEQUENCER)), this::read),
+                target -> target);
+        StateCopier.replay(archive.packs(Entry.Pack.Kind.COMMANDS), this::read, state);
         if (!Head.of(state.view()).equals(manifest.end())) {
             throw ArchiveReader.damage(store, Manifest.NAME, "names another last tick than its commands make");
         }
@@ -110,7 +107,7 @@ public final class Restorer {
      * @param newId for the cluster, drawn at random
      * @param patienceMs how long to go on trying each request
      */
-    public Lacks restore(NodeLine line, List<String> anyOf, long newId, long patienceMs) {
+    public Lacks restore(NodeLine line, List<String> anyOf, SinkLocker locker, long newId, long patienceMs) {
         Asker asker = new Asker(line, patienceMs);
         Reservation none = new Reservation(0, 0);
         List<String> nodes = asker.persist(
@@ -137,7 +134,7 @@ public final class Restorer {
         Resettlement places = new Resettlement(nodes);
         everyoneIn(places).forEach(member -> send.accept(member, new RestoreRequest.Reserve()));
         Lacks lacks = deal(places, send);
-        Bytes founding = state.resettled(places);
+        Bytes founding = state.resettled(places, locker::unlockOrHide);
         putFile(RestoreRequest.STATE_PATH, 0, founding, request -> send.accept(0, request));
         send.accept(0, new RestoreRequest.Found(founding.checksum()));
         return lacks;

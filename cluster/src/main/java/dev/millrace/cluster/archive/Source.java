@@ -8,6 +8,7 @@ import dev.millrace.cluster.control.BackupProgress;
 import dev.millrace.cluster.control.CutHolds;
 import dev.millrace.cluster.runtime.Build;
 import dev.millrace.cluster.view.Tick;
+import dev.millrace.engine.time.Edition;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -39,6 +40,11 @@ final class Source {
     /** The newest that was taken. */
     Stock stock() {
         return Objects.requireNonNull(inventory).stock();
+    }
+
+    /** Until the upgrade is finalized, the release before may restore the archive, and could unlock none. */
+    boolean hidesSecrets() {
+        return Objects.requireNonNull(inventory).level() >= Edition.EIGHTH.level();
     }
 
     Stock takeStock() {
@@ -91,7 +97,7 @@ final class Source {
         return call(address, request, replyType);
     }
 
-    private void renewIfDue() {
+    void renewIfDue() {
         if (line.steadyMs() - stockAtMs >= RENEW_AFTER_MS) {
             takeStock();
         }

@@ -97,7 +97,25 @@ final class UnitCopier {
         onOmission.run();
     }
 
-    Entry.UnitCopy copyOffer(
+    /** The offer's only file, which is not put in the archive. */
+    Bytes fetch(String address, BackupRequest.Offer offer, Runnable meanwhile) {
+        source.ask(address, new BackupRequest.OpenFile(offer.id(), 0, null), BackupRequest.FileOpened.class);
+        int length = Math.toIntExact(offer.files().get(0).length());
+        ByteWriter file = new ByteWriter(length);
+        while (file.size() < length) {
+            file.putRaw(pieceOf(address, offer, 0, file.size()));
+            meanwhile.run();
+        }
+        return file.view();
+    }
+
+    private Bytes pieceOf(String address, BackupRequest.Offer offer, int index, long position) {
+        return source.ask(
+                        address, new BackupRequest.ReadFile(offer.id(), index, position), BackupRequest.FilePiece.class)
+                .bytes();
+    }
+
+    private Entry.UnitCopy copyOffer(
             String address, Unit unit, BackupRequest.Offer offer, Entry.@Nullable UnitCopy old, Runnable meanwhile) {
         Map<String, Entry.FileCopy> had = new HashMap<>();
         if (old != null) {
@@ -128,11 +146,7 @@ final class UnitCopier {
         }
         ByteWriter gathered = new ByteWriter();
         while (position < file.length()) {
-            Bytes piece = source.ask(
-                            address,
-                            new BackupRequest.ReadFile(offer.id(), index, position),
-                            BackupRequest.FilePiece.class)
-                    .bytes();
+            Bytes piece = pieceOf(address, offer, index, position);
             position += piece.length();
             if (gathered.putRaw(piece).size() >= ArchiveWriter.FULL_BYTES || position == file.length()) {
                 pieces.add(archive.put(gathered.view()));

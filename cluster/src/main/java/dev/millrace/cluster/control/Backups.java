@@ -13,6 +13,7 @@ public final class Backups {
     public static final long SILENT_AFTER_MS = 15_000;
 
     private static final int MOST = 16;
+    private static final long ARCHIVE_BITS = -1L << 48;
 
     public record Heard(BackupProgress progress, long firstAtMs, long atMs) {}
 
@@ -24,17 +25,28 @@ public final class Backups {
         this.clock = clock;
     }
 
-    /** Each run of the command has a new id, so it takes the place of those of its kind that were last heard before it began, once they count as silent. */
+    /** The id for a run on the archive that an earlier one wrote. Its first bits are that one's, and so stand for the archive. */
+    public static long idAfter(long earlierId, long random) {
+        return (earlierId & ARCHIVE_BITS) | (random & ~ARCHIVE_BITS);
+    }
+
+    /**
+     * Each run of the command has a new id, so it takes the place of those of its kind that were last heard before it began, once they count
+     * as silent. A standby does so only for its own archive.
+     */
     void hear(long backupId, BackupProgress told) {
         Heard before = byBackup.remove(backupId);
         // A standby that begins again after a failure is still as far as it was.
         BackupProgress progress = before != null && told.equals(BackupProgress.NONE) ? before.progress() : told;
         long firstAtMs = before == null ? clock.steadyMs() : before.firstAtMs();
-        byBackup.values()
-                .removeIf(other -> other.progress().follows() == progress.follows()
-                        && other.progress().asOf() <= progress.asOf()
-                        && other.atMs() <= firstAtMs
-                        && silenceMs(other) > SILENT_AFTER_MS);
+        byBackup.entrySet().removeIf(each -> {
+            Heard other = each.getValue();
+            return other.progress().follows() == progress.follows()
+                    && (!progress.follows() || ((each.getKey() ^ backupId) & ARCHIVE_BITS) == 0)
+                    && other.progress().asOf() <= progress.asOf()
+                    && other.atMs() <= firstAtMs
+                    && silenceMs(other) > SILENT_AFTER_MS;
+        });
         byBackup.put(backupId, new Heard(progress, firstAtMs, clock.steadyMs()));
         if (byBackup.size() > MOST) {
             byBackup.values()

@@ -156,6 +156,21 @@ public record SealedFile(Disk disk, String path, int version) {
         return whole.slice(HEADER_BYTES, whole.length() - HEADER_BYTES);
     }
 
+    /** The whole file that would have this content. */
+    public static Bytes wholeOf(int version, Bytes content) {
+        Bytes whole = new ByteWriter(HEADER_BYTES + content.length())
+                .putInt(0)
+                .putInt(version)
+                .putRaw(content)
+                .view();
+        byte[] checksum = new ByteWriter()
+                .putInt(whole.slice(Integer.BYTES, whole.length() - Integer.BYTES)
+                        .checksum())
+                .toArray();
+        System.arraycopy(checksum, 0, whole.array(), whole.offset(), checksum.length);
+        return whole;
+    }
+
     /** Lets the reader go through content that is too large to keep. {@link #check} the file first. */
     public <T> T readWith(Function<ByteReader, T> reader) {
         try (Disk.File file = disk.open(path)) {

@@ -83,6 +83,11 @@ public record Sink(
         return new Sink(name, query, other, createdAt, paused, shelvedAt, progress, null, turn);
     }
 
+    /** The same in all but how its target's secrets are written. */
+    public Sink respelled(SinkTarget same) {
+        return new Sink(name, query, same, createdAt, paused, shelvedAt, progress, failure, turn);
+    }
+
     Sink shelvedAt(long time) {
         return new Sink(name, query, target, createdAt, paused, time, progress, failure, turn);
     }

@@ -42,17 +42,31 @@ class FullArchiveDiskTest {
 
     @Test
     void runsThatFailDoNotPushAStandbyOutOfTheStatus() {
-        Archiver standby = source.archiverTo(folder);
-        for (int round = 0; round < 3; round++) {
-            standby.backUp();
-            standby.awaitNextRound();
-        }
+        follow(folder);
         capacityBytes = 0;
         for (int run = 0; run < 20; run++) {
             assertThatThrownBy(() -> source.backUp(folder)).hasMessageContaining("No space");
         }
         world.runFor(16_000);
         assertThat(source.status().problems()).anyMatch(problem -> problem.startsWith("A standby's archive is"));
+    }
+
+    @Test
+    void norDoesTheRestartOfAnotherArchivesStandby() {
+        MemoryStore other = new MemoryStore();
+        follow(folder);
+        follow(other);
+        world.runFor(16_000);
+        follow(other);
+        assertThat(source.status().problems()).as("standbys that are behind").hasSize(1);
+    }
+
+    private void follow(ArchiveStore store) {
+        Archiver standby = source.archiverTo(store);
+        for (int round = 0; round < 3; round++) {
+            standby.backUp();
+            standby.awaitNextRound();
+        }
     }
 
     private final class Folder implements ArchiveStore {

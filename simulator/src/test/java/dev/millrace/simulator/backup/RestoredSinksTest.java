@@ -3,12 +3,21 @@ package dev.millrace.simulator.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.Node;
+import dev.millrace.cluster.archive.Archiver;
+import dev.millrace.cluster.archive.Restorer;
 import dev.millrace.cluster.view.Sink;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.world.World;
+import dev.millrace.sql.plan.SinkTarget;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RestoredSinksTest {
+    private static final Shape ROOMY = Shape.ofNodes(1).withHeap(1 << 30);
+
     private final World world = new World(1);
 
     /** The nodes reach no receiver, so each post counts as failed. */
@@ -40,6 +49,66 @@ class RestoredSinksTest {
         restored.ask(node -> node.sql("ALTER SINK late RESUME", null));
         world.runFor(1_000);
         assertThat(failedPosts(restored)).isPositive();
+    }
+
+    @Test
+    void anArchiveHasNoSecretInTheClearAndGivesThemBackOnlyWithItsKey() {
+        MemoryStore store = new MemoryStore();
+        Site source = Site.ofNewCluster(world, ROOMY);
+        store.beforeChange = () -> assertHasNoSecret(store);
+        source.ask(node ->
+                node.sql("CREATE STREAM s (id INT); CREATE QUERY q AS SELECT id FROM s;" + secretSink("a", 1), null));
+        Archiver standby = source.archiverTo(store);
+        standby.backUp();
+        source.ask(node -> node.sql(secretSink("a", 2) + secretSink("b", 3), null));
+        standby.backUp();
+
+        // This is refused whole unless the sink has that very secret.
+        String repeat = secretSink("b", 3).replace("OR REPLACE", "") + "CREATE STREAM %s (id INT)";
+        source.ask(node -> node.sql(repeat.formatted("t"), null));
+        standby.backUp();
+        source.locker = new ToyLocker(2);
+        source.ask(node -> node.sql(repeat.formatted("u"), null));
+        standby = source.archiverTo(store);
+        standby.backUp();
+
+        String many = IntStream.range(0, 10_000)
+                .mapToObj(n -> "CREATE QUERY q" + n + " AS SELECT id FROM s WHERE id = " + n + ";")
+                .collect(Collectors.joining());
+        source.sendToAny(node -> {
+            var unused = node.sql(secretSink("c", 4) + many + secretSink("d", 5), null);
+        });
+        while (new Restorer(store).view().sinks().all().size() < 4) {
+            standby.backUp();
+        }
+        assertHasNoSecret(store);
+
+        Site restored = Site.ofEmptyNodes(world, "new", ROOMY);
+        restored.locker = source.locker;
+        assertThat(targetsOf(restored.restore(store))).isEqualTo(targetsOf(source));
+        restored.ask(node -> node.sql("DROP STREAM t; DROP STREAM u", null));
+        assertThat(targetsOf(Site.ofEmptyNodes(world, "keyless", ROOMY).restore(store)))
+                .isEqualTo(targetsOf(source).stream()
+                        .map(SinkTarget::withoutSecrets)
+                        .toList());
+    }
+
+    private static String secretSink(String name, int secret) {
+        return "CREATE OR REPLACE SINK %s FROM q WITH (connector = 'http', url = 'http://127.0.0.1/sesame%d', format = 'json', authorization = 'sesame');"
+                .formatted(name, secret);
+    }
+
+    private static void assertHasNoSecret(MemoryStore store) {
+        store.flush();
+        assertThat(store.objects.values().stream()
+                        .filter(object -> new String(object.toArray(), StandardCharsets.ISO_8859_1).contains("sesame"))
+                        .count())
+                .as("objects with a secret")
+                .isZero();
+    }
+
+    private static List<SinkTarget> targetsOf(Site site) {
+        return site.view().sinks().all().stream().map(Sink::target).toList();
     }
 
     private static long failedPosts(Site site) {

@@ -9,6 +9,7 @@ import dev.millrace.cluster.archive.ArchiveStore;
 import dev.millrace.cluster.archive.Archiver;
 import dev.millrace.cluster.archive.NodeLine;
 import dev.millrace.cluster.archive.Restorer;
+import dev.millrace.cluster.archive.SinkLocker;
 import dev.millrace.cluster.backup.BackupRequest;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
@@ -55,6 +56,9 @@ public final class Site {
 
     private final Supplier<List<String>> addresses;
     private final Function<String, @Nullable NodeApi> nodes;
+
+    /** That of the commands that are run at this site. */
+    SinkLocker locker = new ToyLocker(1);
 
     private Site(World world, Supplier<List<String>> addresses, Function<String, @Nullable NodeApi> nodes) {
         this.world = world;
@@ -120,7 +124,13 @@ public final class Site {
     Archiver archiverTo(
             ArchiveStore store, BiFunction<NodeApi, Bytes, CompletableFuture<Bytes>> endpoint, boolean mayBegin) {
         return new Archiver(
-                store, line(endpoint, () -> {}), addresses(), world.random().nextLong(), PATIENCE_MS, mayBegin);
+                store,
+                locker,
+                line(endpoint, () -> {}),
+                addresses(),
+                world.random().nextLong(),
+                PATIENCE_MS,
+                mayBegin);
     }
 
     /** What a backup has sent, without the number of its dialect. */
@@ -149,6 +159,7 @@ public final class Site {
                 .restore(
                         line(NodeApi::restore, beforeEachCall),
                         addresses(),
+                        locker,
                         world.random().nextLong(),
                         PATIENCE_MS);
     }

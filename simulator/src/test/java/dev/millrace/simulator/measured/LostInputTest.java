@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
-import dev.millrace.records.Name;
 import dev.millrace.simulator.fleet.Host;
 import org.junit.jupiter.api.Test;
 
