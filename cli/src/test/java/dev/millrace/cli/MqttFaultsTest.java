@@ -12,6 +12,7 @@ import dev.millrace.records.Notice;
 import dev.millrace.server.runtime.FreePorts;
 import dev.millrace.testkit.KnownBug;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -231,6 +232,32 @@ class MqttFaultsTest extends MqttFixture {
         assertThat(earlier.output()).doesNotContain("Reading");
         earlier.assertExits(1, "could count twice");
         reading(stream, broker.url(), "--client-id=site", version, "--topic=feeders/#");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itDoesSoAgainIfTheBrokerComesBackFromAnEarlierSave(boolean oldVersion) throws Exception {
+        broker.close();
+        broker = new Mosquitto(
+                dir, FreePorts.inARow(1), "persistence true\npersistence_location " + Files.createTempDirectory(dir, "save") + "/");
+        String stream = create("undone_" + oldVersion);
+        String version = "--mqtt3=" + oldVersion;
+        reading(stream, broker.url(), "--client-id=site", version, "--topic=feeders/east/#").stop();
+        broker.restart();
+        connectors.clear();
+        reading(stream, broker.url(), "--client-id=site", version, "--topic=feeders/east/#", "--topic=feeders/#");
+        broker.publish("feeders/east/1", false, numbered(0, 1));
+        await(() -> Logs.sizeOf(client, stream) == 1);
+        connectors.remove(0).stop();
+        broker.close();
+        broker.start();
+        broker.publish("feeders/east/1", false, numbered(1, 2));
+
+        reading(stream, broker.url(), "--client-id=site", version, "--topic=feeders/#");
+        broker.publish("feeders/east/1", false, numbered(2, 3));
+        broker.publish("feeders/west/1", false, numbered(3, 4));
+
+        assertThat(allOf(stream)).containsExactly(0L, 1L, 2L, 3L);
     }
 
     @Test

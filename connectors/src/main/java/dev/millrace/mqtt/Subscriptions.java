@@ -5,6 +5,7 @@ import dev.millrace.connector.ConnectorFailure;
 import dev.millrace.connector.Source;
 import dev.millrace.connector.Target;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * In MQTT 3.1.1 that brings the retained messages again, so the stream remembers which subscriptions have had theirs. They can also fill
  * the broker's queue, so there a subscription is not asked for again if a live message shows that it exists.
  *
- * <pre>position of each subscription that the session has = stage " " outline of its filter</pre>
+ * <pre>position of each subscription that the session has = stage " " outline of its filter
+ * position of one that a wider one has replaced = "ENDED " its filter</pre>
  */
 final class Subscriptions {
     private enum Stage {
@@ -34,6 +36,7 @@ final class Subscriptions {
     }
 
     private static final int OUTLINE_CHARS = 120;
+    private static final String ENDED = "ENDED ";
 
     /** Other topics may keep the broker from ever being drained. */
     private static final long MOST_PROOF_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -57,6 +60,10 @@ final class Subscriptions {
         Entry(Source source, TopicFilter filter) {
             this.source = source;
             this.filter = filter;
+        }
+
+        void storeEnded(String topic) {
+            Attempts.await(source.move(Source.NO_ROWS, topic.length() <= OUTLINE_CHARS ? ENDED + topic : ""));
         }
 
         boolean wasGranted() {
@@ -83,7 +90,7 @@ final class Subscriptions {
     /** A new table needs the retained messages even of an old session. A repeat does it no harm. */
     private final boolean isTable;
 
-    /** The topics that wider ones replace, by source. */
+    /** The topics that wider ones replace, by source. Each connection ends them, since a broker may come back from an older save. */
     private final Map<String, String> ending = new LinkedHashMap<>();
 
     /** Null until they are asked to end. */
@@ -96,6 +103,7 @@ final class Subscriptions {
         Source.Destination stream = target.rows();
         isTable = target.describe().schema().isTable();
         prefix = "mqtt-topic:" + Session.digestOf(clientId) + ":";
+        Map<String, Source> stored = new HashMap<>();
         for (String name = stream.sourceAfter(prefix); name.startsWith(prefix); name = stream.sourceAfter(name)) {
             Source source = new Source(stream, name);
             Attempts.await(source.load());
@@ -104,15 +112,19 @@ final class Subscriptions {
                 Entry entry = new Entry(source, TopicFilter.ofLevelsIn(parts[1]));
                 entry.stage = Stage.valueOf(parts[0]);
                 bySource.put(name, entry);
+            } else if (source.position().startsWith(ENDED)) {
+                stored.put(name, source);
+                ending.put(name, source.position().substring(ENDED.length()));
             }
         }
         for (String topic : topics) {
             TopicFilter filter = TopicFilter.of(topic);
             Entry entry = bySource.computeIfAbsent(
-                    prefix + Session.digestOf(topic), name -> new Entry(new Source(stream, name), filter));
+                    prefix + Session.digestOf(topic), name -> new Entry(stored.getOrDefault(name, new Source(stream, name)), filter));
             entry.filter = filter;
             entry.text = topic;
         }
+        ending.keySet().removeAll(bySource.keySet());
     }
 
     /** Those that no other of them covers. */
@@ -177,6 +189,7 @@ final class Subscriptions {
     boolean advance(Link link, boolean isDrained) {
         boolean awaitsProof = !isDrained && System.nanoTime() - beganAtNanos < MOST_PROOF_NANOS;
         boolean isKnown = true;
+        boolean mayEnd = true;
         for (Entry entry : bySource.values()) {
             if (entry.stage == Stage.GRANTED && (isDrained || entry.hasLiveMessage)) {
                 entry.store(Stage.READ);
@@ -184,6 +197,7 @@ final class Subscriptions {
             // A second set of retained messages could not be told from the rest of the first.
             boolean mustWait = link.isOldVersion && entry.stage == Stage.GRANTED;
             if (entry.text == null || entry.answer != null || mustWait) {
+                mayEnd &= !(mustWait && entry.text != null && entry.answer == null && replacesAny(entry));
                 continue;
             }
             if (link.isOldVersion && canBeProven(entry, entry.text) && (entry.hasLiveMessage || awaitsProof)) {
@@ -193,16 +207,14 @@ final class Subscriptions {
                 entry.answer = link.subscribe(entry.text, isTable && entry.stage == Stage.ASKED);
             }
         }
-        if (ends == null) {
+        if (ends == null && mayEnd) {
             // Right behind the wider ones, since a message that matched both would count twice.
             ends = ending.values().stream().map(link::unsubscribe).toList();
         }
-        if (!noteAnswers() || !ends.stream().allMatch(CompletableFuture::isDone)) {
+        if (!noteAnswers() || ends == null || !ends.stream().allMatch(CompletableFuture::isDone)) {
             return false;
         }
-        ending.keySet()
-                .forEach(
-                        name -> Optional.ofNullable(bySource.remove(name)).ifPresent(ended -> ended.store(Stage.NONE)));
+        ending.forEach((name, topic) -> Optional.ofNullable(bySource.remove(name)).ifPresent(ended -> ended.storeEnded(topic)));
         return isKnown;
     }
 
@@ -224,7 +236,11 @@ final class Subscriptions {
     private boolean canBeProven(Entry entry, String topic) {
         return entry.stage == Stage.READ
                 && !topic.startsWith("$share/")
-                && ending.values().stream().map(TopicFilter::of).noneMatch(entry.filter::covers);
+                && !replacesAny(entry);
+    }
+
+    private boolean replacesAny(Entry entry) {
+        return ending.values().stream().map(TopicFilter::of).anyMatch(entry.filter::covers);
     }
 
     /** Returns whether all have come. Call it before a batch is saved, so that no retained message is saved ahead of its grant. */
