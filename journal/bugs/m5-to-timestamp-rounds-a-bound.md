@@ -8,7 +8,7 @@ The same went for a time that is moved by a scaled interval, and for the differe
 **Cause.** Each gave a whole millisecond before the comparison saw it. `FineTimes` knew only constants, and only where they were compared as times.
 
 **Fix.** `Microseconds` writes the same expression in microseconds, through sums, choices, months and zones. The other side is compared with the millisecond below or above that, so it can still be indexed or be a table's key.
-If both sides are rounded, their microseconds are compared. That replaces the refusal of such a time in `NULLIF` and `IS DISTINCT FROM`. The plans use no new operator, so release 0.4.0 can run them.
+If both sides are rounded, their microseconds are compared. That replaces the refusal of such a time in `NULLIF` and `IS DISTINCT FROM`. The first fix did so at every level, and a model found that an alarm from 0.4.0 could then not get a new threshold, since it would have read other rows. Computed times are now exact only in what is created from level 8.
 
 A column holds milliseconds, like `timestamptz(3)`. So a time is still rounded or cut where it becomes one: in a record, a cast of text, a subquery's results, an aggregate or a group's key. An interval that is divided by an integer truncates, as every `BIGINT` does.
 

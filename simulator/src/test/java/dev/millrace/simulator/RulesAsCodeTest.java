@@ -333,6 +333,8 @@ class RulesAsCodeTest {
                 "(SELECT k, v - LAG(v) OVER (PARTITION BY k ORDER BY ts) AS step FROM r) PER k RAISE WHEN step",
                 "(SELECT k, MAX(v) AS v FROM TUMBLE(r, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end, k) PER k RAISE WHEN v",
                 "(SELECT DISTINCT ts, k, v FROM r) PER k RAISE WHEN v",
+                "r PER k WHERE ts > accepted_at - INTERVAL '1' HOUR RAISE WHEN v",
+                "r PER k RAISE WHEN accepted_at - ts",
                 "(SELECT DISTINCT * FROM r) PER k RAISE WHEN v"
             })
     void anAlarmOnASubqueryGetsANewThresholdUnlessANewColumnChangesItsRows(String source) {

@@ -43,10 +43,10 @@ public interface Cohorts {
         return level();
     }
 
-    /** The derived stream that a running query reads, and by key, the streams under its subqueries as they were when it began. */
+    /** The stream that a running query reads, and by key, the streams that it or its subqueries read, as they were when it began. */
     record Inputs(Name stream, Map<String, Schema> schemas) {}
 
-    /** Null unless the query is running on a derived stream. */
+    /** Null unless it is an alarm that is running on a derived stream, or on one that has gained columns. */
     default @Nullable Inputs inputsOfRunning(Name query) {
         return null;
     }

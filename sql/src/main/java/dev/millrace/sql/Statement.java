@@ -75,8 +75,7 @@ public sealed interface Statement
 
         /** For one whose subqueries are running already. */
         public CreateQuery withoutSubqueries() {
-            Derived own = Objects.requireNonNull(derived);
-            return with(columnNames, new Derived(own.derivation, List.of(), own.ownTime), backfillMs);
+            return derived == null ? this : with(columnNames, new Derived(derived.derivation, List.of(), derived.ownTime), backfillMs);
         }
 
         public CreateQuery withColumnNames(List<String> names) {

@@ -163,13 +163,18 @@ final class Known implements Cohorts {
     @Override
     public @Nullable Inputs inputsOfRunning(Name query) {
         QueryInfo newest = newestOf(query);
-        Name stream = derivedStreamOf(newest);
-        if (newest == null || stream == null) {
+        if (newest == null || newest.isDropped() || stopped.contains(newest.id()) || !newest.registration().isAlarm()) {
             return null;
         }
         Map<String, Schema> schemas = new HashMap<>();
         addSchemasUnder(newest.registration(), new HashSet<>(), schemas);
-        return new Inputs(stream, schemas);
+        String key = keysById.get(newest.registration().streamId());
+        if (key != null && (level < EIGHTH || Objects.equals(schemas.get(key), streams.get(key)))) {
+            return null;
+        }
+        readCohorts = true;
+        Name stream = key == null ? derivedStreamOf(newest) : new Name(key, true);
+        return stream == null ? null : new Inputs(stream, schemas);
     }
 
     private void addSchemasUnder(RegisteredQuery query, Set<Integer> searched, Map<String, Schema> schemas) {

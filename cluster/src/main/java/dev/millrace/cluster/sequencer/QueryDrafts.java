@@ -304,7 +304,7 @@ final class QueryDrafts {
 
     /** The new definition starts as an understudy, in place of any other. See {@link Succession} for the rest. */
     private QueryInfo replace(Standing existing, Definition.OfQuery create, Definition.@Nullable OfBackfill past) {
-        StreamInfo stream = streamOf(create);
+        StreamInfo stream = streamOfReplacement(existing.life().definition().registration(), create);
         if (isSame(existing.newestDefinition(), create, stream) && !isStopped(existing.newestDefinition())) {
             return existing.newestDefinition().definition();
         }
@@ -360,6 +360,20 @@ final class QueryDrafts {
         return query.text().equals(create.text())
                 && query.definition().registration().schemaVersion()
                         == stream.schema().version();
+    }
+
+    /** From {@link Edition#EIGHTH}, an alarm's may be planned on the columns that the running one knows. */
+    private StreamInfo streamOfReplacement(RegisteredQuery running, Definition.OfQuery create) {
+        if (running.isAlarm() && view.follows(Edition.EIGHTH)) {
+            StreamInfo live = streams.live(create.stream(), create.line());
+            if (live.id() == running.streamId() && live.schema().version() > running.schemaVersion()) {
+                StreamInfo asKnown = live.withSchema(live.schema().asOf(running.schemaVersion()));
+                if (Definition.checksumOf(asKnown.schema()) == create.schemaChecksum()) {
+                    return asKnown;
+                }
+            }
+        }
+        return streamOf(create);
     }
 
     private StreamInfo streamOf(Definition.OfQuery create) {

@@ -8,6 +8,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import dev.millrace.sql.plan.Scalar;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +24,16 @@ final class FineTimes {
     private final Set<Expr> roundings = Collections.newSetFromMap(new IdentityHashMap<>(0));
 
     private final Microseconds microseconds;
+    private boolean roundsComputed;
 
     /** @param isExact false if every time is to be compared as it was rounded */
     FineTimes(boolean isExact) {
-        microseconds = new Microseconds(this::knownMicrosOf, value -> !isExact);
+        microseconds = new Microseconds(this::knownMicrosOf, value -> !isExact || (roundsComputed && (Scalar.calledBy(value) == Scalar.TO_TIMESTAMP || scaledIn(value) != null)));
+    }
+
+    /** As plans did before level 8. An alarm's replacement must read the same rows. */
+    void roundComputedTimes() {
+        roundsComputed = true;
     }
 
     /** @param time what the text was read as */
@@ -103,11 +110,17 @@ final class FineTimes {
         if (lost != null && value instanceof Expr.LongLiteral constant) {
             return Scalars.integer(1_000 * constant.value() + lost);
         }
+        Expr scaled = scaledIn(value);
+        return scaled == null ? null : Microseconds.ofReal(scaled, 1);
+    }
+
+    /** What {@link #toMillis} made it of, if it did. */
+    private @Nullable Expr scaledIn(Expr value) {
         return value instanceof Expr.Call cast
                         && cast.operator() == Operator.CAST
                         && cast.operands().get(0) instanceof Expr.Call rounding
                         && roundings.contains(rounding)
-                ? Microseconds.ofReal(rounding.operands().get(0), 1)
+                ? rounding.operands().get(0)
                 : null;
     }
 }

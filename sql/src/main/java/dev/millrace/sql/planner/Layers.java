@@ -120,6 +120,7 @@ final class Layers {
         this.queries = queries;
         this.retentionMs = Math.max(retentionMs, LEAST_SUBQUERY_RETENTION_MS);
         this.budget = budget;
+        budget.limitLevel(level);
     }
 
     Planned plan(SelectsContext selects) {

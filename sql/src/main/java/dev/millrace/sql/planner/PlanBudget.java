@@ -21,12 +21,23 @@ final class PlanBudget {
     /** A text is stored and sent again for each time that it stands in a plan. */
     private static final int LITERAL_CHARS_PER_TERM = 64;
 
+    private int level = Integer.MAX_VALUE;
     private int statementTerms;
     private int requestTerms;
     private int requestRows;
     private int requestRowBytes;
 
+    /** The highest level whose rules the present statement's plan may follow. */
+    int level() {
+        return level;
+    }
+
+    void limitLevel(int level) {
+        this.level = level;
+    }
+
     void startStatement() {
+        level = Integer.MAX_VALUE;
         statementTerms = 0;
     }
 

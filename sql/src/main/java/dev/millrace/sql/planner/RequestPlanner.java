@@ -257,10 +257,10 @@ public final class RequestPlanner {
                             budget))
                     .as(name, statement.start.getLine(), text, retentionMs, replaces);
             query = planner.apply(streams);
+            if (replacesAlarm) {
+                query = onRunningInputs(query, statement, planner);
+            }
             if (query.derived() != null) {
-                if (replacesAlarm) {
-                    query = onRunningSubqueries(query, statement, planner);
-                }
                 options.refuse(
                         Settings.BACKFILL,
                         "needs a query that reads a stream in one step, and this one reads the results of another query or step");
@@ -286,21 +286,21 @@ public final class RequestPlanner {
     }
 
     /**
-     * An alarm keeps its keys only on the same subqueries, and those are named by their streams' columns too. So its replacement takes the
-     * running ones, if it would have had just those before the streams gained columns.
+     * An alarm keeps its keys only on the same rows. An added column renames its subqueries and renumbers {@code accepted_at}, so its
+     * replacement is planned on the columns that it began with, if those will do.
      */
-    private Statement.CreateQuery onRunningSubqueries(
+    private Statement.CreateQuery onRunningInputs(
             Statement.CreateQuery alarm,
             ParserRuleContext statement,
             Function<Streams, Statement.CreateQuery> planner) {
         Cohorts.Inputs running = cohorts.inputsOfRunning(alarm.name());
-        if (running == null || running.stream().equals(alarm.stream()) || hasDistinctStar(statement)) {
+        if (running == null || (alarm.derived() != null && running.stream().equals(alarm.stream())) || hasDistinctStar(statement)) {
             return alarm;
         }
         try {
             budget.startStatement();
             Statement.CreateQuery asBefore = planner.apply(streams.with(running.schemas()));
-            return asBefore.stream().equals(running.stream())
+            return asBefore.stream().key().equals(running.stream().key())
                             && asBefore.columnNames().equals(alarm.columnNames())
                     ? asBefore.withoutSubqueries()
                     : alarm;

@@ -6,6 +6,7 @@ import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlParser.ReferenceContext;
 import dev.millrace.sql.syntax.Tokens;
+import dev.millrace.sql.Cohorts;
 import java.util.HashMap;
 import java.util.Map;
 import org.antlr.v4.runtime.Token;
@@ -31,6 +32,9 @@ final class Scope implements Resolver {
         flavours = results != null
                 ? results.columns().flavours()
                 : subquery != null ? subquery.flavours() : new Flavours();
+        if (budget.level() < Cohorts.EIGHTH) {
+            flavours.fine().roundComputedTimes();
+        }
         grouping.setFineTimes(flavours.fine());
     }
 
