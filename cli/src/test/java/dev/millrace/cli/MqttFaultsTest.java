@@ -239,10 +239,13 @@ class MqttFaultsTest extends MqttFixture {
     void itDoesSoAgainIfTheBrokerComesBackFromAnEarlierSave(boolean oldVersion) throws Exception {
         broker.close();
         broker = new Mosquitto(
-                dir, FreePorts.inARow(1), "persistence true\npersistence_location " + Files.createTempDirectory(dir, "save") + "/");
+                dir,
+                FreePorts.inARow(1),
+                "persistence true\npersistence_location " + Files.createTempDirectory(dir, "save") + "/");
         String stream = create("undone_" + oldVersion);
         String version = "--mqtt3=" + oldVersion;
-        reading(stream, broker.url(), "--client-id=site", version, "--topic=feeders/east/#").stop();
+        reading(stream, broker.url(), "--client-id=site", version, "--topic=feeders/east/#")
+                .stop();
         broker.restart();
         connectors.clear();
         reading(stream, broker.url(), "--client-id=site", version, "--topic=feeders/east/#", "--topic=feeders/#");

@@ -120,7 +120,8 @@ final class Subscriptions {
         for (String topic : topics) {
             TopicFilter filter = TopicFilter.of(topic);
             Entry entry = bySource.computeIfAbsent(
-                    prefix + Session.digestOf(topic), name -> new Entry(stored.getOrDefault(name, new Source(stream, name)), filter));
+                    prefix + Session.digestOf(topic),
+                    name -> new Entry(stored.getOrDefault(name, new Source(stream, name)), filter));
             entry.filter = filter;
             entry.text = topic;
         }
@@ -214,7 +215,8 @@ final class Subscriptions {
         if (!noteAnswers() || ends == null || !ends.stream().allMatch(CompletableFuture::isDone)) {
             return false;
         }
-        ending.forEach((name, topic) -> Optional.ofNullable(bySource.remove(name)).ifPresent(ended -> ended.storeEnded(topic)));
+        ending.forEach((name, topic) ->
+                Optional.ofNullable(bySource.remove(name)).ifPresent(ended -> ended.storeEnded(topic)));
         return isKnown;
     }
 
@@ -234,9 +236,7 @@ final class Subscriptions {
 
     /** A waiting message may be of a narrower subscription, or of a shared one that the broker's restart has dropped. */
     private boolean canBeProven(Entry entry, String topic) {
-        return entry.stage == Stage.READ
-                && !topic.startsWith("$share/")
-                && !replacesAny(entry);
+        return entry.stage == Stage.READ && !topic.startsWith("$share/") && !replacesAny(entry);
     }
 
     private boolean replacesAny(Entry entry) {

@@ -75,7 +75,9 @@ public sealed interface Statement
 
         /** For one whose subqueries are running already. */
         public CreateQuery withoutSubqueries() {
-            return derived == null ? this : with(columnNames, new Derived(derived.derivation, List.of(), derived.ownTime), backfillMs);
+            return derived == null
+                    ? this
+                    : with(columnNames, new Derived(derived.derivation, List.of(), derived.ownTime), backfillMs);
         }
 
         public CreateQuery withColumnNames(List<String> names) {

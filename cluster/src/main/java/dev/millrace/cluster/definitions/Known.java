@@ -163,7 +163,10 @@ final class Known implements Cohorts {
     @Override
     public @Nullable Inputs inputsOfRunning(Name query) {
         QueryInfo newest = newestOf(query);
-        if (newest == null || newest.isDropped() || stopped.contains(newest.id()) || !newest.registration().isAlarm()) {
+        if (newest == null
+                || newest.isDropped()
+                || stopped.contains(newest.id())
+                || !newest.registration().isAlarm()) {
             return null;
         }
         Map<String, Schema> schemas = new HashMap<>();

@@ -3,12 +3,12 @@ package dev.millrace.sql.planner;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Operator;
+import dev.millrace.sql.plan.Scalar;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import dev.millrace.sql.plan.Scalar;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +28,11 @@ final class FineTimes {
 
     /** @param isExact false if every time is to be compared as it was rounded */
     FineTimes(boolean isExact) {
-        microseconds = new Microseconds(this::knownMicrosOf, value -> !isExact || (roundsComputed && (Scalar.calledBy(value) == Scalar.TO_TIMESTAMP || scaledIn(value) != null)));
+        microseconds = new Microseconds(
+                this::knownMicrosOf,
+                value -> !isExact
+                        || (roundsComputed
+                                && (Scalar.calledBy(value) == Scalar.TO_TIMESTAMP || scaledIn(value) != null)));
     }
 
     /** As plans did before level 8. An alarm's replacement must read the same rows. */

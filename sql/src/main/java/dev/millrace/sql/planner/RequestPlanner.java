@@ -294,7 +294,9 @@ public final class RequestPlanner {
             ParserRuleContext statement,
             Function<Streams, Statement.CreateQuery> planner) {
         Cohorts.Inputs running = cohorts.inputsOfRunning(alarm.name());
-        if (running == null || (alarm.derived() != null && running.stream().equals(alarm.stream())) || hasDistinctStar(statement)) {
+        if (running == null
+                || (alarm.derived() != null && running.stream().equals(alarm.stream()))
+                || hasDistinctStar(statement)) {
             return alarm;
         }
         try {

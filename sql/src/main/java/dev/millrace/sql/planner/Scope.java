@@ -1,12 +1,12 @@
 package dev.millrace.sql.planner;
 
 import dev.millrace.records.Name;
+import dev.millrace.sql.Cohorts;
 import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlParser.ReferenceContext;
 import dev.millrace.sql.syntax.Tokens;
-import dev.millrace.sql.Cohorts;
 import java.util.HashMap;
 import java.util.Map;
 import org.antlr.v4.runtime.Token;
